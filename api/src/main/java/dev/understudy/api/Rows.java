@@ -1,0 +1,39 @@
+package dev.understudy.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Values by key, in unsigned byte order of the keys. A change is visible at once. Arrays are copied
+ * on the way in and belong to the caller on the way out.
+ */
+public interface Rows {
+  byte @Nullable [] get(byte[] key);
+
+  void put(byte[] key, byte[] value);
+
+  /** Removes a row, if it is there. */
+  void delete(byte[] key);
+
+  /** Visits the rows with {@code from <= key <= to}, lowest first. */
+  void ascend(byte[] from, byte[] to, Visitor visitor);
+
+  /** Visits the rows with {@code from <= key <= to}, highest first. */
+  void descend(byte[] from, byte[] to, Visitor visitor);
+
+  /** A key that sorts as the number does, for numbers that are not negative. */
+  static byte[] key(long number) {
+    return java.nio.ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+  }
+
+  /** The number that {@link #key} encoded. */
+  static long number(byte[] key) {
+    return java.nio.ByteBuffer.wrap(key).getLong();
+  }
+
+  /** Sees rows in order. It must not change the store. */
+  @FunctionalInterface
+  interface Visitor {
+    /** Returns whether to go on. */
+    boolean visit(byte[] key, byte[] value);
+  }
+}

@@ -1,0 +1,12 @@
+package dev.understudy.api;
+
+/**
+ * A partition's ordered key-value state, which the framework keeps, checkpoints and copies. It is
+ * divided into groups, usually one for each user or account, and each group holds ordered rows.
+ *
+ * <p>Use it only inside a service method. Only a write method may change it.
+ */
+public interface Store {
+  /** The rows of one group, valid until the method returns. An unused group has no rows. */
+  Rows rows(String group);
+}

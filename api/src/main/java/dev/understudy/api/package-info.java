@@ -1,0 +1,5 @@
+/** What a service author compiles against. */
+@NullMarked
+package dev.understudy.api;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,22 @@
+package dev.understudy.env;
+
+/** One end of a connection. */
+public interface Connection {
+  /** Copies and queues a frame. Does nothing once closed. */
+  void send(byte[] frame, int length);
+
+  /** Makes the emulator charge the link for this many more bytes ahead of the next frame. */
+  default void sendBallast(long bytes) {}
+
+  /** Bytes queued here that the other end's transport has not taken yet. */
+  long backlogBytes();
+
+  /** Stops or resumes delivery to the receiver, which makes the sender's backlog grow. */
+  void setReading(boolean reading);
+
+  /** What the other end has proved it may do. Known from its first frame on. */
+  Rights rights();
+
+  /** Closes after a best effort to deliver what was sent. The receiver hears nothing more. */
+  void close();
+}

@@ -1,0 +1,36 @@
+package dev.understudy.env;
+
+import java.util.TreeMap;
+
+/**
+ * One flat directory. Nothing survives a power loss until it is synced: a file's bytes by {@link
+ * DiskFile#sync}, and its creation, renaming or deletion by {@link #syncDirectory}.
+ *
+ * <p>Operations in one {@link Lane} run, and complete, in the order given. Those on the directory
+ * run in the lane that they name.
+ */
+public interface Disk {
+  /** The files as they were at start-up, by name, with their lengths. */
+  TreeMap<String, Long> filesAtStart();
+
+  /** Opens a file, creating it if it is absent. A failure surfaces in its first operation. */
+  DiskFile open(String name, Lane lane);
+
+  /** Renames atomically, replacing any file of the new name. Open handles stay valid. */
+  void rename(String from, String to, Lane lane, Completion done);
+
+  void delete(String name, Lane lane, Completion done);
+
+  void syncDirectory(Lane lane, Completion done);
+
+  /** Makes the emulator charge the disk for moving this many bytes of modelled state. */
+  default void moveBallast(long bytes, Completion done) {
+    throw new UnsupportedOperationException("only the emulator models ballast");
+  }
+
+  /** Keeps bulk work from queueing ahead of the syncs that writers wait for. */
+  enum Lane {
+    LOG,
+    BULK
+  }
+}

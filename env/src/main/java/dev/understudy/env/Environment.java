@@ -1,0 +1,72 @@
+package dev.understudy.env;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything that protocol code may ask of the world. One environment drives one single-threaded
+ * loop: every callback runs on that loop, and never from inside the call that registered it. An
+ * exception that escapes a callback stops the process.
+ */
+public interface Environment {
+  /** Monotonic time in nanoseconds, read afresh on each call. It is always positive. */
+  long nanos();
+
+  /** Wall time in milliseconds since 1970, which may jump either way. */
+  long wallMillis();
+
+  /** This loop's random stream. */
+  RandomGenerator random();
+
+  /** Runs a task once, no sooner than the delay. */
+  Timer schedule(long delayNanos, Runnable task);
+
+  /**
+   * Runs a task after the events that are ready now, before the loop waits again. This is how work
+   * is batched without a timer. Tasks run in order, including those that such a task adds.
+   */
+  void atEndOfTurn(Runnable task);
+
+  /**
+   * Runs work that may block on this loop's one worker, in order, and hands its result to the loop.
+   * The work must touch nothing that the loop uses meanwhile.
+   */
+  <T> void offload(Supplier<T> work, Consumer<T> then);
+
+  Network network();
+
+  Disk disk();
+
+  /**
+   * Whether to take a legal but unusual branch, such as a tiny batch. The emulator decides from the
+   * seed and reports names that never came true; a real process always says no.
+   */
+  default boolean rarely(String branch) {
+    return false;
+  }
+
+  /** Notes that a rare branch ran, for the emulator's coverage report. */
+  default void reached(String branch) {}
+
+  /** Tells the operator of an infrequent event. */
+  void log(Level level, String message);
+
+  /** Whether {@link #trace} is recorded, so that callers can skip building its text. */
+  default boolean tracing() {
+    return false;
+  }
+
+  /** Adds a line to the emulator's readable trace. The partition is -1 if there is none. */
+  default void trace(int partition, String event) {}
+
+  /** Stops the whole process at once, with an error that the operator can act on. */
+  void halt(String reason);
+
+  /** How much an operator should care. */
+  enum Level {
+    INFO,
+    WARN,
+    ALARM
+  }
+}

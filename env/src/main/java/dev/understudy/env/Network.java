@@ -1,0 +1,18 @@
+package dev.understudy.env;
+
+import java.util.function.Function;
+
+/** Ordered connections that carry whole frames and can break or go silent, as TCP does. */
+public interface Network {
+  /** No frame may be longer. A connection that brings a longer one is closed. */
+  int MAX_FRAME_BYTES = 8 << 20;
+
+  /** Accepts connections at this loop's address, asking for a receiver for each. */
+  void listen(Function<Connection, Receiver> acceptor);
+
+  /**
+   * Dials. Frames may be sent at once and wait for the connection. A silent host gives no sign, so
+   * the caller needs its own time-out.
+   */
+  Connection connect(Address address, Receiver receiver);
+}

@@ -1,0 +1,14 @@
+package dev.understudy.env;
+
+/** Hears from one connection. */
+public interface Receiver {
+  /** A whole frame. The bytes are valid only during the call. */
+  void onFrame(byte[] bytes, int offset, int length);
+
+  /**
+   * The connection ended, or could not be made. Called at most once.
+   *
+   * @param refused whether the host answered that nothing listens at the address
+   */
+  void onClosed(boolean refused, String reason);
+}

@@ -1,0 +1,69 @@
+package dev.understudy.log;
+
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.Member;
+import java.util.List;
+
+/** A node's log, recovered and synced, with one group sync for all partitions at a time. */
+public interface NodeLog {
+  /** This node, its disk and this boot, which is already durable. */
+  Member self();
+
+  /** The cluster that the directory belongs to, or 0 if it has joined none yet. */
+  long cluster();
+
+  /** Ties the directory to a cluster, durably. */
+  void join(long cluster, Runnable done);
+
+  /** The partitions that have a log here, in ascending order. */
+  List<Integer> partitions();
+
+  /** A partition's log: empty, with the base (0, 0), if there was none. It costs no disk write. */
+  PartitionLog partition(int partition);
+
+  /** Forgets a partition's log. */
+  void remove(int partition);
+
+  /** The synced position now. */
+  Mark mark();
+
+  /** Where each of the latest earlier boots ended, as this disk has it, oldest first. */
+  List<Mark> earlierBoots();
+
+  /**
+   * Whether recovery lost data that it could not trace to partitions, so that any may lack some.
+   */
+  boolean lostUnknownPartitions();
+
+  /** The marks of other nodes that were last saved. */
+  List<Mark> witnessed();
+
+  /** Replaces the saved marks of other nodes. It does not move this node's own mark. */
+  void witness(List<Mark> marks);
+
+  /** For how long the oldest unsynced change has waited; it keeps growing while the disk fails. */
+  long stalledNanos();
+
+  /** A moving average of the time that a sync takes. */
+  long syncNanos();
+
+  /** Bytes that wait for a sync. */
+  long unsyncedBytes();
+
+  /** Bytes in all segments. */
+  long sizeBytes();
+
+  void listen(Listener listener);
+
+  /** Hears from the log. */
+  interface Listener {
+    /** A sync made a change to this partition's log durable. */
+    void onDurable(int partition);
+
+    /** The partition holds too much of the old log, and should make its state durable. */
+    void onCheckpointWanted(int partition);
+
+    /** A read found stored entries damaged. The log has been cut back and flagged. */
+    void onDamaged(int partition);
+  }
+}

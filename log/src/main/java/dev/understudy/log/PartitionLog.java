@@ -1,0 +1,69 @@
+package dev.understudy.log;
+
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.LogSummary;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's part of the shared log. Changes are visible at once, and become durable in order
+ * with the next group sync. A crash keeps a prefix of the changes.
+ */
+public interface PartitionLog {
+  /** The last position that is no longer held. It rises when old segments are dropped. */
+  long baseIndex();
+
+  long lastIndex();
+
+  /** The term at an index from the base through the last. */
+  long termAt(long index);
+
+  LogSummary summary();
+
+  /**
+   * The highest index through which a crash now would leave this very log, or -1 while a reset is
+   * not yet durable. A truncation lowers it at once.
+   */
+  long durableIndex();
+
+  /** Adds the entry that follows the last. */
+  void append(Entry entry);
+
+  /** Drops the entries after an index, which is at least the base. */
+  void truncateAfter(long index);
+
+  /** Drops everything, and goes on from a new base. */
+  void reset(long baseIndex, long baseTerm);
+
+  /** The entry, if it is in memory. Those not yet durable always are. */
+  @Nullable Entry cached(long index);
+
+  /** Says that entries through this index need not stay in memory. */
+  void uncacheThrough(long index);
+
+  /**
+   * Reads consecutive entries from an index above the base: at least one, and about that many
+   * bytes. The answer comes in a later callback. It is empty if the first entry was trimmed,
+   * truncated or found damaged meanwhile, and never holds an entry that is no longer in this log.
+   */
+  void read(long fromIndex, int maxBytes, Consumer<List<Entry>> then);
+
+  /** Says that the applied state is durable through this index, so the base may rise to it. */
+  void checkpointed(long index);
+
+  /**
+   * Asks to keep the entries after this index for an absent member. It is honoured until the log
+   * reaches its size limit. {@link Long#MAX_VALUE} withdraws the request.
+   */
+  void retainAfter(long index);
+
+  /**
+   * Whether entries that were once durable may be missing. What remains is still a true prefix. The
+   * flag survives restarts until it is cleared.
+   */
+  boolean isDamaged();
+
+  /** Sets or clears the flag, durably with the next sync. */
+  void setDamaged(boolean damaged);
+}

@@ -1,0 +1,5 @@
+/** Replication, leases and reconfiguration. */
+@NullMarked
+package dev.understudy.node;
+
+import org.jspecify.annotations.NullMarked;

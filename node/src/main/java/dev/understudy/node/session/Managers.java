@@ -1,0 +1,81 @@
+package dev.understudy.node.session;
+
+import dev.understudy.env.Address;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.Suspicion;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A node's side of its conversation with the managers. It finds the leader and retries. */
+public interface Managers {
+  /** Replaces the node's complaints. They are repeated until they are replaced. */
+  void suspect(List<Suspicion> suspicions);
+
+  /** Repeats a proposal until it is withdrawn or replaced by another for its partition. */
+  void propose(Proposal proposal);
+
+  void withdraw(int partition);
+
+  /** Passes on a mark of an earlier boot of a peer that has restarted. */
+  void testify(Mark mark);
+
+  /** Reports that this node's copy of a partition has been found damaged while running. */
+  void reportDamage(int partition);
+
+  /** Reports that the managers sent an older configuration than this one, which the node holds. */
+  void reportNewer(Config held);
+
+  /** Asks for the node's roles to be handed over, and calls back once it may stop unnoticed. */
+  void leave(Runnable mayStop);
+
+  /** Where a node listens, if the managers have said. They say so for all in a configuration. */
+  @Nullable Address addressOf(int node);
+
+  /** Remembers an address that a peer passed on, unless one is known. */
+  void learnAddress(NodeAddress address);
+
+  /** The node, as the conversation needs it. */
+  interface Listener {
+    /** The partitions with data on this disk, ascending. */
+    List<Integer> heldPartitions();
+
+    /** Those of them that may have lost entries or state. */
+    List<Integer> damagedPartitions();
+
+    /**
+     * The managers have committed this boot. Until then the node follows nobody, since its disk may
+     * be old. Called once, with every partition that is held here or names this node.
+     *
+     * @param version no configuration of this node at or below it is missing from the list
+     */
+    void onRegistered(long version, int partitions, List<Config> configs);
+
+    /** The schema that every node can run. Called before {@link #onRegistered}, and on a change. */
+    void onSchema(byte[] enabledSchema);
+
+    /** Committed configurations, including those that no longer name this node. */
+    void onConfigs(List<Config> configs);
+
+    Vitals vitals();
+  }
+
+  /**
+   * What a node says of itself in a status report.
+   *
+   * @param diskStopped whether its log or store has stopped, so that it should lose its roles
+   * @param notServing partitions that it leads but does not serve yet
+   * @param requests requests taken since it started
+   * @param busiest the partitions that took most requests since the last call
+   * @param diverged partitions whose committed log here conflicts with the primary's
+   */
+  record Vitals(
+      boolean diskStopped,
+      List<Integer> notServing,
+      long requests,
+      List<PartitionLoad> busiest,
+      List<Integer> diverged) {}
+}

@@ -1,0 +1,96 @@
+package dev.understudy.protocol;
+
+import dev.understudy.protocol.wire.AboutPartition;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Family;
+import dev.understudy.protocol.wire.Records;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What clients and nodes say to each other. A tag is the client's, and comes back unchanged. */
+public sealed interface CallMessage {
+  /** The outcome of one attempt. */
+  enum Status {
+    /** The body is the service's result. */
+    OK,
+    /**
+     * This attempt had no effect, as the node is not the primary. A {@link Located} came first if
+     * it knows better.
+     */
+    NOT_PRIMARY,
+    /** This attempt had no effect. Try again after a pause. */
+    OVERLOADED,
+    /** This attempt had no effect and none will. The body says why, in UTF-8. */
+    INVALID,
+    /** The primary lost its role, so this attempt may or may not take effect. Try again. */
+    UNCERTAIN,
+    /** The id is too old to be checked. It was not applied now, but may have been earlier. */
+    EXPIRED;
+
+    private static final Status[] ALL = values();
+  }
+
+  /** A read or a write. With {@code relay}, a node that is not the primary passes it on. */
+  sealed interface Request extends CallMessage, AboutPartition {
+    long tag();
+
+    boolean relay();
+  }
+
+  record WriteRequest(long tag, int partition, boolean relay, Write write) implements Request {}
+
+  record ReadRequest(long tag, int partition, boolean relay, byte[] command) implements Request {
+    @Override
+    public String toString() {
+      return "ReadRequest[tag=" + tag + ", partition=" + partition + "]";
+    }
+  }
+
+  record Response(long tag, Status status, byte[] body) implements CallMessage {
+    @Override
+    public String toString() {
+      return "Response[tag=" + tag + ", " + status + ", " + body.length + " bytes]";
+    }
+  }
+
+  /**
+   * Asks a replica for a route newer than that version. It answers with {@link Located} as soon as
+   * it has one, or after a second with what it has.
+   */
+  record Locate(int partition, long knownVersion) implements CallMessage, AboutPartition {}
+
+  /** The route is null if the node knows nothing of the partition. */
+  record Located(int partition, @Nullable Route route, List<NodeAddress> addresses)
+      implements CallMessage, AboutPartition {}
+
+  /** Asks for a {@link Pong}, which tells a slow node from a silent one. */
+  record Ping() implements CallMessage {}
+
+  record Pong(long clusterWallMillis) implements CallMessage {}
+
+  Codec<CallMessage> CODEC =
+      new Family<CallMessage>()
+          .with(
+              WriteRequest.class,
+              (m, out) -> m.write.encode(out.putVar(m.tag).putVar(m.partition).putBoolean(m.relay)),
+              in ->
+                  new WriteRequest(in.getVar(), in.getVarInt(), in.getBoolean(), Write.decode(in)))
+          .with(
+              Response.class,
+              (m, out) -> out.putVar(m.tag).putByte(m.status.ordinal()).putBytes(m.body),
+              in ->
+                  new Response(
+                      in.getVar(), Records.choose(Status.ALL, in.getByte()), in.getBytes()))
+          .with(
+              ReadRequest.class,
+              (m, out) ->
+                  out.putVar(m.tag).putVar(m.partition).putBoolean(m.relay).putBytes(m.command),
+              in -> new ReadRequest(in.getVar(), in.getVarInt(), in.getBoolean(), in.getBytes()))
+          .with(Locate.class)
+          .with(Located.class)
+          .with(Ping.class, (m, out) -> {}, in -> new Ping())
+          .with(
+              Pong.class,
+              (m, out) -> out.putLong(m.clusterWallMillis),
+              in -> new Pong(in.getLong()));
+}

@@ -1,0 +1,89 @@
+package dev.understudy.protocol;
+
+import dev.understudy.protocol.wire.AboutPartition;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who holds one partition. Only the managers make configurations.
+ *
+ * @param version grows with each change, across all partitions: the Raft term, then the Raft index
+ * @param term the version that appointed the primary
+ * @param primary the life that was appointed, or {@link Member#NOBODY}. One that is not among the
+ *     members is an heir taking over from the stand-in: it serves only once it has been admitted.
+ * @param members those that hold every committed write, the primary included. Never empty.
+ * @param standIn named exactly when one member is left and another node is alive
+ * @param learners those that the primary should bring up to date and propose
+ * @param formers dropped members, which keep their data until the partition is whole again
+ * @param released whether the previous primary gave up its leases, so that no grace is owed
+ * @param successor a member to which the primary should hand over, or {@link NodeIds#NONE}
+ * @param alone whether one member may commit with no stand-in
+ * @param forcedAt the version at which an operator last accepted a loss of writes, or 0
+ */
+public record Config(
+    int partition,
+    long version,
+    long term,
+    Member primary,
+    List<Member> members,
+    @Nullable StandIn standIn,
+    List<Learner> learners,
+    List<Member> formers,
+    boolean released,
+    int successor,
+    boolean alone,
+    long forcedAt)
+    implements AboutPartition {
+
+  /** A node that logs every new write beside the last member, while it copies the older state. */
+  public record StandIn(Member member, Cover cover) {}
+
+  /** What a stand-in's log is good for if the last member is lost. */
+  public enum Cover {
+    /** Named as the last backups were dropped: enough together with one of those. */
+    FRESH,
+    /** Named later: it counts for nothing yet, and no write commits. */
+    PENDING,
+    /** It holds everything after its base: enough with any former member that has the base. */
+    READY
+  }
+
+  /** A member to be. It takes any full copy from the source if it can, or else from any member. */
+  public record Learner(int node, long disk, int source) {}
+
+  /** The member on that node, if there is one. */
+  public @Nullable Member member(int node) {
+    for (Member member : members) {
+      if (member.node() == node) {
+        return member;
+      }
+    }
+    return null;
+  }
+
+  /** Every node that the configuration names in any role, each once. */
+  public List<Integer> nodes() {
+    Set<Integer> nodes = new LinkedHashSet<>();
+    members.forEach(member -> nodes.add(member.node()));
+    if (standIn != null) {
+      nodes.add(standIn.member().node());
+    }
+    learners.forEach(learner -> nodes.add(learner.node()));
+    formers.forEach(former -> nodes.add(former.node()));
+    return List.copyOf(nodes);
+  }
+
+  /** What a client needs of this configuration. */
+  public Route route() {
+    List<Integer> replicas = new ArrayList<>();
+    members.forEach(member -> replicas.add(member.node()));
+    if (standIn != null) {
+      replicas.add(standIn.member().node());
+    }
+    replicas.remove((Integer) primary.node());
+    return new Route(version, primary.node(), replicas);
+  }
+}

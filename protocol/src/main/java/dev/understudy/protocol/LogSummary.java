@@ -1,0 +1,54 @@
+package dev.understudy.protocol;
+
+import java.util.List;
+
+/**
+ * The term of every position in a log, from its base to its end. The base is the last position that
+ * is no longer held; it is always committed. An untouched log has the base (0, 0).
+ *
+ * @param runs the first starts at the base, and each other where the term changes
+ */
+public record LogSummary(List<Run> runs, long lastIndex) {
+  /** Positions of one term. */
+  public record Run(long firstIndex, long term) {}
+
+  public LogSummary {
+    if (runs.isEmpty()) {
+      throw new IllegalArgumentException("a log always has a base");
+    }
+  }
+
+  public long baseIndex() {
+    return runs.get(0).firstIndex();
+  }
+
+  public long lastTerm() {
+    return runs.get(runs.size() - 1).term();
+  }
+
+  /** Whether this log ends in a later term, or later in the same term. */
+  public boolean isBetterThan(LogSummary other) {
+    return lastTerm() != other.lastTerm()
+        ? lastTerm() > other.lastTerm()
+        : lastIndex > other.lastIndex;
+  }
+
+  /** The highest index at which both logs are known to agree, or -1 if there is none. */
+  public long commonIndex(LogSummary other) {
+    for (int mine = runs.size() - 1; mine >= 0; mine--) {
+      for (int theirs = other.runs.size() - 1; theirs >= 0; theirs--) {
+        Run left = runs.get(mine);
+        Run right = other.runs.get(theirs);
+        long end = Math.min(endOf(mine), other.endOf(theirs));
+        if (left.term() == right.term() && end >= Math.max(left.firstIndex(), right.firstIndex())) {
+          return end;
+        }
+      }
+    }
+    return -1;
+  }
+
+  private long endOf(int run) {
+    return run + 1 < runs.size() ? runs.get(run + 1).firstIndex() - 1 : lastIndex;
+  }
+}

@@ -1,0 +1,38 @@
+package dev.understudy.protocol;
+
+/** Sees what one node or manager does, for checkers and metrics. It must not call back. */
+public interface Observer {
+  Observer NONE = new Observer() {};
+
+  /** A manager applied a committed configuration. Each manager tells of it, also on replay. */
+  default void onConfigured(Config config) {}
+
+  /** The log is durable through this position, whose entry or base has that term. */
+  default void onLogged(int partition, long index, long term) {}
+
+  /** The primary of that term committed through this index. Answers to clients follow. */
+  default void onCommitted(Config config, long index, long entryTerm) {}
+
+  /**
+   * The primary of that term let a read through that will see everything up to the index.
+   *
+   * @param leased true if it relied on leases now; false if the backups answered after the read
+   *     came
+   */
+  default void onRead(int partition, long term, long index, boolean leased) {}
+
+  /** A replica applied an entry. The result is empty for an entry with no write. */
+  default void onApplied(int partition, Entry entry, CallMessage.Status status, byte[] result) {}
+
+  /** The node's role in a partition changed, such as to "serving" or "following". */
+  default void onRole(int partition, long term, String role) {}
+
+  /** The node holds a lease from a peer until this time on its monotonic clock. */
+  default void onLease(int peer, long untilNanos) {}
+
+  /** The node finished receiving a full copy. */
+  default void onCopied(int partition, long bytes) {}
+
+  /** A manager received or sent this many messages, other than Raft's own. */
+  default void onManagerMessages(int count) {}
+}

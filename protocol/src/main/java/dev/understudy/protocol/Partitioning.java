@@ -1,0 +1,23 @@
+package dev.understudy.protocol;
+
+import java.nio.charset.StandardCharsets;
+
+/** Maps keys to partitions. Stored data depends on it, so it never changes. */
+public final class Partitioning {
+  private Partitioning() {}
+
+  public static int partitionOf(String key, int partitions) {
+    byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
+    return partitionOf(bytes, 0, bytes.length, partitions);
+  }
+
+  /** For a key in UTF-8: FNV-1a, then a multiply that spreads similar keys. */
+  public static int partitionOf(byte[] key, int offset, int length, int partitions) {
+    long hash = 0xCBF29CE484222325L;
+    for (int i = offset; i < offset + length; i++) {
+      hash = (hash ^ (key[i] & 0xFF)) * 0x100000001B3L;
+    }
+    hash = (hash ^ hash >>> 32) * 0x9E3779B97F4A7C15L;
+    return (int) ((hash >>> 32) * partitions >>> 32);
+  }
+}

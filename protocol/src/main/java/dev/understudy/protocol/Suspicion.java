@@ -1,0 +1,18 @@
+package dev.understudy.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/** One node's complaint about another, with the last mark that it heard from it, if any. */
+public record Suspicion(int suspect, Reason reason, @Nullable Mark mark) {
+  /** What the complaining node saw. */
+  public enum Reason {
+    /** Nothing listens at its address. */
+    DEAD,
+    /** Nothing has come from it. */
+    SILENT,
+    /** It speaks, but renews no lease or acknowledges no write. */
+    STALLED,
+    /** It says that its own disk has stopped. */
+    DISK_STOPPED
+  }
+}

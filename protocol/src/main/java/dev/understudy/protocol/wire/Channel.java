@@ -1,0 +1,178 @@
+package dev.understudy.protocol.wire;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Connection;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Receiver;
+import org.jspecify.annotations.Nullable;
+
+/** A connection that carries messages of one family. A turn's messages share a frame. */
+public final class Channel<M> {
+  /** A frame this long goes out without waiting for the end of the turn. */
+  static final int FULL_BYTES = 64 << 10;
+
+  private final Switchboard switchboard;
+  private final Codec<M> codec;
+  private final Handler<M> handler;
+  private @Nullable Connection connection;
+  private @Nullable Encoder buffer;
+  private boolean greeted;
+
+  /** Hears from one channel. After {@link Channel#close} it hears nothing. */
+  public interface Handler<M> {
+    /** The other side's greeting was accepted. Comes before any message. */
+    default void onOpen(Channel<M> channel, Hello hello) {}
+
+    void onMessage(Channel<M> channel, M message);
+
+    /** The channel ended, other than by {@link Channel#close}. */
+    void onClosed(Channel<M> channel, Ending ending, String reason);
+  }
+
+  /** How a channel ended. */
+  public enum Ending {
+    /** Nothing listens at the address. */
+    REFUSED,
+    /** One side would not accept the other's greeting, so trying again is unlikely to help. */
+    REJECTED,
+    BROKEN
+  }
+
+  Channel(Switchboard switchboard, Codec<M> codec, Handler<M> handler) {
+    this.switchboard = switchboard;
+    this.codec = codec;
+    this.handler = handler;
+  }
+
+  void dial(Address address, Hello.Purpose purpose) {
+    connection = switchboard.env.network().connect(address, new Frames());
+    switchboard.greet(connection, purpose, "");
+  }
+
+  Receiver adopt(Connection accepted, Hello hello) {
+    connection = accepted;
+    greeted = true;
+    handler.onOpen(this, hello);
+    return new Frames();
+  }
+
+  /** Queues a message for the end of this turn. Does nothing once closed. */
+  public void send(M message) {
+    if (connection == null) {
+      return;
+    }
+    if (buffer == null) {
+      buffer = switchboard.borrowBuffer(this);
+    }
+    codec.encode(message, buffer);
+    if (switchboard.env.tracing()) {
+      switchboard.env.trace(partitionOf(message), "send " + message);
+    }
+    if (buffer.length() >= FULL_BYTES) {
+      flush();
+    }
+  }
+
+  /** Sends what is queued now. */
+  public void flush() {
+    Encoder full = buffer;
+    if (full != null) {
+      buffer = null;
+      if (connection != null) {
+        connection.send(full.array(), full.length());
+      }
+      switchboard.returnBuffer(full);
+    }
+  }
+
+  /** See {@link Connection#sendBallast}. */
+  public void sendBallast(long bytes) {
+    if (connection != null) {
+      connection.sendBallast(bytes);
+    }
+  }
+
+  /** See {@link Connection#setReading}. */
+  public void setReading(boolean reading) {
+    if (connection != null) {
+      connection.setReading(reading);
+    }
+  }
+
+  /** See {@link Connection#backlogBytes}. */
+  public long backlogBytes() {
+    return connection == null ? 0 : connection.backlogBytes();
+  }
+
+  /** Whether greetings have been exchanged and the channel has not ended. */
+  public boolean isOpen() {
+    return greeted && connection != null;
+  }
+
+  public void close() {
+    flush();
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+  }
+
+  private static int partitionOf(Object message) {
+    return message instanceof AboutPartition about ? about.partition() : -1;
+  }
+
+  private void end(Ending ending, String reason) {
+    if (connection != null) {
+      close();
+      handler.onClosed(this, ending, reason);
+    }
+  }
+
+  private final class Frames implements Receiver {
+    @Override
+    public void onFrame(byte[] bytes, int offset, int length) {
+      Decoder in = new Decoder(bytes, offset, length);
+      if (!greeted) {
+        onGreeting(in);
+        return;
+      }
+      while (connection != null && in.remaining() > 0) {
+        M message;
+        try {
+          message = codec.decode(in);
+        } catch (MalformedException bad) {
+          String reason = "malformed message: " + bad.getMessage();
+          switchboard.env.log(Environment.Level.WARN, "closed a connection: " + reason);
+          end(Ending.BROKEN, reason);
+          return;
+        }
+        if (switchboard.env.tracing()) {
+          switchboard.env.trace(partitionOf(message), "receive " + message);
+        }
+        handler.onMessage(Channel.this, message);
+      }
+    }
+
+    private void onGreeting(Decoder in) {
+      Hello hello;
+      try {
+        hello = Hello.CODEC.decode(in);
+      } catch (MalformedException bad) {
+        end(Ending.REJECTED, String.valueOf(bad.getMessage()));
+        return;
+      }
+      String objection = switchboard.objection(hello);
+      if (objection.isEmpty()) {
+        greeted = true;
+        handler.onOpen(Channel.this, hello);
+      } else {
+        end(Ending.REJECTED, objection);
+      }
+    }
+
+    @Override
+    public void onClosed(boolean refused, String reason) {
+      end(refused ? Ending.REFUSED : Ending.BROKEN, reason);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.understudy.protocol.wire;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Reads what an {@link Encoder} wrote. Bad input throws {@link MalformedException}, and never makes
+ * it allocate more than the input's size.
+ */
+public final class Decoder {
+  private final byte[] bytes;
+  private final int end;
+  private int position;
+
+  public Decoder(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public Decoder(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    this.position = offset;
+    this.end = offset + length;
+  }
+
+  /** An unsigned byte. */
+  public int getByte() {
+    return bytes[skip(1)] & 0xFF;
+  }
+
+  public boolean getBoolean() {
+    return getByte() != 0;
+  }
+
+  public int getInt() {
+    return (int) Encoder.INT.get(bytes, skip(4));
+  }
+
+  public long getLong() {
+    return (long) Encoder.LONG.get(bytes, skip(8));
+  }
+
+  public long getVar() {
+    long value = 0;
+    for (int shift = 0; shift < 64; shift += 7) {
+      int next = getByte();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedException("a number runs past 64 bits");
+  }
+
+  /** A variable-length value from 0 to {@link Integer#MAX_VALUE}. */
+  public int getVarInt() {
+    long value = getVar();
+    if (value < 0 || value > Integer.MAX_VALUE) {
+      throw new MalformedException(value + " is out of range");
+    }
+    return (int) value;
+  }
+
+  public long getSigned() {
+    long value = getVar();
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  /** The number of items that follow, each of which takes at least a byte. */
+  public int getCount() {
+    int count = getVarInt();
+    if (count > remaining()) {
+      throw new MalformedException(count + " items cannot fit in " + remaining() + " bytes");
+    }
+    return count;
+  }
+
+  public byte[] getBytes() {
+    int from = skip(getCount());
+    return Arrays.copyOfRange(bytes, from, position);
+  }
+
+  public String getString() {
+    int from = skip(getCount());
+    return new String(bytes, from, position - from, StandardCharsets.UTF_8);
+  }
+
+  /** Passes over bytes, and returns the position of the first. */
+  public int skip(int count) {
+    if (count < 0 || count > end - position) {
+      throw new MalformedException("the input ends early");
+    }
+    position += count;
+    return position - count;
+  }
+
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
+    return end - position;
+  }
+}

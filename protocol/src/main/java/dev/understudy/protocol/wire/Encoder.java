@@ -1,0 +1,109 @@
+package dev.understudy.protocol.wire;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A growing buffer of little-endian and variable-length values. */
+public final class Encoder {
+  static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private byte[] bytes;
+  private int length;
+
+  public Encoder(int capacity) {
+    bytes = new byte[capacity];
+  }
+
+  public Encoder putByte(int value) {
+    reserve(1);
+    bytes[length++] = (byte) value;
+    return this;
+  }
+
+  public Encoder putBoolean(boolean value) {
+    return putByte(value ? 1 : 0);
+  }
+
+  public Encoder putInt(int value) {
+    reserve(4);
+    INT.set(bytes, length, value);
+    length += 4;
+    return this;
+  }
+
+  /** Overwrites four bytes written earlier, such as a length or a checksum. */
+  public void setInt(int position, int value) {
+    INT.set(bytes, position, value);
+  }
+
+  public Encoder putLong(long value) {
+    reserve(8);
+    LONG.set(bytes, length, value);
+    length += 8;
+    return this;
+  }
+
+  /** Seven bits a byte: short for small values that are not negative. */
+  public Encoder putVar(long value) {
+    reserve(10);
+    long rest = value;
+    int at = length;
+    while ((rest & ~0x7FL) != 0) {
+      bytes[at++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    bytes[at] = (byte) rest;
+    length = at + 1;
+    return this;
+  }
+
+  /** Short for small values of either sign. */
+  public Encoder putSigned(long value) {
+    return putVar((value << 1) ^ (value >> 63));
+  }
+
+  /** The length, then the bytes. */
+  public Encoder putBytes(byte[] value) {
+    return putVar(value.length).putRaw(value, 0, value.length);
+  }
+
+  public Encoder putString(String value) {
+    return putBytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public Encoder putRaw(byte[] value, int offset, int count) {
+    reserve(count);
+    System.arraycopy(value, offset, bytes, length, count);
+    length += count;
+    return this;
+  }
+
+  /** The backing array, valid up to {@link #length} until the next put. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  public int length() {
+    return length;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(bytes, length);
+  }
+
+  public void clear() {
+    length = 0;
+  }
+
+  private void reserve(int count) {
+    if (bytes.length - length < count) {
+      bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, Math.addExact(length, count)));
+    }
+  }
+}

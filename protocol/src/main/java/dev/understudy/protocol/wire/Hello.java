@@ -1,0 +1,61 @@
+package dev.understudy.protocol.wire;
+
+import dev.understudy.env.Rights;
+import dev.understudy.protocol.Member;
+
+/**
+ * The first frame in each direction of every connection.
+ *
+ * @param cluster the cluster's id, or 0 from a side that has yet to learn it
+ * @param sender the node or manager that speaks; {@link Member#NOBODY} from a client
+ * @param refusal why the accepting side will close the connection, or empty
+ */
+public record Hello(long cluster, Purpose purpose, Member sender, String refusal) {
+  /** The version of every wire format. */
+  public static final int PROTOCOL_VERSION = 1;
+
+  private static final int MAGIC = 0x59445355;
+  private static final Codec<Hello> BODY = Records.codec(Hello.class);
+
+  static final Codec<Hello> CODEC =
+      Codec.of(
+          (hello, out) -> BODY.encode(hello, out.putInt(MAGIC).putInt(PROTOCOL_VERSION)),
+          in -> {
+            if (in.getInt() != MAGIC) {
+              throw new MalformedException("the other side does not speak Understudy's protocol");
+            }
+            int version = in.getInt();
+            if (version != PROTOCOL_VERSION) {
+              throw new MalformedException(
+                  "protocol version " + version + " cannot talk to version " + PROTOCOL_VERSION);
+            }
+            return BODY.decode(in);
+          });
+
+  /** Which family of messages a connection carries. */
+  public enum Purpose {
+    /** From a client to a node. */
+    CALLS,
+    /** From a client to a manager. */
+    ROUTES,
+    /** From an operator to a manager. */
+    OPERATIONS,
+    /** Between nodes. */
+    REPLICATION,
+    /** Between nodes, for state. */
+    COPY,
+    /** From a node to a manager. */
+    REPORTS,
+    /** Between managers. */
+    RAFT;
+
+    boolean isOpenTo(Rights rights) {
+      return rights == Rights.ALL
+          || switch (this) {
+            case CALLS, ROUTES -> true;
+            case OPERATIONS -> rights == Rights.OPERATOR;
+            case REPLICATION, COPY, REPORTS, RAFT -> rights == Rights.SERVER;
+          };
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package dev.understudy.protocol.wire;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives a codec from a record's components, in their order. Components may be int, long, boolean,
+ * String, byte[], enums (by position), records, lists of these, and {@code @Nullable}.
+ */
+public final class Records {
+  private Records() {}
+
+  @SuppressWarnings("unchecked")
+  public static <T> Codec<T> codec(Class<T> type) {
+    return (Codec<T>) forType(type);
+  }
+
+  private static Codec<Object> forType(Type type) {
+    if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
+      return forList(forType(list.getActualTypeArguments()[0]));
+    } else if (type == int.class || type == Integer.class) {
+      return Codec.of((value, out) -> out.putSigned((int) value), in -> (int) in.getSigned());
+    } else if (type == long.class || type == Long.class) {
+      return Codec.of((value, out) -> out.putSigned((long) value), Decoder::getSigned);
+    } else if (type == boolean.class) {
+      return Codec.of((value, out) -> out.putBoolean((boolean) value), Decoder::getBoolean);
+    } else if (type == String.class) {
+      return Codec.of((value, out) -> out.putString((String) value), Decoder::getString);
+    } else if (type == byte[].class) {
+      return Codec.of((value, out) -> out.putBytes((byte[]) value), Decoder::getBytes);
+    } else if (type instanceof Class<?> named && named.isEnum()) {
+      Object[] constants = named.getEnumConstants();
+      return Codec.of(
+          (value, out) -> out.putVar(Arrays.asList(constants).indexOf(value)),
+          in -> choose(constants, in.getVarInt()));
+    } else if (type instanceof Class<?> named && named.isRecord()) {
+      return new RecordCodec(named);
+    }
+    throw new IllegalArgumentException("no encoding for " + type);
+  }
+
+  /** The choice at a position that came from the input. */
+  public static <T> T choose(T[] choices, int position) {
+    if (position >= choices.length) {
+      throw new MalformedException("unknown choice " + position);
+    }
+    return choices[position];
+  }
+
+  private static Codec<Object> forList(Codec<Object> item) {
+    return Codec.of(
+        (value, out) -> {
+          List<?> items = (List<?>) value;
+          out.putVar(items.size());
+          items.forEach(each -> item.encode(each, out));
+        },
+        in -> {
+          List<Object> items = new ArrayList<>();
+          for (int left = in.getCount(); left > 0; left--) {
+            items.add(item.decode(in));
+          }
+          return List.copyOf(items);
+        });
+  }
+
+  private record Field(Method accessor, Codec<Object> codec, boolean nullable) {}
+
+  private static final class RecordCodec implements Codec<Object> {
+    private final List<Field> fields = new ArrayList<>();
+    private final Constructor<?> constructor;
+
+    RecordCodec(Class<?> type) {
+      List<Class<?>> types = new ArrayList<>();
+      for (RecordComponent component : type.getRecordComponents()) {
+        Method accessor = component.getAccessor();
+        accessor.setAccessible(true);
+        boolean nullable = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
+        fields.add(new Field(accessor, forType(component.getGenericType()), nullable));
+        types.add(component.getType());
+      }
+      try {
+        constructor = type.getDeclaredConstructor(types.toArray(new Class<?>[0]));
+        constructor.setAccessible(true);
+      } catch (NoSuchMethodException impossible) {
+        throw new IllegalStateException(impossible);
+      }
+    }
+
+    @Override
+    public void encode(Object record, Encoder out) {
+      try {
+        for (Field field : fields) {
+          Object value = field.accessor.invoke(record);
+          if (field.nullable) {
+            out.putBoolean(value != null);
+          }
+          if (value != null || !field.nullable) {
+            field.codec.encode(Objects.requireNonNull(value), out);
+          }
+        }
+      } catch (ReflectiveOperationException impossible) {
+        throw new IllegalStateException(impossible);
+      }
+    }
+
+    @Override
+    public Object decode(Decoder in) {
+      Object[] values = new Object[fields.size()];
+      for (int i = 0; i < values.length; i++) {
+        Field field = fields.get(i);
+        if (!field.nullable || in.getBoolean()) {
+          values[i] = field.codec.decode(in);
+        }
+      }
+      try {
+        return constructor.newInstance(values);
+      } catch (ReflectiveOperationException invalid) {
+        throw new MalformedException(
+            "invalid " + constructor.getName() + ": " + invalid.getCause());
+      }
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package dev.understudy.protocol.wire;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Connection;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Receiver;
+import dev.understudy.protocol.Member;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Makes one loop's channels, and sends what they have gathered at the end of each turn. */
+public final class Switchboard {
+  private static final int KEPT_BUFFERS = 32;
+
+  final Environment env;
+  private final Map<Hello.Purpose, Consumer<Incoming>> acceptors = new TreeMap<>();
+  private final ArrayDeque<Channel<?>> unflushed = new ArrayDeque<>();
+  private final ArrayDeque<Encoder> spareBuffers = new ArrayDeque<>();
+  private final Runnable flushAll = this::flushAll;
+  private boolean flushDue;
+  private long cluster;
+  private Member self;
+
+  /** The cluster is 0 until it is known. */
+  public Switchboard(Environment env, long cluster, Member self) {
+    this.env = env;
+    this.cluster = cluster;
+    this.self = self;
+  }
+
+  /** Changes what later handshakes say and demand. */
+  public void identify(long newCluster, Member newSelf) {
+    cluster = newCluster;
+    self = newSelf;
+  }
+
+  public long cluster() {
+    return cluster;
+  }
+
+  /** Dials. Messages may be sent at once. */
+  public <M> Channel<M> connect(
+      Address address, Hello.Purpose purpose, Codec<M> codec, Channel.Handler<M> handler) {
+    Channel<M> channel = new Channel<>(this, codec, handler);
+    channel.dial(address, purpose);
+    return channel;
+  }
+
+  /** Accepts connections of one purpose. The handler's {@code onOpen} tells of each. */
+  public <M> void accept(
+      Hello.Purpose purpose, Codec<M> codec, Supplier<Channel.Handler<M>> handlers) {
+    if (acceptors.isEmpty()) {
+      env.network().listen(Incoming::new);
+    }
+    acceptors.put(purpose, incoming -> incoming.become(new Channel<>(this, codec, handlers.get())));
+  }
+
+  void greet(Connection connection, Hello.Purpose purpose, String refusal) {
+    byte[] frame = Hello.CODEC.toBytes(new Hello(cluster, purpose, self, refusal));
+    connection.send(frame, frame.length);
+  }
+
+  /** What is wrong with the other side's greeting, or empty. */
+  String objection(Hello hello) {
+    if (cluster != 0 && hello.cluster() != 0 && hello.cluster() != cluster) {
+      return "cluster %016x cannot talk to cluster %016x".formatted(hello.cluster(), cluster);
+    }
+    return hello.refusal();
+  }
+
+  /** Lends a buffer until the flush, so that an idle channel holds none. */
+  Encoder borrowBuffer(Channel<?> channel) {
+    unflushed.add(channel);
+    if (!flushDue) {
+      flushDue = true;
+      env.atEndOfTurn(flushAll);
+    }
+    Encoder spare = spareBuffers.pollLast();
+    return spare == null ? new Encoder(256) : spare;
+  }
+
+  void returnBuffer(Encoder buffer) {
+    if (spareBuffers.size() < KEPT_BUFFERS && buffer.array().length <= 4 * Channel.FULL_BYTES) {
+      buffer.clear();
+      spareBuffers.add(buffer);
+    }
+  }
+
+  private void flushAll() {
+    for (Channel<?> next = unflushed.poll(); next != null; next = unflushed.poll()) {
+      next.flush();
+    }
+    flushDue = false;
+  }
+
+  /** An accepted connection, whose first frame says what it is for. */
+  private final class Incoming implements Receiver {
+    private final Connection connection;
+    private @Nullable Hello hello;
+    private @Nullable Receiver channel;
+
+    Incoming(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onFrame(byte[] bytes, int offset, int length) {
+      if (channel != null) {
+        channel.onFrame(bytes, offset, length);
+        return;
+      }
+      try {
+        hello = Hello.CODEC.decode(new Decoder(bytes, offset, length));
+      } catch (MalformedException bad) {
+        refuse(Hello.Purpose.CALLS, String.valueOf(bad.getMessage()));
+        return;
+      }
+      Hello.Purpose purpose = hello.purpose();
+      Consumer<Incoming> acceptor = acceptors.get(purpose);
+      if (!objection(hello).isEmpty()) {
+        refuse(purpose, objection(hello));
+      } else if (!purpose.isOpenTo(connection.rights())) {
+        refuse(purpose, "a " + connection.rights() + " certificate may not be used for " + purpose);
+      } else if (acceptor == null) {
+        refuse(purpose, "this process does not serve " + purpose + " (wrong port?)");
+      } else {
+        greet(connection, purpose, "");
+        acceptor.accept(this);
+      }
+    }
+
+    void become(Channel<?> accepted) {
+      channel = accepted.adopt(connection, Objects.requireNonNull(hello));
+    }
+
+    private void refuse(Hello.Purpose purpose, String reason) {
+      env.log(Environment.Level.WARN, "refused a connection: " + reason);
+      greet(connection, purpose, reason);
+      connection.close();
+    }
+
+    @Override
+    public void onClosed(boolean refused, String reason) {
+      if (channel != null) {
+        channel.onClosed(refused, reason);
+      }
+    }
+  }
+}

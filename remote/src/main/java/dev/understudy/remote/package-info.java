@@ -1,0 +1,5 @@
+/** Connects the typed client to a real cluster. */
+@NullMarked
+package dev.understudy.remote;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,26 @@
+package dev.understudy.service;
+
+import dev.understudy.api.Store;
+import org.jspecify.annotations.Nullable;
+
+/** A hosted service, in bytes. It is immutable, so loops can share it. */
+public interface Service {
+  /** Whether the state lives in a {@link Store}. Otherwise it is on the heap. */
+  boolean usesStore();
+
+  /** Makes the empty state machine of one partition. */
+  StateMachine open(Store store);
+
+  /** The encoded description of the methods that this build can run. */
+  byte[] schema();
+
+  /** The check for commands, given the schema that every node of the cluster can run. */
+  Gate gate(byte[] enabledSchema, int partitions);
+
+  /** Keeps commands that some replica could not apply out of the log. */
+  @FunctionalInterface
+  interface Gate {
+    /** Why the command is not acceptable, or null if it is. */
+    @Nullable String objection(byte[] command, boolean write, int partition);
+  }
+}

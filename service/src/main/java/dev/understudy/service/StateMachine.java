@@ -1,0 +1,22 @@
+package dev.understudy.service;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/**
+ * One partition of a service, in bytes. Calls never overlap. An exception from the service is
+ * encoded in the result; only an {@link Error} escapes.
+ */
+public interface StateMachine {
+  /** Applies a write, with the time and random seed that the primary fixed for it. */
+  byte[] write(byte[] command, long wallMillis, long seed);
+
+  byte[] read(byte[] command);
+
+  /** Writes the heap state. State in the store is not part of it. */
+  void save(DataOutput out) throws IOException;
+
+  /** Replaces the heap state of a fresh instance. */
+  void load(DataInput in) throws IOException;
+}

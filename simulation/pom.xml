@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.understudy</groupId>
+    <artifactId>understudy-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>understudy-simulation</artifactId>
+  <description>Whole clusters in the emulator: faults, checkers, exploration.</description>
+
+  <dependencies>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-emulator</artifactId></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-node</artifactId></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-manager</artifactId></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-workload</artifactId></dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,45 @@
+package dev.understudy.state;
+
+import dev.understudy.protocol.CopyProgress;
+import java.util.List;
+
+/**
+ * The applied state of all of a node's partitions. It also serves copies to other nodes.
+ *
+ * <p>Once open, each partition's state agrees with its log. A log that does not hold the position
+ * of the state has been reset to it. State that is damaged, or older than the log's base, does not
+ * exist, and that log is flagged as damaged.
+ */
+public interface NodeState {
+  /** The partitions that have state here, in ascending order. */
+  List<Integer> partitions();
+
+  /** A partition's state. It opens lazily, and is busy until it has. */
+  PartitionState partition(int partition);
+
+  /** Forgets a partition. A later one of that number starts empty. */
+  void remove(int partition);
+
+  /** Whether applying has fallen so far behind that new writes should be refused. */
+  boolean isSaturated();
+
+  /** For how long the oldest piece of work has made no progress. */
+  long stalledNanos();
+
+  /** Reports how long a live write took to commit or sync, which sets the pace of copies. */
+  void observeWriteLatency(long nanos);
+
+  /** The copies that are being received. */
+  List<CopyProgress> copies();
+
+  void listen(Listener listener);
+
+  /** Hears from the state. */
+  interface Listener {
+    /** The partition is no longer busy, or its copy is complete. */
+    void onReady(int partition);
+
+    /** The partition's state was found damaged, and no longer exists. */
+    void onDamaged(int partition);
+  }
+}

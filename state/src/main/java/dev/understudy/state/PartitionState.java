@@ -1,0 +1,57 @@
+package dev.understudy.state;
+
+import dev.understudy.env.Address;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Entry;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's applied state: the service and the remembered request ids. Work runs in the order
+ * given. A callback may run before the call returns, or later.
+ */
+public interface PartitionState {
+  /**
+   * Whether there is state, which then is durable at some index at or above the log's base. A new
+   * partition has the empty state at index 0.
+   */
+  boolean exists();
+
+  /** The index of the last entry given to {@link #apply}, or of the checkpoint or copy. */
+  long appliedIndex();
+
+  /** Whether to wait for {@link NodeState.Listener#onReady} before giving more work. */
+  boolean isBusy();
+
+  /**
+   * Applies the committed entry after {@link #appliedIndex}. A repeated request id gets its first
+   * result, and one that is too old gets {@code EXPIRED}.
+   */
+  void apply(Entry entry, @Nullable Answer answer);
+
+  /** Runs a read after everything given so far. */
+  void read(byte[] command, Answer answer);
+
+  /** Makes the state durable soon, and then tells the log. */
+  void checkpoint();
+
+  /**
+   * Replaces the state, which stops existing at once, with a copy at or after an index. It keeps
+   * trying, and resumes where it can, until it is durable, or is discarded or replaced by another
+   * call. Then {@link NodeState.Listener#onReady} follows. The copy may be ahead of the local log.
+   *
+   * @param sources asked anew for each attempt; the best comes first
+   * @param urgent whether the partition is down to one member
+   */
+  void copy(long minIndex, Supplier<List<Address>> sources, boolean urgent);
+
+  /** Drops the state, and any copy in progress. */
+  void discard();
+
+  /** Takes the outcome of a write or read. */
+  @FunctionalInterface
+  interface Answer {
+    void accept(CallMessage.Status status, byte[] result);
+  }
+}

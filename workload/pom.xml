@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.understudy</groupId>
+    <artifactId>understudy-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>understudy-workload</artifactId>
+  <description>Scenarios, load, reports, histories and their checks.</description>
+
+  <dependencies>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-client</artifactId></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-inbox</artifactId></dependency>
+    <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
+    <dependency><groupId>com.fasterxml.jackson.dataformat</groupId><artifactId>jackson-dataformat-toml</artifactId></dependency>
+    <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-emulator</artifactId><scope>test</scope></dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,5 @@
+/** Scenarios, load, reports, histories and their checks. */
+@NullMarked
+package dev.understudy.workload;
+
+import org.jspecify.annotations.NullMarked;
