@@ -1,0 +1,35 @@
+package dev.understudy.log;
+
+/**
+ * The sizes of a node's log.
+ *
+ * @param segmentBytes the size that segments grow to; a new log starts with far smaller ones
+ * @param tailBytes checkpointed entries stay at least until this much has been logged after them
+ * @param replayBytes about the most that may lie in the log without a checkpoint, which bounds the
+ *     replay after a restart
+ * @param limitBytes beyond this size, entries are no longer kept for absent members
+ * @param cacheBytes the weight of the durable entries that may stay in memory
+ */
+public record LogSettings(
+    int segmentBytes, long tailBytes, long replayBytes, long limitBytes, long cacheBytes) {
+  public static final LogSettings DEFAULTS =
+      new LogSettings(32 << 20, 64L << 20, 512L << 20, 2L << 30, 32L << 20);
+
+  /** So small that a run of seconds rolls, trims, checkpoints and evicts. */
+  public static final LogSettings TINY =
+      new LogSettings(8 << 10, 16 << 10, 64 << 10, 256 << 10, 4 << 10);
+
+  public LogSettings {
+    if (segmentBytes < 1 << 10 || segmentBytes > 256 << 20) {
+      throw new IllegalArgumentException("a log segment must be from 1 KB to 256 MB");
+    }
+    if (tailBytes < 0 || cacheBytes < 0 || replayBytes < segmentBytes) {
+      throw new IllegalArgumentException(
+          "log sizes cannot be negative, and the replay size must be at least one segment");
+    }
+    if (limitBytes < Math.max(tailBytes, replayBytes)) {
+      throw new IllegalArgumentException(
+          "the log's limit must be at least its tail size and its replay size");
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.understudy.state.copy;
+
+import dev.understudy.env.Completion;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a store does for full copies. A snapshot is a sequence of opaque blocks, which the importer
+ * gets exactly as the exporter gave them. Neither side resumes anything: after a break both start
+ * over, and only the bytes that the receiver lacks cross the network. For that to work, equal state
+ * should give equal runs of bytes: a stable order, and no compression.
+ *
+ * <p>A callback may run before the call returns. One call at a time is open on an export or import.
+ */
+public interface Snapshots {
+  /** The size that blocks should have, where the state allows. */
+  int BLOCK_BYTES = 512 << 10;
+
+  /** No block may be longer. */
+  int MAX_BLOCK_BYTES = 7 << 20;
+
+  /** Freezes a partition's state. It gives null if none exists at or after the index just now. */
+  void export(int partition, long minIndex, Consumer<@Nullable Export> then);
+
+  /** Starts over on a partition that awaits a copy. Any earlier import has been abandoned. */
+  Import startImport(int partition, long index, long term);
+
+  /** A frozen state. */
+  interface Export {
+    long index();
+
+    /** The term of the entry at the index. */
+    long term();
+
+    /** About the size of all blocks, without ballast. */
+    long estimatedBytes();
+
+    /** Gives the next block, or null after the last. It fails if the state is damaged or gone. */
+    void next(Consumer<byte @Nullable []> then, Runnable failed);
+
+    /** Lets go of the frozen state, possibly while {@link #next} is at work. */
+    void close();
+  }
+
+  /** A state that is being built, and does not exist until it is finished. */
+  interface Import {
+    /** Takes the next block, and completes when there is room for another. */
+    void add(byte[] block, Completion done);
+
+    /** Makes the state durable and puts it in place. */
+    void finish(Completion done);
+
+    /** Drops what was added, possibly while another call is at work, or after one has failed. */
+    void abandon();
+  }
+}
