@@ -1,0 +1,4 @@
+package dev.understudy.manager.placement;
+
+/** A node, by its id, and the rack of its machine. */
+public record Site(int node, int rack) {}

@@ -1,0 +1,119 @@
+package dev.understudy.workload.scenario;
+
+import java.util.List;
+
+/**
+ * One {@code [[fault]]}. Values that its kind does not use are zero or empty.
+ *
+ * @param forNanos how long until it is undone, or {@link #NEVER}
+ * @param from the other side of a cut
+ * @param toNanos the scenario time to which a disk is rolled back
+ * @param byNanos how far a wall clock jumps
+ */
+public record Fault(
+    long atNanos,
+    Kind kind,
+    List<Target> target,
+    long forNanos,
+    List<Target> from,
+    boolean oneWay,
+    long toNanos,
+    double loss,
+    long delayNanos,
+    long syncNanos,
+    long ppm,
+    long byNanos) {
+  public static final long NEVER = -1;
+
+  /** A fault with no values of its own. The {@code with} methods add them. */
+  public static Fault of(long atNanos, Kind kind, List<Target> target, long forNanos) {
+    return new Fault(atNanos, kind, target, forNanos, List.of(), false, 0, 0, 0, 0, 0, 0);
+  }
+
+  public Fault withTimes(long at, long lasting) {
+    return new Fault(
+        at,
+        kind,
+        target,
+        lasting,
+        from,
+        oneWay,
+        toNanos,
+        loss,
+        delayNanos,
+        syncNanos,
+        ppm,
+        byNanos);
+  }
+
+  public Fault withTarget(List<Target> others) {
+    return new Fault(
+        atNanos,
+        kind,
+        others,
+        forNanos,
+        from,
+        oneWay,
+        toNanos,
+        loss,
+        delayNanos,
+        syncNanos,
+        ppm,
+        byNanos);
+  }
+
+  public Fault withCut(List<Target> otherSide, boolean onlyOneWay) {
+    return new Fault(atNanos, kind, target, forNanos, otherSide, onlyOneWay, 0, 0, 0, 0, 0, 0);
+  }
+
+  public Fault withRollback(long to) {
+    return new Fault(atNanos, kind, target, forNanos, from, false, to, 0, 0, 0, 0, 0);
+  }
+
+  public Fault withNetwork(double lossShare, long delay) {
+    return new Fault(atNanos, kind, target, forNanos, from, false, 0, lossShare, delay, 0, 0, 0);
+  }
+
+  public Fault withSync(long sync) {
+    return new Fault(atNanos, kind, target, forNanos, from, false, 0, 0, 0, sync, 0, 0);
+  }
+
+  public Fault withDrift(long partsPerMillion) {
+    return new Fault(atNanos, kind, target, forNanos, from, false, 0, 0, 0, 0, partsPerMillion, 0);
+  }
+
+  public Fault withJump(long by) {
+    return new Fault(atNanos, kind, target, forNanos, from, false, 0, 0, 0, 0, 0, by);
+  }
+
+  /** The values of {@code do}. */
+  public enum Kind {
+    KILL,
+    POWER_LOSS,
+    RESTART,
+    PAUSE,
+    WIPE,
+    ROLLBACK,
+    ISOLATE,
+    CUT,
+    BAD_NETWORK,
+    SLOW_DISK,
+    STALL_DISK,
+    FULL_DISK,
+    CORRUPT_DISK,
+    CLOCK_DRIFT,
+    CLOCK_JUMP,
+    /** An operator moves everything off the nodes. The undo takes them into use again. */
+    DRAIN,
+    /** The nodes are left out of the first placement, and start only now. */
+    JOIN,
+    /** An operator replaces the manager with one that has an empty disk. */
+    REPLACE_MANAGER;
+
+    /** The name in a scenario file. */
+    @Override
+    public String toString() {
+      return name().toLowerCase(java.util.Locale.ROOT);
+    }
+  }
+}

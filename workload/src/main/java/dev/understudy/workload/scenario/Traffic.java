@@ -1,0 +1,24 @@
+package dev.understudy.workload.scenario;
+
+import java.util.Map;
+
+/**
+ * The {@code [workload]} table.
+ *
+ * @param rate requests a second in all, or 0 in a closed loop
+ * @param inFlight open requests in all, or 0 in an open loop
+ * @param mix weights by operation, in the order written. Empty for the workload's own mix.
+ */
+public record Traffic(
+    int users,
+    double zipf,
+    int clients,
+    double rate,
+    int inFlight,
+    long warmupNanos,
+    long durationNanos,
+    int minBodyBytes,
+    int maxBodyBytes,
+    Map<String, Double> mix,
+    int keep,
+    int preload) {}
