@@ -1,0 +1,71 @@
+package dev.understudy.raft;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.wire.Switchboard;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One manager's part in the Raft group. It owns the environment's disk. */
+public interface Raft {
+  /** What {@link #propose} returns when it has not taken the command. */
+  long REFUSED = 0;
+
+  /** Lets {@link #transferLeadership} choose the voter. */
+  int ANY = -1;
+
+  /** Recovers from the disk and joins the group, accepting {@code RAFT} connections. */
+  static Raft start(
+      Environment env, Switchboard switchboard, RaftOptions options, Replicated state) {
+    throw new UnsupportedOperationException();
+  }
+
+  /**
+   * Appends a command of any size. A turn's commands share one sync.
+   *
+   * @return the index at which it is applied, with the current {@link #term}, unless this manager
+   *     is deposed first; or {@link #REFUSED} if it does not lead, is handing over, or already has
+   *     64 MB uncommitted
+   */
+  long propose(byte[] command);
+
+  /** True from {@link Replicated#onLeading} until leadership is lost. It is not a lease. */
+  boolean isLeader();
+
+  long term();
+
+  /** The manager believed to lead, which may be this one. */
+  @Nullable Seat leader();
+
+  /** The cluster's id, or 0 until this manager has joined one. */
+  long cluster();
+
+  /** The committed membership, in order of id. */
+  List<Seat> seats();
+
+  /** On the leader, whether that manager has answered lately. */
+  boolean isReachable(int id);
+
+  /**
+   * Starts adding a manager, as a learner that is promoted when it has caught up. Safe to repeat.
+   *
+   * @return empty if the change is under way or done (watch {@link #seats}), or else why not
+   */
+  String add(int id, Address address);
+
+  /**
+   * Starts removing a manager, unless that would leave no live majority. Safe to repeat. A leader
+   * asked to remove itself hands over instead, and its successor must be asked.
+   *
+   * @return as for {@link #add}
+   */
+  String remove(int id);
+
+  /**
+   * Starts handing leadership to a voter, or to {@link #ANY}. It ends in {@link
+   * Replicated#onDeposed}, or is given up within a second.
+   *
+   * @return whether there is such a voter to hand over to
+   */
+  boolean transferLeadership(int id);
+}

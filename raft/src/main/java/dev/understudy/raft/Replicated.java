@@ -1,0 +1,40 @@
+package dev.understudy.raft;
+
+import java.util.Iterator;
+
+/**
+ * The state that the managers replicate, and the events that its owner hears of. No method is
+ * called from inside a call to {@link Raft}, and each may call {@link Raft} freely.
+ */
+public interface Replicated {
+  /** Applies a committed command. Indexes rise, with gaps. Every manager sees the same sequence. */
+  void apply(long term, long index, byte[] command);
+
+  /**
+   * Freezes the state as of the last command applied. The chunks are drawn over many turns while
+   * later commands are applied, so this call should only copy references, and {@code next} should
+   * do the encoding, about 100 KB to 1 MB at a time.
+   */
+  Iterator<byte[]> snapshot();
+
+  /** Empties the state. The chunks of a snapshot follow, or the commands from the first on. */
+  void reset();
+
+  /** Takes the next chunk of a snapshot, exactly as {@link #snapshot} gave it. */
+  void restore(byte[] chunk);
+
+  /** The state is whole again after {@link #reset}. */
+  default void onRestored() {}
+
+  /** The cluster's id is known. Comes once in a process's life, before any state. */
+  default void onCluster(long cluster) {}
+
+  /** This manager leads, and has applied every command of earlier terms. */
+  default void onLeading(long term) {}
+
+  /** It no longer leads. Commands that it proposed may yet be applied, or never. */
+  default void onDeposed() {}
+
+  /** {@link Raft#leader} or {@link Raft#seats} has changed. */
+  default void onGroupChanged() {}
+}
