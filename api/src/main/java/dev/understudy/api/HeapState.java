@@ -1,0 +1,15 @@
+package dev.understudy.api;
+
+/**
+ * Implemented by a service that keeps its state in ordinary objects. The framework encodes the
+ * state for checkpoints and copies.
+ *
+ * @param <S> any type that a method could return
+ */
+public interface HeapState<S> {
+  /** All of the state. It is encoded before the next call, so it need not be a copy. */
+  S save();
+
+  /** Gives a new instance what {@link #save} returned. Its collections are mutable and its own. */
+  void load(S state);
+}

@@ -1,0 +1,8 @@
+package dev.understudy.client;
+
+/** Takes the end of a call: once, on the client's loop, and never from inside the call. */
+@FunctionalInterface
+public interface Callback {
+  /** The body is the service's result if the outcome is OK, and otherwise the reason in UTF-8. */
+  void onDone(Outcome outcome, byte[] body);
+}
