@@ -1,0 +1,154 @@
+package dev.understudy.runtime;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A real directory, locked against other processes for as long as it is open. */
+final class DataDirectory implements Storage {
+  private static final String LOCK = "lock";
+
+  /** The JDK copies through a native buffer as large as the transfer, and keeps it per thread. */
+  private static final int TRANSFER_BYTES = 1 << 20;
+
+  private final Path path;
+  private final FileChannel lock;
+  private final TreeMap<String, Long> filesAtStart = new TreeMap<>();
+  private final Set<FileChannel> openFiles = ConcurrentHashMap.newKeySet();
+
+  private DataDirectory(Path path, FileChannel lock) throws IOException {
+    this.path = path;
+    this.lock = lock;
+    try (var files = Files.newDirectoryStream(path, Files::isRegularFile)) {
+      for (Path file : files) {
+        filesAtStart.put(file.getFileName().toString(), Files.size(file));
+      }
+    }
+    filesAtStart.remove(LOCK);
+  }
+
+  static DataDirectory lock(Path path) {
+    try {
+      createDurably(path.toAbsolutePath());
+      FileChannel lock = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
+      if (lock.tryLock() == null) {
+        lock.close();
+        throw new SetupException("the data directory " + path + " is in use by another process");
+      }
+      return new DataDirectory(path, lock);
+    } catch (OverlappingFileLockException held) {
+      throw new SetupException("the data directory " + path + " is in use by this process", held);
+    } catch (IOException failure) {
+      throw new SetupException("cannot use " + path + " as a data directory: " + failure, failure);
+    }
+  }
+
+  /** A new directory, like a new file, survives a power loss only once its parent is synced. */
+  private static void createDurably(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDurably(parent);
+      Files.createDirectories(directory);
+      sync(parent);
+    }
+  }
+
+  private static void sync(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, READ)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public TreeMap<String, Long> filesAtStart() {
+    return new TreeMap<>(filesAtStart);
+  }
+
+  @Override
+  public Handle open(String name) throws IOException {
+    FileChannel channel = FileChannel.open(path.resolve(name), CREATE, READ, WRITE);
+    openFiles.add(channel);
+    return new OpenFile(channel);
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Files.move(path.resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(path.resolve(name));
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    sync(path);
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (FileChannel file : openFiles) {
+      file.close();
+    }
+    lock.close();
+  }
+
+  private final class OpenFile implements Handle {
+    private final FileChannel channel;
+
+    OpenFile(FileChannel channel) {
+      this.channel = channel;
+    }
+
+    @Override
+    public void write(long position, byte[] bytes, int length) throws IOException {
+      for (int done = 0; done < length; ) {
+        done +=
+            channel.write(
+                ByteBuffer.wrap(bytes, done, Math.min(TRANSFER_BYTES, length - done)),
+                position + done);
+      }
+    }
+
+    /** This is fdatasync, which covers the file's length too. */
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public byte[] read(long position, int length) throws IOException {
+      byte[] bytes = new byte[(int) Math.max(0, Math.min(length, channel.size() - position))];
+      for (int done = 0; done < bytes.length; ) {
+        int count =
+            channel.read(
+                ByteBuffer.wrap(bytes, done, Math.min(TRANSFER_BYTES, bytes.length - done)),
+                position + done);
+        if (count < 0) {
+          return Arrays.copyOf(bytes, done);
+        }
+        done += count;
+      }
+      return bytes;
+    }
+
+    @Override
+    public void close() throws IOException {
+      openFiles.remove(channel);
+      channel.close();
+    }
+  }
+}

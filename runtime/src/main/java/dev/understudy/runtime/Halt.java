@@ -1,0 +1,26 @@
+package dev.understudy.runtime;
+
+/** A deliberate stop, whose message is all that the operator needs. */
+public final class Halt extends Error {
+  private static final long serialVersionUID = 1;
+
+  Halt(String reason) {
+    super(reason, null, false, false);
+  }
+
+  /**
+   * Ends the process without shutdown hooks, which would run on state that is not to be trusted.
+   */
+  public static void process(Throwable cause) {
+    try {
+      if (cause instanceof Halt) {
+        System.err.println("understudy: stopped: " + cause.getMessage());
+      } else {
+        System.err.print("understudy: stopped by an unexpected failure: ");
+        cause.printStackTrace(System.err);
+      }
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

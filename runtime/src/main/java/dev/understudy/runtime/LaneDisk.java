@@ -1,0 +1,152 @@
+package dev.understudy.runtime;
+
+import dev.understudy.env.Completion;
+import dev.understudy.env.Disk;
+import dev.understudy.env.DiskFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs blocking file operations on one thread for each lane, and completes them on the loop. */
+final class LaneDisk implements Disk {
+  private final Loop loop;
+  private final Storage storage;
+  private final ExecutorService logLane;
+  private final ExecutorService bulkLane;
+
+  private interface Operation {
+    void run() throws IOException;
+  }
+
+  LaneDisk(Loop loop, Storage storage) {
+    this.loop = loop;
+    this.storage = storage;
+    logLane = loop.newHelper("log");
+    bulkLane = loop.newHelper("bulk");
+  }
+
+  @Override
+  public TreeMap<String, Long> filesAtStart() {
+    return storage.filesAtStart();
+  }
+
+  @Override
+  public DiskFile open(String name, Lane lane) {
+    return new LaneFile(name, lane);
+  }
+
+  @Override
+  public void rename(String from, String to, Lane lane, Completion done) {
+    submit(lane, () -> storage.rename(from, to), done);
+  }
+
+  @Override
+  public void delete(String name, Lane lane, Completion done) {
+    submit(lane, () -> storage.delete(name), done);
+  }
+
+  @Override
+  public void syncDirectory(Lane lane, Completion done) {
+    submit(lane, storage::syncDirectory, done);
+  }
+
+  private void submit(Lane lane, Operation operation, Completion done) {
+    onLane(
+        lane,
+        () -> {
+          try {
+            operation.run();
+            loop.execute(() -> done.onComplete(null));
+          } catch (IOException failure) {
+            loop.execute(() -> done.onComplete(failure));
+          }
+        });
+  }
+
+  private void onLane(Lane lane, Runnable task) {
+    (lane == Lane.LOG ? logLane : bulkLane).execute(() -> loop.guard(task));
+  }
+
+  void close() {
+    logLane.shutdown();
+    bulkLane.shutdown();
+    try {
+      storage.close();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Its fields belong to the lane's thread. */
+  private final class LaneFile implements DiskFile {
+    private final Lane lane;
+    private Storage.@Nullable Handle handle;
+    private @Nullable IOException openFailure;
+
+    LaneFile(String name, Lane lane) {
+      this.lane = lane;
+      onLane(
+          lane,
+          () -> {
+            try {
+              handle = storage.open(name);
+            } catch (IOException failure) {
+              openFailure = failure;
+            }
+          });
+    }
+
+    private Storage.Handle handle() throws IOException {
+      if (handle == null) {
+        throw Objects.requireNonNull(openFailure);
+      }
+      return handle;
+    }
+
+    @Override
+    public void write(long position, byte[] bytes, int length, Completion done) {
+      submit(lane, () -> handle().write(position, bytes, length), done);
+    }
+
+    @Override
+    public void writeAndSync(long position, byte[] bytes, int length, Completion done) {
+      submit(
+          lane,
+          () -> {
+            handle().write(position, bytes, length);
+            handle().sync();
+          },
+          done);
+    }
+
+    @Override
+    public void sync(Completion done) {
+      submit(lane, () -> handle().sync(), done);
+    }
+
+    @Override
+    public void read(
+        long position, int length, Consumer<byte[]> then, Consumer<IOException> failed) {
+      onLane(
+          lane,
+          () -> {
+            try {
+              byte[] bytes = handle().read(position, length);
+              loop.execute(() -> then.accept(bytes));
+            } catch (IOException failure) {
+              loop.execute(() -> failed.accept(failure));
+            }
+          });
+    }
+
+    @Override
+    public void close() {
+      // Whatever mattered in the file was synced, and a sync reports its own failure.
+      submit(lane, () -> handle().close(), ignored -> {});
+    }
+  }
+}

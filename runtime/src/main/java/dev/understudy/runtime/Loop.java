@@ -1,0 +1,117 @@
+package dev.understudy.runtime;
+
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayDeque;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that runs all callbacks. A turn reads every ready connection, then runs due timers and
+ * work from other threads, then the end-of-turn tasks. Netty would log an escaped exception and go
+ * on, so every callback passes through {@link #guard}.
+ */
+final class Loop {
+  private final String name;
+  private final IoEventLoopGroup group;
+  private final SingleThreadEventLoop netty;
+  private final Consumer<Throwable> onFatal;
+  private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
+  private final Runnable endTurn = this::endTurn;
+  private boolean endDue;
+  private volatile boolean stopped;
+
+  Loop(String name, Consumer<Throwable> onFatal) {
+    this.name = name;
+    this.onFatal = onFatal;
+    group =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
+    netty = (SingleThreadEventLoop) group.next();
+  }
+
+  SingleThreadEventLoop netty() {
+    return netty;
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  /** A thread beside the loop, which starts with its first task. */
+  ExecutorService newHelper(String job) {
+    return Executors.newSingleThreadExecutor(new DefaultThreadFactory(name + "-" + job, true));
+  }
+
+  /** Hands a task to the loop, from any thread. A stopped loop drops it. */
+  void execute(Runnable task) {
+    try {
+      netty.execute(() -> guard(task));
+    } catch (RejectedExecutionException rejected) {
+      fail(rejected);
+    }
+  }
+
+  Timer schedule(long delayNanos, Runnable task) {
+    var future = netty.schedule(() -> guard(task), delayNanos, TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  void atEndOfTurn(Runnable task) {
+    endOfTurn.add(task);
+    if (!endDue && !stopped) {
+      endDue = true;
+      netty.executeAfterEventLoopIteration(endTurn);
+    }
+  }
+
+  private void endTurn() {
+    for (Runnable task = endOfTurn.poll(); task != null; task = endOfTurn.poll()) {
+      guard(task);
+    }
+    endDue = false;
+  }
+
+  void guard(Runnable task) {
+    try {
+      if (!stopped) {
+        task.run();
+      }
+    } catch (Throwable escaped) {
+      fail(escaped);
+    }
+  }
+
+  void fail(Throwable cause) {
+    if (!stopped) {
+      stopped = true;
+      onFatal.accept(cause);
+    }
+  }
+
+  void log(Environment.Level level, String message) {
+    var logger = LoggerFactory.getLogger(name);
+    switch (level) {
+      case INFO -> logger.info(message);
+      case WARN -> logger.warn(message);
+      case ALARM -> logger.error("ALARM: {}", message);
+    }
+  }
+
+  void close() {
+    stopped = true;
+    var done = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    if (!netty.inEventLoop()) {
+      done.awaitUninterruptibly();
+    }
+  }
+}

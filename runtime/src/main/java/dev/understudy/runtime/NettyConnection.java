@@ -1,0 +1,329 @@
+package dev.understudy.runtime;
+
+import dev.understudy.env.Connection;
+import dev.understudy.env.Network;
+import dev.understudy.env.Receiver;
+import dev.understudy.env.Rights;
+import dev.understudy.env.Timer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/** One TCP connection. A frame is a four-byte big-endian length and that many bytes. */
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+  private static final int MAX_BACKLOG_BYTES = 256 << 20;
+  private static final long FIRST_FRAME_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final NettyNetwork network;
+  private final Loop loop;
+  private final boolean dialed;
+  private final ReadSizes sizes;
+  private final Receiver receiver;
+  private @Nullable Channel channel;
+  private @Nullable Timer firstFrameDue;
+
+  /** Frames sent before the other side was reached and, under TLS, identified. */
+  private @Nullable ByteBuf early;
+
+  private @Nullable ByteBuf unread;
+  private int heldBytes;
+  private Rights rights = Rights.CLIENT;
+  private boolean ready;
+  private boolean reading = true;
+  private volatile boolean closed;
+
+  /** Set once the socket is gone. The receiver hears of it after the frames that came before. */
+  private @Nullable String ending;
+
+  private boolean refused;
+
+  NettyConnection(NettyNetwork network, boolean dialed, Function<Connection, Receiver> receivers) {
+    this.network = network;
+    this.dialed = dialed;
+    loop = network.loop;
+    sizes = new ReadSizes(network.budget);
+    receiver = receivers.apply(this);
+  }
+
+  void attach(Channel socket, @Nullable SslContext tls) {
+    channel = socket;
+    socket
+        .config()
+        .setAllocator(network.allocator)
+        .setRecvByteBufAllocator(sizes)
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_BACKLOG_BYTES, MAX_BACKLOG_BYTES))
+        .setAutoRead(reading)
+        .setOption(ChannelOption.SO_KEEPALIVE, true);
+    if (tls != null) {
+      SslHandler handler = tls.newHandler(network.allocator);
+      // Thousands of processes that start together can keep each other waiting for long.
+      handler.setHandshakeTimeout(FIRST_FRAME_NANOS, TimeUnit.NANOSECONDS);
+      socket.pipeline().addLast(handler);
+    }
+    socket.pipeline().addLast(this);
+    if (closed) {
+      closeSocket();
+    } else if (!dialed) {
+      firstFrameDue = loop.schedule(FIRST_FRAME_NANOS, () -> reject("it sent no greeting"));
+    }
+  }
+
+  @Override
+  public void send(byte[] frame, int length) {
+    if (length > Network.MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException("a frame of " + length + " bytes is too long");
+    }
+    if (closed || ending != null) {
+      return;
+    }
+    if (backlogBytes() > MAX_BACKLOG_BYTES) {
+      reject("it has stopped reading");
+    } else if (ready && channel != null) {
+      ByteBuf out = network.allocator.directBuffer(Integer.BYTES + length);
+      write(channel, out.writeInt(length).writeBytes(frame, 0, length));
+    } else {
+      early = early == null ? Unpooled.buffer() : early;
+      early.writeInt(length).writeBytes(frame, 0, length);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to exceptionCaught.
+  private static void write(Channel socket, ByteBuf bytes) {
+    socket.writeAndFlush(bytes, socket.voidPromise());
+  }
+
+  @Override
+  public long backlogBytes() {
+    if (!ready || channel == null) {
+      return early == null ? 0 : early.readableBytes();
+    }
+    return channel.isActive() ? MAX_BACKLOG_BYTES + 1 - channel.bytesBeforeUnwritable() : 0;
+  }
+
+  @Override
+  public void setReading(boolean now) {
+    if (reading != now) {
+      reading = now;
+      if (channel != null && channel.isOpen()) {
+        channel.config().setAutoRead(now);
+      }
+      if (now && (unread != null || ending != null)) {
+        loop.execute(this::deliver);
+      }
+    }
+  }
+
+  /** See {@link ReadBudget}. */
+  public void rationReading() {
+    sizes.ration();
+  }
+
+  @Override
+  public Rights rights() {
+    return rights;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    dropUnread();
+    stopWaitingForFirstFrame();
+    if (channel != null && channel.isOpen()) {
+      if (ready) {
+        Timer linger = loop.schedule(LINGER_NANOS, this::closeSocket);
+        channel.closeFuture().addListener(done -> linger.cancel());
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      } else {
+        closeSocket();
+      }
+    }
+  }
+
+  /** Tells the receiver from a fresh task, since this may be running inside its own call. */
+  void end(boolean wasRefused, String reason) {
+    if (ending == null) {
+      ending = reason;
+      refused = wasRefused;
+      stopWaitingForFirstFrame();
+      closeSocket();
+      loop.execute(this::deliver);
+    }
+  }
+
+  private void reject(String reason) {
+    if (ending == null && !closed) {
+      network.warn(
+          "closed the connection with "
+              + (channel == null ? "a peer" : channel.remoteAddress())
+              + ": "
+              + reason);
+    }
+    dropUnread();
+    end(false, reason);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if closing fails.
+  private void closeSocket() {
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (context.pipeline().get(SslHandler.class) == null) {
+      onReady(context.channel(), Rights.ALL);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLException {
+    if (event instanceof SslHandshakeCompletionEvent handshake) {
+      if (!handshake.isSuccess()) {
+        reject(
+            "TLS failed (do both sides use --tls, with keys made together?): "
+                + handshake.cause().getClass().getSimpleName());
+        return;
+      }
+      Rights proved = Tls.rightsOf(context.pipeline().get(SslHandler.class).engine().getSession());
+      if (dialed && proved != Rights.SERVER) {
+        throw new SSLPeerUnverifiedException("the listener has no server's certificate");
+      }
+      onReady(context.channel(), proved);
+    }
+  }
+
+  private void onReady(Channel socket, Rights proved) {
+    rights = proved;
+    ready = true;
+    ByteBuf waiting = early;
+    early = null;
+    if (waiting != null) {
+      write(socket, waiting);
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    if (closed || ending != null || !ready) {
+      bytes.release();
+      return;
+    }
+    try {
+      unread =
+          unread == null
+              ? bytes
+              : ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(network.allocator, unread, bytes);
+      deliver();
+    } catch (Throwable escaped) {
+      loop.fail(escaped);
+    }
+  }
+
+  private void deliver() {
+    while (reading
+        && !loop.isStopped()
+        && unread != null
+        && unread.readableBytes() >= Integer.BYTES) {
+      int length = unread.getInt(unread.readerIndex());
+      if (length < 0 || length > Network.MAX_FRAME_BYTES) {
+        reject(describeBadLength(length));
+        return;
+      }
+      if (unread.readableBytes() - Integer.BYTES < length) {
+        break;
+      }
+      byte[] frame = network.budget.scratch(length);
+      unread.skipBytes(Integer.BYTES).readBytes(frame, 0, length);
+      stopWaitingForFirstFrame();
+      receiver.onFrame(frame, 0, length);
+    }
+    keepUnfinishedFrame();
+    if (reading && ending != null && !closed && !loop.isStopped()) {
+      closed = true;
+      dropUnread();
+      receiver.onClosed(refused, ending);
+    }
+  }
+
+  private void keepUnfinishedFrame() {
+    if (unread == null || !unread.isReadable()) {
+      dropUnread();
+      return;
+    }
+    unread.discardSomeReadBytes();
+    if (sizes.isRationed() || firstFrameDue != null) {
+      int more = unread.readableBytes() - heldBytes;
+      heldBytes += more;
+      if (!network.budget.hold(more) && heldBytes > ReadBudget.PEER_READ_BYTES) {
+        reject("clients' unfinished frames take too much memory");
+      }
+    }
+  }
+
+  private static String describeBadLength(int length) {
+    boolean tlsRecord = length >>> 16 == 0x1603 || length >>> 16 == 0x1503;
+    return tlsRecord
+        ? "the other side uses TLS and this one does not (--tls)"
+        : "a frame of %s bytes is over the limit of %d (is it speaking another protocol?)"
+            .formatted(Integer.toUnsignedString(length), Network.MAX_FRAME_BYTES);
+  }
+
+  private void dropUnread() {
+    if (unread != null) {
+      unread.release();
+      unread = null;
+      network.budget.hold(-heldBytes);
+      heldBytes = 0;
+    }
+  }
+
+  private void stopWaitingForFirstFrame() {
+    if (firstFrameDue != null) {
+      firstFrameDue.cancel();
+      firstFrameDue = null;
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    end(false, "closed by the other side");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    Throwable root =
+        cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
+    if (root instanceof SSLException) {
+      reject("TLS failed: " + root.getMessage());
+    } else if (root instanceof Error) {
+      loop.fail(root);
+    } else {
+      end(false, String.valueOf(root.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package dev.understudy.runtime;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Connection;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Network;
+import dev.understudy.env.Receiver;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Dials and accepts one loop's TCP connections. */
+final class NettyNetwork implements Network {
+  private static final long WARNING_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  final Loop loop;
+  final ReadBudget budget;
+
+  /** One arena of 1 MiB chunks, where Netty's default would size itself by the machine's cores. */
+  final ByteBufAllocator allocator = new PooledByteBufAllocator(true, 1, 1, 8192, 7, 64, 8, false);
+
+  private final RuntimeOptions options;
+  private final ExecutorService resolver;
+  private int accepted;
+  private long quietUntilNanos;
+
+  NettyNetwork(Loop loop, RuntimeOptions options) {
+    this.loop = loop;
+    this.options = options;
+    budget = new ReadBudget(loop);
+    resolver = loop.newHelper("names");
+  }
+
+  @Override
+  public void listen(Function<Connection, Receiver> acceptor) {
+    InetSocketAddress address =
+        options
+            .security()
+            .bindable(Objects.requireNonNull(options.listen(), "this loop has no address"));
+    new ServerBootstrap()
+        .group(loop.netty())
+        .channel(EpollServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childHandler(initializer(channel -> accept(channel, acceptor)))
+        .bind(address)
+        .addListener(
+            bound -> {
+              if (!bound.isSuccess()) {
+                loop.fail(new Halt(Ports.cannotListen(address, bound.cause())));
+              }
+            });
+  }
+
+  private void accept(Channel channel, Function<Connection, Receiver> acceptor) {
+    if (accepted >= options.maxConnections()) {
+      warn(
+          "refused "
+              + channel.remoteAddress()
+              + ": at the limit of "
+              + accepted
+              + " connections (--max-connections)");
+      channel.close().addListener(ignored -> {});
+      return;
+    }
+    accepted++;
+    channel.closeFuture().addListener(closed -> accepted--);
+    Tls tls = options.security().tls();
+    new NettyConnection(this, false, acceptor)
+        .attach(channel, tls == null ? null : tls.accepting());
+  }
+
+  @Override
+  public Connection connect(Address address, Receiver receiver) {
+    NettyConnection connection = new NettyConnection(this, true, self -> receiver);
+    if (NetUtil.createByteArrayFromIpAddressString(address.host()) != null) {
+      dial(new InetSocketAddress(address.host(), address.port()), connection);
+    } else {
+      // Looking up a name can block for seconds.
+      resolver.execute(
+          () -> {
+            if (!connection.isClosed()) {
+              InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+              loop.execute(() -> dial(resolved, connection));
+            }
+          });
+    }
+    return connection;
+  }
+
+  private void dial(InetSocketAddress address, NettyConnection connection) {
+    if (address.isUnresolved() || connection.isClosed()) {
+      connection.end(false, "unknown host " + address.getHostString());
+      return;
+    }
+    Tls tls = options.security().tls();
+    new Bootstrap()
+        .group(loop.netty())
+        .disableResolver()
+        .channel(EpollSocketChannel.class)
+        .handler(
+            initializer(channel -> connection.attach(channel, tls == null ? null : tls.dialing())))
+        .connect(address)
+        .addListener(
+            connected -> {
+              if (!connected.isSuccess()) {
+                String reason = String.valueOf(connected.cause().getMessage());
+                connection.end(reason.contains("refused"), reason);
+              }
+            });
+  }
+
+  private ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        loop.guard(() -> setUp.accept(channel));
+      }
+    };
+  }
+
+  /** Strangers can cause these at will, so at most one a second is logged. */
+  void warn(String message) {
+    long now = System.nanoTime();
+    if (now >= quietUntilNanos) {
+      quietUntilNanos = now + WARNING_GAP_NANOS;
+      loop.log(Environment.Level.WARN, message);
+    }
+  }
+
+  void close() {
+    resolver.shutdown();
+  }
+}

@@ -1,0 +1,61 @@
+package dev.understudy.runtime;
+
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.util.UncheckedBooleanSupplier;
+
+/** Tells Netty how much one connection may read in a turn. */
+final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
+  private static final int PEER_READS_PER_TURN = 8;
+  private static final int LEAST_GUESS_BYTES = 2048;
+
+  private final ReadBudget budget;
+  private boolean rationed;
+
+  /** Follows the traffic, so that a quiet connection gets a small buffer from the pool's cache. */
+  private int guessBytes = LEAST_GUESS_BYTES;
+
+  ReadSizes(ReadBudget budget) {
+    super(PEER_READS_PER_TURN);
+    this.budget = budget;
+  }
+
+  void ration() {
+    rationed = true;
+  }
+
+  boolean isRationed() {
+    return rationed;
+  }
+
+  @Override
+  public ExtendedHandle newHandle() {
+    return new MaxMessageHandle() {
+      @Override
+      public int guess() {
+        return rationed ? Math.min(guessBytes, budget.clientShareBytes()) : guessBytes;
+      }
+
+      @Override
+      public void lastBytesRead(int bytes) {
+        super.lastBytesRead(bytes);
+        if (bytes <= 0) {
+          return;
+        }
+        boolean full = bytes == attemptedBytesRead();
+        int wanted =
+            full
+                ? 4 * Math.max(bytes, guessBytes)
+                : Math.max(2 * bytes, guessBytes - guessBytes / 16);
+        guessBytes = Math.max(LEAST_GUESS_BYTES, Math.min(wanted, ReadBudget.PEER_READ_BYTES));
+        if (rationed) {
+          budget.onClientRead(bytes, full);
+        }
+      }
+
+      @Override
+      public boolean continueReading(UncheckedBooleanSupplier maybeMore) {
+        return !rationed && super.continueReading(maybeMore);
+      }
+    };
+  }
+}

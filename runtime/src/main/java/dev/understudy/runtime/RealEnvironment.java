@@ -1,0 +1,149 @@
+package dev.understudy.runtime;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Disk;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Network;
+import dev.understudy.env.Timer;
+import io.netty.channel.EventLoop;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop on epoll and real files. Other threads reach it through {@link #execute} and {@link
+ * #call}; the methods of {@link Environment}, other than the clocks, are for the loop's own thread.
+ */
+public final class RealEnvironment implements Environment, Executor, AutoCloseable {
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final Loop loop;
+  private final NettyNetwork network;
+  private final @Nullable LaneDisk disk;
+  private final ExecutorService worker;
+
+  private RealEnvironment(RuntimeOptions options, @Nullable Storage storage) {
+    loop = new Loop(options.name(), options.onFatal());
+    network = new NettyNetwork(loop, options);
+    disk = storage == null ? null : new LaneDisk(loop, storage);
+    worker = loop.newHelper("worker");
+  }
+
+  /**
+   * Checks the address, locks the directory and starts the loop.
+   *
+   * @throws SetupException if the port is taken or not allowed, or the directory is in use
+   */
+  public static RealEnvironment start(RuntimeOptions options) {
+    return start(options, UnaryOperator.identity());
+  }
+
+  /** As {@link #start(RuntimeOptions)}, with something between the loop and its files. */
+  public static RealEnvironment start(RuntimeOptions options, UnaryOperator<Storage> wrapper) {
+    Address listen = options.listen();
+    if (listen != null) {
+      Ports.requireFree(options.security().bindable(listen));
+    }
+    Path directory = options.directory();
+    return new RealEnvironment(
+        options, directory == null ? null : wrapper.apply(DataDirectory.lock(directory)));
+  }
+
+  /** Runs a task on the loop. Safe from any thread; a stopped loop drops it. */
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(task);
+  }
+
+  /** Computes a value on the loop, for another thread. An exception goes to the caller only. */
+  public <T> CompletableFuture<T> call(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, this);
+  }
+
+  public boolean inLoop() {
+    return loop.netty().inEventLoop();
+  }
+
+  /** For Netty servers that share this loop's thread. */
+  public EventLoop eventLoop() {
+    return loop.netty();
+  }
+
+  /** Linux counts this clock from boot, so it is positive and a machine's processes share it. */
+  @Override
+  public long nanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    return loop.schedule(delayNanos, task);
+  }
+
+  @Override
+  public void atEndOfTurn(Runnable task) {
+    loop.atEndOfTurn(task);
+  }
+
+  @Override
+  public <T> void offload(Supplier<T> work, Consumer<T> then) {
+    worker.execute(
+        () ->
+            loop.guard(
+                () -> {
+                  T result = work.get();
+                  loop.execute(() -> then.accept(result));
+                }));
+  }
+
+  @Override
+  public Network network() {
+    return network;
+  }
+
+  @Override
+  public Disk disk() {
+    return Objects.requireNonNull(disk, "this loop has no directory");
+  }
+
+  @Override
+  public void log(Level level, String message) {
+    loop.log(level, message);
+  }
+
+  @Override
+  public void halt(String reason) {
+    Halt halt = new Halt(reason);
+    loop.fail(halt);
+    throw halt;
+  }
+
+  /** Stops the loop, closes its connections and files, and frees its port and directory. */
+  @Override
+  public void close() {
+    loop.close();
+    worker.shutdown();
+    network.close();
+    if (disk != null) {
+      disk.close();
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package dev.understudy.runtime;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.TreeMap;
+
+/** The blocking operations beneath a {@link Disk}. Each lane calls them from its own thread. */
+public interface Storage extends Closeable {
+  /** The files as they were when the directory was locked, with their lengths. */
+  TreeMap<String, Long> filesAtStart();
+
+  /** Opens a file, creating it if it is absent. */
+  Handle open(String name) throws IOException;
+
+  void rename(String from, String to) throws IOException;
+
+  void delete(String name) throws IOException;
+
+  void syncDirectory() throws IOException;
+
+  /** An open file. */
+  interface Handle extends Closeable {
+    void write(long position, byte[] bytes, int length) throws IOException;
+
+    void sync() throws IOException;
+
+    /** Reads up to {@code length} bytes: fewer only at the end of the file. */
+    byte[] read(long position, int length) throws IOException;
+  }
+}
