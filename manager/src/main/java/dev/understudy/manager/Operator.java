@@ -1,0 +1,112 @@
+package dev.understudy.manager;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.OperatorMessage.NotLeader;
+import dev.understudy.protocol.operations.OperatorMessage.Refused;
+import dev.understudy.protocol.operations.OperatorMessage.Reply;
+import dev.understudy.protocol.operations.OperatorMessage.Request;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Switchboard;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's client. It finds the leading manager and repeats a request until it is answered. */
+public final class Operator {
+  private static final long ATTEMPT_NANOS = 1_500_000_000L;
+  private static final long PAUSE_NANOS = 50_000_000L;
+
+  private final Environment env;
+  private final Switchboard switchboard;
+  private final List<Address> managers;
+  private Address target;
+  private int turn;
+
+  public Operator(Environment env, List<Address> managers) {
+    if (managers.isEmpty()) {
+      throw new IllegalArgumentException("no manager's address was given");
+    }
+    this.env = env;
+    this.switchboard = new Switchboard(env, 0, Member.NOBODY);
+    this.managers = List.copyOf(managers);
+    this.target = managers.get(0);
+  }
+
+  /** Calls back once: with the leader's reply, or with {@link Refused} if none came in time. */
+  public void ask(Request request, long timeoutNanos, Consumer<Reply> then) {
+    new Call(request, env.nanos() + timeoutNanos, then).attempt();
+  }
+
+  /** One request. Each attempt has its own connection, so a late reply is never mistaken. */
+  private final class Call implements Channel.Handler<OperatorMessage> {
+    private final Request request;
+    private final long deadlineNanos;
+    private final Consumer<Reply> then;
+    private Runnable endAttempt = () -> {};
+    private Address asked = target;
+    private boolean reachedFollower;
+
+    Call(Request request, long deadlineNanos, Consumer<Reply> then) {
+      this.request = request;
+      this.deadlineNanos = deadlineNanos;
+      this.then = then;
+    }
+
+    void attempt() {
+      asked = target;
+      Channel<OperatorMessage> channel =
+          switchboard.connect(asked, Hello.Purpose.OPERATIONS, OperatorMessage.CODEC, this);
+      channel.send(request);
+      long patience = Math.min(ATTEMPT_NANOS, Math.max(PAUSE_NANOS, deadlineNanos - env.nanos()));
+      Timer timer = env.schedule(patience, () -> retry(null, "no answer"));
+      endAttempt =
+          () -> {
+            timer.cancel();
+            channel.close();
+          };
+    }
+
+    @Override
+    public void onMessage(Channel<OperatorMessage> channel, OperatorMessage message) {
+      if (message instanceof NotLeader redirect) {
+        reachedFollower = true;
+        retry(redirect.leader(), "it does not lead");
+      } else if (message instanceof Reply reply) {
+        finish(reply);
+      }
+    }
+
+    @Override
+    public void onClosed(Channel<OperatorMessage> channel, Channel.Ending ending, String reason) {
+      if (ending == Channel.Ending.REJECTED) {
+        finish(new Refused(asked + ": " + reason));
+      } else {
+        retry(null, reason);
+      }
+    }
+
+    private void retry(@Nullable Address hint, String reason) {
+      if (env.nanos() >= deadlineNanos) {
+        String summary = reachedFollower ? "no manager leads" : "no manager answers";
+        finish(new Refused(summary + " (last tried " + asked + ": " + reason + ")"));
+        return;
+      }
+      endAttempt.run();
+      if (hint == null) {
+        turn = (turn + 1) % managers.size();
+      }
+      target = hint == null ? managers.get(turn) : hint;
+      env.schedule(hint == null ? PAUSE_NANOS : PAUSE_NANOS / 10, this::attempt);
+    }
+
+    private void finish(Reply reply) {
+      endAttempt.run();
+      then.accept(reply);
+    }
+  }
+}

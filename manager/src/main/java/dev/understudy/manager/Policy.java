@@ -1,0 +1,20 @@
+package dev.understudy.manager;
+
+/**
+ * How eagerly a leading manager moves data.
+ *
+ * @param copyDelayNanos how long a missing replica may take to return before it is copied anew
+ * @param copiesPerNode full copies that one node may send, and receive, at a time
+ * @param copiesPerRack full copies that may leave, and enter, one rack at a time
+ * @param rebalance whether primaries and replicas are evened out unasked
+ */
+public record Policy(long copyDelayNanos, int copiesPerNode, int copiesPerRack, boolean rebalance) {
+  public static final Policy DEFAULTS = new Policy(60_000_000_000L, 4, 200, true);
+
+  public Policy {
+    if (copyDelayNanos < 0 || copiesPerNode < 1 || copiesPerRack < 1) {
+      throw new IllegalArgumentException(
+          "the copy delay cannot be negative, and the limits on copies must be at least 1");
+    }
+  }
+}

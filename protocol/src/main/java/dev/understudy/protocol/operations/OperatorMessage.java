@@ -1,0 +1,175 @@
+package dev.understudy.protocol.operations;
+
+import dev.understudy.env.Address;
+import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Family;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an operator and the leading manager say to each other. Each request gets one reply. Every
+ * command may be repeated, and repeating it is how its progress is followed.
+ */
+public sealed interface OperatorMessage {
+  /** No list in a reply is longer. */
+  int MAX_PAGE = 1000;
+
+  /** From the operator. */
+  sealed interface Request extends OperatorMessage {}
+
+  /** From a manager. Any request may be answered with {@link Refused}. */
+  sealed interface Reply extends OperatorMessage {}
+
+  /** Answered with {@link Status}. */
+  record AskStatus() implements Request {}
+
+  /** Answered with a {@link PartitionStatus}. */
+  record AskKey(String key) implements Request {}
+
+  /** Answered with a {@link PartitionStatus}. */
+  record AskPartition(int partition) implements Request {}
+
+  /** Asks for {@link Nodes} with ids from this one on, in one rack or, with -1, in all. */
+  record AskNodes(int fromNode, int rack, int limit) implements Request {}
+
+  /** Asks for the {@link History}: the latest events with numbers below this one. */
+  record AskHistory(long beforeNumber, int limit) implements Request {}
+
+  /** Moves everything off a machine's nodes. Answered with {@link Progress} in replicas. */
+  record Drain(int machine) implements Request {}
+
+  /** Lets a drained machine take replicas again. Answered with {@link Progress}. */
+  record Undrain(int machine) implements Request {}
+
+  /** Drains a machine, alive or not, and then forgets it. Answered with {@link Progress}. */
+  record RemoveNode(int machine) implements Request {}
+
+  /** Adds a running manager. Answered with {@link Progress}, done once it votes. */
+  record AddManager(int id, Address address) implements Request {}
+
+  /** Answered with {@link Progress}. To replace a manager, add the new one and remove the old. */
+  record RemoveManager(int id) implements Request {}
+
+  /**
+   * Recovers a partition that has no intact copy. Answered with a {@link Recovery}.
+   *
+   * @param acceptLossAt 0 for a dry run, or else the version that the dry run gave
+   */
+  record Recover(int partition, long acceptLossAt) implements Request {}
+
+  record Refused(String reason) implements Reply {}
+
+  /** The manager does not lead. Operators never see this: their client follows it. */
+  record NotLeader(@Nullable Address leader) implements Reply {}
+
+  /** How far a command has come. */
+  record Progress(boolean done, long remaining, String text) implements Reply {}
+
+  /**
+   * The cluster at a glance. Lists of partitions and nodes are samples of at most 50.
+   *
+   * @param partitions 0 until the expected nodes have registered
+   * @param serving partitions whose primary has said that it serves, and is not known to be down
+   * @param underReplicated partitions with fewer members than they should have
+   * @param unavailable partitions with no live primary
+   * @param alone partitions that take writes on one disk although they should have more
+   * @param leader the leading manager's id
+   * @param reconfigurations changes to partitions since the cluster was laid out
+   * @param copiesWaiting full copies that are due and have not been admitted
+   * @param repairSeconds an estimate for all running and waiting copies, or -1
+   */
+  record Status(
+      long cluster,
+      int partitions,
+      int replicas,
+      int serving,
+      int underReplicated,
+      int unavailable,
+      int alone,
+      int nodes,
+      int nodesUp,
+      int expectedNodes,
+      int leader,
+      long reconfigurations,
+      long requestsPerSecond,
+      int copiesRunning,
+      int copiesWaiting,
+      long repairSeconds,
+      List<ManagerStatus> managers,
+      List<RackStatus> racks,
+      List<NodeStatus> troubledNodes,
+      List<PartitionStatus> unavailablePartitions,
+      List<PartitionStatus> underReplicatedPartitions,
+      List<CopyStatus> copies,
+      List<PartitionLoad> hotPartitions,
+      List<String> warnings)
+      implements Reply {}
+
+  record ManagerStatus(int id, Address address, boolean voter, boolean reachable) {}
+
+  record RackStatus(int rack, int nodes, int nodesUp, int replicas, int primaries) {}
+
+  /** The state is one of up, down, unheard, leaving, slow, draining and drained. */
+  record NodeStatus(
+      int node,
+      int rack,
+      Address address,
+      String state,
+      int replicas,
+      int primaries,
+      long requestsPerSecond,
+      long syncMicros) {}
+
+  /** The primary and the stand-in may be {@link NodeIds#NONE}. The note says what is amiss. */
+  record PartitionStatus(
+      int partition,
+      long version,
+      boolean serving,
+      int primary,
+      List<Integer> backups,
+      int standIn,
+      List<Integer> learners,
+      List<Integer> formers,
+      String note)
+      implements Reply {}
+
+  /** The time left is -1 while it is unknown. */
+  record CopyStatus(
+      int partition, int from, int to, long receivedBytes, long totalBytes, long secondsLeft) {}
+
+  /** The next page starts at {@code nextNode}, which is {@link NodeIds#NONE} after the last. */
+  record Nodes(List<NodeStatus> nodes, int nextNode) implements Reply {}
+
+  /** Newest first. */
+  record History(List<Event> events) implements Reply {}
+
+  /**
+   * @param source the node whose copy is used, or {@link NodeIds#NONE} to start empty
+   * @param loss what is given up, in sentences
+   */
+  record Recovery(int partition, long version, boolean done, int source, String loss)
+      implements Reply {}
+
+  Codec<OperatorMessage> CODEC =
+      new Family<OperatorMessage>()
+          .with(AskStatus.class)
+          .with(AskKey.class)
+          .with(AskPartition.class)
+          .with(AskNodes.class)
+          .with(AskHistory.class)
+          .with(Drain.class)
+          .with(Undrain.class)
+          .with(RemoveNode.class)
+          .with(AddManager.class)
+          .with(RemoveManager.class)
+          .with(Recover.class)
+          .with(Refused.class)
+          .with(NotLeader.class)
+          .with(Progress.class)
+          .with(Status.class)
+          .with(PartitionStatus.class)
+          .with(Nodes.class)
+          .with(History.class)
+          .with(Recovery.class);
+}
