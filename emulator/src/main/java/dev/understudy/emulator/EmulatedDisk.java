@@ -1,0 +1,194 @@
+package dev.understudy.emulator;
+
+import dev.understudy.env.Completion;
+import dev.understudy.env.Disk;
+import dev.understudy.env.DiskFile;
+import java.io.IOException;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One process's view of its machine's drive. */
+final class EmulatedDisk implements Disk {
+  private final Machine machine;
+  private final Drive drive;
+  private final TreeMap<String, Long> filesAtStart;
+  private final DiskLane log;
+  private final DiskLane bulk;
+
+  EmulatedDisk(EmulatedProcess process) {
+    machine = process.machine;
+    drive = machine.drive();
+    filesAtStart = drive.list();
+    log = new DiskLane(process);
+    bulk = new DiskLane(process);
+  }
+
+  @Override
+  public TreeMap<String, Long> filesAtStart() {
+    return new TreeMap<>(filesAtStart);
+  }
+
+  @Override
+  public DiskFile open(String name, Lane lane) {
+    Handle handle = new Handle(name, lane(lane));
+    handle.lane.submit(
+        new DiskLane.Operation(0, false, failure -> {}) {
+          @Override
+          void begin() {
+            handle.file = drive.files.open(name);
+          }
+        });
+    return handle;
+  }
+
+  @Override
+  public void rename(String from, String to, Lane lane, Completion done) {
+    lane(lane)
+        .submit(
+            new DiskLane.Operation(0, false, done) {
+              @Override
+              void begin() throws IOException {
+                if (!drive.files.move(from, to)) {
+                  throw new IOException(from + ": no such file");
+                }
+              }
+            });
+  }
+
+  @Override
+  public void delete(String name, Lane lane, Completion done) {
+    lane(lane)
+        .submit(
+            new DiskLane.Operation(0, false, done) {
+              @Override
+              void begin() {
+                drive.files.move(name, null);
+              }
+            });
+  }
+
+  @Override
+  public void syncDirectory(Lane lane, Completion done) {
+    lane(lane)
+        .submit(
+            new DiskLane.Operation(0, true, done) {
+              @Override
+              void finish() {
+                drive.files.sync();
+              }
+            });
+  }
+
+  @Override
+  public void moveBallast(long bytes, Completion done) {
+    bulk.submit(new DiskLane.Operation(bytes, false, done) {});
+  }
+
+  private DiskLane lane(Lane lane) {
+    return lane == Lane.LOG ? log : bulk;
+  }
+
+  private final class Handle implements DiskFile {
+    final String name;
+    final DiskLane lane;
+    @Nullable StoredFile file;
+
+    Handle(String name, DiskLane lane) {
+      this.name = name;
+      this.lane = lane;
+    }
+
+    @Override
+    public void write(long position, byte[] bytes, int length, Completion done) {
+      lane.submit(new Write(position, bytes, length, false, done));
+    }
+
+    @Override
+    public void writeAndSync(long position, byte[] bytes, int length, Completion done) {
+      lane.submit(new Write(position, bytes, length, true, done));
+    }
+
+    @Override
+    public void sync(Completion done) {
+      writeAndSync(0, new byte[0], 0, done);
+    }
+
+    @Override
+    public void read(
+        long position, int length, Consumer<byte[]> then, Consumer<IOException> failed) {
+      byte[][] result = new byte[1][];
+      Completion done =
+          failure -> {
+            if (failure == null) {
+              then.accept(result[0]);
+            } else {
+              failed.accept(failure);
+            }
+          };
+      lane.submit(
+          new DiskLane.Operation(0, false, done) {
+            @Override
+            void begin() throws IOException {
+              result[0] = opened().read(position, length);
+              bytes = result[0].length;
+            }
+          });
+    }
+
+    @Override
+    public void close() {
+      lane.submit(
+          new DiskLane.Operation(0, false, failure -> {}) {
+            @Override
+            void begin() {
+              file = null;
+            }
+          });
+    }
+
+    private StoredFile opened() throws IOException {
+      if (file == null) {
+        throw new IOException(name + " is closed");
+      }
+      return file;
+    }
+
+    private final class Write extends DiskLane.Operation {
+      private final long position;
+      private final byte[] source;
+      private final int length;
+
+      Write(long position, byte[] source, int length, boolean syncs, Completion done) {
+        super(length, syncs, done);
+        this.position = position;
+        this.source = source;
+        this.length = length;
+      }
+
+      @Override
+      void begin() throws IOException {
+        StoredFile target = opened();
+        machine.record(position << 24 ^ length);
+        long room = Math.max(0, target.length() - position);
+        if (drive.full && length > room) {
+          target.write(position, source, (int) room);
+          throw new IOException(name + ": no space left on device");
+        }
+        target.write(position, source, length);
+      }
+
+      @Override
+      void finish() throws IOException {
+        if (!syncs) {
+          return;
+        }
+        if (drive.failsSync()) {
+          opened().loseUnsynced(machine.random);
+          throw new IOException(name + ": input/output error");
+        }
+        opened().sync();
+      }
+    }
+  }
+}

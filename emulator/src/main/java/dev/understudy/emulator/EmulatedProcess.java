@@ -1,0 +1,272 @@
+package dev.understudy.emulator;
+
+import dev.understudy.env.Disk;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Network;
+import dev.understudy.env.Timer;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One life of a machine's process: a loop that works in turns. A turn happens at one instant, and
+ * then keeps the loop busy for what it cost, so that whatever arrives meanwhile shares the next.
+ */
+final class EmulatedProcess implements Environment {
+  private static final long TASK_NANOS = 500;
+  private static final long OFFLOAD_NANOS = 50_000;
+
+  /** Keeps far-off timers from overflowing the clock. */
+  private static final long LONGEST_DELAY_NANOS = 1L << 60;
+
+  /** One in how many times a rare branch is taken. Each branch draws one for a whole run. */
+  private static final int[] RARITIES = {0, 0, 0, 200, 20, 3};
+
+  final Machine machine;
+  final Sockets sockets;
+  boolean alive = true;
+
+  /** What the turn in progress has cost so far. */
+  long spentNanos;
+
+  private final SeededRandom random;
+  private final EmulatedDisk disk;
+  private final ArrayDeque<Runnable> ready = new ArrayDeque<>(4);
+  private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>(4);
+  private final Event nextTurn = Event.of(this::onTurnDue);
+  private boolean turnDue;
+  private boolean inTurn;
+  private boolean paused;
+  private long busyUntil;
+  private long workerFreeAt;
+
+  EmulatedProcess(Machine machine) {
+    this.machine = machine;
+    random = new SeededRandom(machine.random.nextLong());
+    sockets = new Sockets(this);
+    disk = new EmulatedDisk(this);
+  }
+
+  /** Called by an event: runs the task now if the loop is idle, or else in the next turn. */
+  void wake(Runnable task) {
+    if (alive) {
+      ready.add(task);
+      if (turnDue || inTurn || paused || machine.shard.now < busyUntil) {
+        requestTurn();
+      } else {
+        turn();
+      }
+    }
+  }
+
+  /** Runs the task in the next turn. */
+  void defer(Runnable task) {
+    if (alive) {
+      ready.add(task);
+      requestTurn();
+    }
+  }
+
+  void setPaused(boolean pause) {
+    paused = pause;
+    requestTurn();
+  }
+
+  void end() {
+    if (alive) {
+      alive = false;
+      machine.process = null;
+      ready.clear();
+      endOfTurn.clear();
+      sockets.resetAll();
+    }
+  }
+
+  private void requestTurn() {
+    if (!turnDue && !inTurn && !paused && !(ready.isEmpty() && endOfTurn.isEmpty())) {
+      turnDue = true;
+      machine.schedule(Math.max(0, busyUntil - machine.shard.now), nextTurn);
+    }
+  }
+
+  private void onTurnDue() {
+    turnDue = false;
+    if (alive && !paused) {
+      turn();
+    }
+  }
+
+  private void turn() {
+    long now = machine.shard.now;
+    machine.record(now);
+    inTurn = true;
+    spentNanos = 0;
+    try {
+      for (int left = ready.size(); left > 0 && alive; left--) {
+        spentNanos += TASK_NANOS;
+        ready.remove().run();
+      }
+      while (!endOfTurn.isEmpty()) {
+        endOfTurn.remove().run();
+      }
+    } catch (Halted halted) {
+      // The process has ended, and the monitor has been told why.
+    } catch (RuntimeException | AssertionError | StackOverflowError | LinkageError thrown) {
+      machine.haltReason = thrown.toString();
+      end();
+      machine.tell(() -> machine.world.monitor.onCrash(now, machine, thrown));
+    }
+    inTurn = false;
+    busyUntil = now + spentNanos;
+    machine.busyNanos += spentNanos;
+    spentNanos = 0;
+    requestTurn();
+  }
+
+  @Override
+  public long nanos() {
+    return machine.clock().nanos();
+  }
+
+  @Override
+  public long wallMillis() {
+    return machine.clock().wallMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    long delay = Math.max(0, Math.min(delayNanos, LONGEST_DELAY_NANOS));
+    Alarm alarm = new Alarm(nanos() + delay, task);
+    machine.schedule(machine.clock().trueNanos(delay), alarm);
+    return alarm;
+  }
+
+  @Override
+  public void atEndOfTurn(Runnable task) {
+    if (alive) {
+      endOfTurn.add(task);
+      requestTurn();
+    }
+  }
+
+  @Override
+  public <T> void offload(Supplier<T> work, Consumer<T> then) {
+    long now = machine.shard.now;
+    workerFreeAt =
+        Math.max(now, workerFreeAt) + machine.random.nextLong(OFFLOAD_NANOS, 2 * OFFLOAD_NANOS);
+    machine.schedule(workerFreeAt - now, Event.of(() -> wake(() -> then.accept(work.get()))));
+  }
+
+  @Override
+  public Network network() {
+    return sockets;
+  }
+
+  @Override
+  public Disk disk() {
+    return disk;
+  }
+
+  @Override
+  public boolean rarely(String branch) {
+    if (!machine.world.takesRareBranches) {
+      return false;
+    }
+    long draw = SeededRandom.mix(machine.world.seed(), branch.hashCode());
+    int rarity = RARITIES[Math.floorMod(draw, RARITIES.length)];
+    boolean taken = rarity > 0 && machine.random.nextInt(rarity) == 0;
+    machine.shard.coverage.count(branch, taken ? 1 : 0);
+    return taken;
+  }
+
+  @Override
+  public void reached(String branch) {
+    machine.shard.coverage.count(branch, 1);
+  }
+
+  @Override
+  public void log(Level level, String message) {
+    long now = machine.shard.now;
+    machine.tell(() -> machine.world.monitor.onLog(now, machine, level, message));
+  }
+
+  @Override
+  public boolean tracing() {
+    return machine.world.tracing;
+  }
+
+  @Override
+  public void trace(int partition, String event) {
+    if (tracing()) {
+      long now = machine.shard.now;
+      machine.tell(() -> machine.world.monitor.onTrace(now, machine, partition, event));
+    }
+  }
+
+  @Override
+  public void halt(String reason) {
+    if (alive) {
+      long now = machine.shard.now;
+      machine.haltReason = reason;
+      end();
+      machine.tell(() -> machine.world.monitor.onHalt(now, machine, reason));
+    }
+    if (inTurn) {
+      throw new Halted();
+    }
+  }
+
+  /** Unwinds the turn of a process that has halted. */
+  private static final class Halted extends Error {
+    private static final long serialVersionUID = 1;
+
+    Halted() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final class Alarm extends Event implements Timer, Runnable {
+    private final long dueNanos;
+    private @Nullable Runnable task;
+
+    Alarm(long dueNanos, Runnable task) {
+      this.dueNanos = dueNanos;
+      this.task = task;
+    }
+
+    @Override
+    void fire() {
+      if (task == null || !alive) {
+        return;
+      }
+      long early = dueNanos - nanos();
+      if (early > 0) {
+        // The clock has slowed since the timer was set.
+        machine.schedule(machine.clock().trueNanos(early), this);
+      } else {
+        wake(this);
+      }
+    }
+
+    @Override
+    public void run() {
+      Runnable due = task;
+      task = null;
+      if (due != null) {
+        due.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package dev.understudy.emulator;
+
+import dev.understudy.env.Address;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Who can reach whom. It changes only between windows, so every thread may read it. */
+final class Fabric {
+  private final Hardware hardware;
+  private final Map<String, Machine> hosts = new HashMap<>();
+  private final Map<Integer, Uplink> uplinks = new HashMap<>();
+  private final Map<Long, Cut> cuts = new LinkedHashMap<>();
+  private long cutCount;
+
+  record Uplink(Link out, Link in) {}
+
+  private record Cut(BitSet senders, BitSet receivers) {}
+
+  Fabric(Hardware hardware) {
+    this.hardware = hardware;
+  }
+
+  void plugIn(Machine machine) {
+    if (hosts.putIfAbsent(machine.name(), machine) != null) {
+      throw new IllegalArgumentException("there is already a machine named " + machine);
+    }
+  }
+
+  @Nullable Uplink uplink(int rack) {
+    long mbit = hardware.uplinkMbit();
+    if (mbit == 0 || rack == Machine.NO_RACK) {
+      return null;
+    }
+    return uplinks.computeIfAbsent(rack, key -> new Uplink(new Link(mbit), new Link(mbit)));
+  }
+
+  @Nullable Machine find(Address address) {
+    return hosts.get(address.host());
+  }
+
+  boolean carries(Machine sender, Machine receiver) {
+    if (sender == receiver) {
+      return true;
+    }
+    if (sender.isolated || receiver.isolated || !receiver.powered) {
+      return false;
+    }
+    if (!cuts.isEmpty()) {
+      for (Cut cut : cuts.values()) {
+        if (cut.senders().get(sender.index()) && cut.receivers().get(receiver.index())) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  Runnable cut(Collection<Machine> senders, Collection<Machine> receivers) {
+    long id = cutCount++;
+    cuts.put(id, new Cut(indexes(senders), indexes(receivers)));
+    return () -> cuts.remove(id);
+  }
+
+  void healCuts() {
+    cuts.clear();
+  }
+
+  private static BitSet indexes(Collection<Machine> machines) {
+    BitSet set = new BitSet();
+    machines.forEach(machine -> set.set(machine.index()));
+    return set;
+  }
+}

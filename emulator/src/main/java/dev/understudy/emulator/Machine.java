@@ -1,0 +1,210 @@
+package dev.understudy.emulator;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A computer with clocks, a disk, a network link and at most one process. */
+public final class Machine {
+  public static final int NO_RACK = -1;
+  private static final int PORT = 7000;
+  private static final int SEQUENCE_BITS = 43;
+
+  final World world;
+  final Shard shard;
+  final Link out;
+  final Link in;
+  final Fabric.@Nullable Uplink uplink;
+
+  /** Drives the hardware. Each process has a stream of its own. */
+  final SeededRandom random;
+
+  @Nullable EmulatedProcess process;
+  @Nullable String haltReason;
+  boolean powered = true;
+  boolean isolated;
+  int powerLosses;
+  double packetLoss;
+  long extraDelayNanos;
+  long hash;
+  long framesSent;
+  long framesReceived;
+  long busyNanos;
+
+  private final int index;
+  private final int rack;
+  private final Address address;
+  private final Clock clock;
+  private final Drive drive;
+  private long nextOrder;
+
+  Machine(World world, Shard shard, int index, String name, int rack) {
+    this.world = world;
+    this.shard = shard;
+    this.index = index;
+    this.rack = rack;
+    address = new Address(name, PORT);
+    random = new SeededRandom(SeededRandom.mix(world.seed(), index));
+    out = new Link(world.hardware.networkMbit());
+    in = new Link(world.hardware.networkMbit());
+    uplink = world.fabric.uplink(rack);
+    clock = new Clock(shard);
+    drive = new Drive(world.hardware, random);
+    nextOrder = (long) index << SEQUENCE_BITS;
+  }
+
+  /**
+   * Powers the machine on and starts a process, whose environment may also be used between runs.
+   */
+  public Environment start() {
+    return launch();
+  }
+
+  /** Starts a process that runs {@code main} in its first turn. */
+  public void start(Consumer<Environment> main) {
+    EmulatedProcess started = launch();
+    started.schedule(0, () -> main.accept(started));
+  }
+
+  private EmulatedProcess launch() {
+    if (process != null) {
+      throw new IllegalStateException(this + " is already running");
+    }
+    powered = true;
+    haltReason = null;
+    clock.restartAt(random.nextLong(1_000_000_000L, 1_000_000_000_000_000L));
+    process = new EmulatedProcess(this);
+    return process;
+  }
+
+  /** Ends the process, if any. Its connections are reset, and unsynced writes stay in the cache. */
+  public void kill() {
+    if (process != null) {
+      process.end();
+    }
+  }
+
+  /** Silences the machine until the next start. Unsynced writes are lost or torn. */
+  public void powerLoss() {
+    powered = false;
+    powerLosses++;
+    kill();
+    drive.files.losePower(random);
+  }
+
+  /** A power loss, after which the disk is empty. */
+  public void wipe() {
+    powerLoss();
+    drive.files = new FileSystem();
+  }
+
+  /** A power loss, after which the disk is as it was at the snapshot. */
+  public void rollback(Drive.Snapshot snapshot) {
+    powerLoss();
+    drive.files = snapshot.files.copy();
+  }
+
+  /** Freezes the process while its clock runs on. */
+  public void pause() {
+    if (process != null) {
+      process.setPaused(true);
+    }
+  }
+
+  public void resume() {
+    if (process != null) {
+      process.setPaused(false);
+    }
+  }
+
+  /** Silently loses all traffic to and from this machine. */
+  public void isolate() {
+    isolated = true;
+  }
+
+  public void rejoin() {
+    isolated = false;
+  }
+
+  /** Loses this share of the packets, and delays the rest, in both directions. */
+  public void degradeNetwork(double loss, Duration delay) {
+    packetLoss = loss;
+    extraDelayNanos = delay.toNanos();
+  }
+
+  /**
+   * Lets code that runs on this machine reach state that machines share: the action runs on the
+   * world's thread after this window, in order of time and then of machine.
+   */
+  public void tell(Runnable action) {
+    shard.notices.add(new Shard.Notice(shard.now, index, action));
+  }
+
+  /** True time, as of the event that this machine is handling. */
+  public long trueNanos() {
+    return shard.now;
+  }
+
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  /** Why the last process halted or crashed, if it did. */
+  public @Nullable String haltReason() {
+    return haltReason;
+  }
+
+  public Drive drive() {
+    return drive;
+  }
+
+  public Clock clock() {
+    return clock;
+  }
+
+  public Address address() {
+    return address;
+  }
+
+  public String name() {
+    return address.host();
+  }
+
+  /** The machine's position in {@link World#machines}. */
+  public int index() {
+    return index;
+  }
+
+  public int rack() {
+    return rack;
+  }
+
+  /** What the machine's processes have done so far. */
+  public Usage usage() {
+    return new Usage(framesSent, framesReceived, busyNanos);
+  }
+
+  /** Running totals. Processor time is the model's. */
+  public record Usage(long framesSent, long framesReceived, long busyNanos) {}
+
+  @Override
+  public String toString() {
+    return name();
+  }
+
+  void schedule(long delayNanos, Event event) {
+    stamp(event, shard.now + delayNanos);
+    shard.add(event);
+  }
+
+  void stamp(Event event, long time) {
+    event.time = time;
+    event.order = nextOrder++;
+  }
+
+  void record(long value) {
+    hash = SeededRandom.mix(hash, value);
+  }
+}

@@ -1,0 +1,214 @@
+package dev.understudy.emulator;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sending half of a connection's end, which behaves as TCP does: it keeps a window, takes turns
+ * with other connections on the link, and retransmits with a doubling time-out. A packet that the
+ * network would lose never leaves, so that the stream stays in order without sequence numbers.
+ */
+abstract class Transmitter {
+  private static final long RETRANSMIT_NANOS = 200_000_000;
+  private static final long REDIAL_NANOS = 1_000_000_000;
+  private static final long LONGEST_BACKOFF_NANOS = 120_000_000_000L;
+  private static final int MAX_RETRANSMITS = 15;
+  private static final int SEGMENT_BYTES = 1448;
+  private static final int BURSTS_PER_WINDOW = 4;
+
+  final Machine machine;
+  final Machine remote;
+  @Nullable Endpoint peer;
+
+  private int powerLosses;
+  private @Nullable Packet head;
+  private @Nullable Packet tail;
+  private @Nullable Event timer;
+  private long queuedBytes;
+  private long unacknowledgedBytes;
+  private long creditOwed;
+  private long burstBytes;
+  private long burstEndsAt;
+  private long lastArrival;
+  private int failures;
+  private boolean lostInPassing;
+
+  Transmitter(Machine machine, Machine remote) {
+    this.machine = machine;
+    this.remote = remote;
+    powerLosses = machine.powerLosses;
+  }
+
+  abstract Packet packet(Packet.Kind kind, long bytes);
+
+  /** What the process has spent in this turn, which its frames have to wait for. */
+  abstract long processingNanos();
+
+  abstract void giveUp(String reason);
+
+  public final long backlogBytes() {
+    return queuedBytes;
+  }
+
+  final void enqueue(Packet packet) {
+    if (tail == null) {
+      head = packet;
+    } else {
+      tail.next = packet;
+    }
+    tail = packet;
+    queuedBytes += packet.bytes;
+    if (lostInPassing) {
+      retransmitFast();
+    }
+    pump();
+  }
+
+  final void discardQueue() {
+    head = null;
+    tail = null;
+    timer = null;
+    queuedBytes = 0;
+    lostInPassing = false;
+  }
+
+  /** Whether the machine has lost power, and with it this connection, since this was last asked. */
+  final boolean wasForgotten() {
+    boolean forgotten = powerLosses != machine.powerLosses;
+    powerLosses = machine.powerLosses;
+    return forgotten;
+  }
+
+  final void onCredit(long bytes) {
+    unacknowledgedBytes -= bytes;
+    pump();
+  }
+
+  final void onConsumed(long bytes) {
+    creditOwed += bytes;
+    if (creditOwed >= burstLimit()) {
+      pump();
+    }
+  }
+
+  private long burstLimit() {
+    return machine.world.hardware.windowBytes() / BURSTS_PER_WINDOW;
+  }
+
+  private void pump() {
+    while (timer == null && powerLosses == machine.powerLosses) {
+      Packet first = head != null && mayLeave(head) ? head : null;
+      if (first == null && creditOwed < burstLimit()) {
+        return;
+      }
+      long now = machine.shard.now;
+      if (now >= burstEndsAt) {
+        burstBytes = 0;
+      }
+      if (burstBytes >= burstLimit()) {
+        waitFor(burstEndsAt - now);
+      } else if (!machine.world.fabric.carries(machine, remote)) {
+        backOff();
+      } else if (first == null) {
+        transmit(packet(Packet.Kind.CREDIT, 0));
+      } else if (!loses(first)) {
+        transmit(takePiece(first));
+      }
+    }
+  }
+
+  private boolean mayLeave(Packet packet) {
+    if (peer == null) {
+      return packet.kind == Packet.Kind.DIAL;
+    }
+    return packet.bytes == 0 || unacknowledgedBytes < machine.world.hardware.windowBytes();
+  }
+
+  private boolean loses(Packet packet) {
+    double loss = machine.packetLoss + remote.packetLoss;
+    if (loss == 0 || machine == remote) {
+      return false;
+    }
+    // A retransmission resends only the segment that was lost.
+    long segments = failures > 0 ? 1 : 1 + Math.min(packet.bytes, burstLimit()) / SEGMENT_BYTES;
+    if (machine.random.nextDouble() < StrictMath.pow(Math.max(0, 1 - loss), (double) segments)) {
+      return false;
+    }
+    lostInPassing = failures == 0 && peer != null;
+    backOff();
+    if (lostInPassing && (segments > 1 || packet.next != null)) {
+      retransmitFast();
+    }
+    return true;
+  }
+
+  /** Later segments reveal a loss within a round trip. Only a lone one waits for the time-out. */
+  private void retransmitFast() {
+    lostInPassing = false;
+    waitFor(2 * pathNanos());
+  }
+
+  private void backOff() {
+    if (failures >= MAX_RETRANSMITS) {
+      giveUp("connection timed out");
+      creditOwed = 0;
+      return;
+    }
+    long first = peer == null ? REDIAL_NANOS : RETRANSMIT_NANOS + 2 * pathNanos();
+    waitFor(Math.min(first << failures++, LONGEST_BACKOFF_NANOS));
+  }
+
+  private void waitFor(long nanos) {
+    timer =
+        new Event() {
+          @Override
+          void fire() {
+            if (timer == this) {
+              timer = null;
+              pump();
+            }
+          }
+        };
+    machine.schedule(nanos, timer);
+  }
+
+  private Packet takePiece(Packet first) {
+    Packet piece = first;
+    if (first.bytes > burstLimit()) {
+      piece = packet(Packet.Kind.DATA, burstLimit());
+      first.bytes -= piece.bytes;
+    } else {
+      head = first.next;
+      first.next = null;
+      if (head == null) {
+        tail = null;
+      }
+    }
+    queuedBytes -= piece.bytes;
+    return piece;
+  }
+
+  private void transmit(Packet packet) {
+    long now = machine.shard.now;
+    long wireBytes = packet.bytes + Packet.HEADER_BYTES;
+    long linkNanos = machine.out.carry(now, wireBytes);
+    if (machine.uplink != null && machine.rack() != remote.rack()) {
+      linkNanos = Math.max(linkNanos, machine.uplink.out().carry(now, wireBytes));
+    }
+    failures = 0;
+    lostInPassing = false;
+    burstBytes += wireBytes;
+    burstEndsAt = now + linkNanos;
+    unacknowledgedBytes += packet.bytes;
+    packet.credit = creditOwed;
+    creditOwed = 0;
+    packet.receiver = peer;
+    long jitter = machine.random.nextLong(1 + machine.world.hardware.latencyNanos() / 5);
+    lastArrival = Math.max(lastArrival, now + processingNanos() + linkNanos + pathNanos() + jitter);
+    machine.stamp(packet, lastArrival);
+    machine.shard.post(packet, remote.shard);
+  }
+
+  private long pathNanos() {
+    return machine.world.hardware.latencyNanos() + machine.extraDelayNanos + remote.extraDelayNanos;
+  }
+}
