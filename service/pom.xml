@@ -12,5 +12,6 @@
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-api</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-protocol</artifactId></dependency>
+    <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
   </dependencies>
 </project>

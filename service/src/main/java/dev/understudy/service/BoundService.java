@@ -1,0 +1,122 @@
+package dev.understudy.service;
+
+import dev.understudy.api.HeapState;
+import dev.understudy.api.Store;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/** A class and its annotated interface, as a byte-level service. See {@link Services#bind}. */
+public final class BoundService implements Service {
+  private final Class<?> implementation;
+  private final Contract contract;
+  private final Factory factory;
+  private final JavaType state;
+  private final Schema description;
+
+  BoundService(Class<?> implementation, Contract contract, Factory factory, JavaType state) {
+    this.implementation = implementation;
+    this.contract = contract;
+    this.factory = factory;
+    this.state = state;
+    description =
+        new Schema(
+            contract.type().getSimpleName(),
+            contract.methods().stream().map(TypedMethod::signature).toList(),
+            state.shape(),
+            factory.choices());
+  }
+
+  public Class<?> implementation() {
+    return implementation;
+  }
+
+  public Contract contract() {
+    return contract;
+  }
+
+  public Schema description() {
+    return description;
+  }
+
+  @Override
+  public boolean usesStore() {
+    return factory.usesStore();
+  }
+
+  @Override
+  public StateMachine open(Store store) {
+    return new Machine(store);
+  }
+
+  @Override
+  public byte[] schema() {
+    return description.encode();
+  }
+
+  @Override
+  public Gate gate(byte[] enabledSchema, int partitions) {
+    return new SchemaGate(Schema.decode(enabledSchema), partitions);
+  }
+
+  private final class Machine implements StateMachine {
+    private final WriteContext context = new WriteContext();
+    private final Object instance;
+
+    Machine(Store store) {
+      instance = factory.create(store, context);
+    }
+
+    @Override
+    public byte[] write(byte[] command, long wallMillis, long seed) {
+      context.begin(wallMillis, seed);
+      byte[] result = run(command);
+      context.end();
+      return result;
+    }
+
+    @Override
+    public byte[] read(byte[] command) {
+      return run(command);
+    }
+
+    private byte[] run(byte[] command) {
+      TypedMethod method;
+      try {
+        method = contract.methodOf(command);
+      } catch (MalformedException unknown) {
+        // Going on would skip a write that other replicas applied.
+        throw new LinkageError(
+            "the log calls a method that this version of " + description.name() + " lacks",
+            unknown);
+      }
+      return method.run(instance, command);
+    }
+
+    @Override
+    public void save(DataOutput out) throws IOException {
+      if (instance instanceof HeapState<?> heap) {
+        Encoder bytes = new Encoder(256);
+        state.writer().write(heap.save(), bytes);
+        out.writeInt(bytes.length());
+        out.write(bytes.array(), 0, bytes.length());
+      }
+    }
+
+    @Override
+    @SuppressWarnings({
+      "unchecked",
+      "NullAway"
+    }) // The state's declared type says if it may be null.
+    public void load(DataInput in) throws IOException {
+      if (instance instanceof HeapState<?> heap) {
+        byte[] bytes = new byte[in.readInt()];
+        in.readFully(bytes);
+        ((HeapState<Object>) heap).load(state.reader().read(new Decoder(bytes)));
+      }
+    }
+  }
+}

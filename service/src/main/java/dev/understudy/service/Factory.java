@@ -1,0 +1,117 @@
+package dev.understudy.service;
+
+import dev.understudy.api.Setting;
+import dev.understudy.api.Store;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Parameter;
+import java.time.Clock;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Makes instances of a service's class, giving its constructor what it asks for. */
+final class Factory {
+  private final Class<?> type;
+  private final Invoker constructor;
+  private final List<BiFunction<Store, WriteContext, @Nullable Object>> sources = new ArrayList<>();
+  private final Map<String, Schema.Choice> choices = new TreeMap<>();
+  private boolean usesStore;
+
+  Factory(Class<?> type, Map<String, String> settings) {
+    this.type = type;
+    Constructor<?> chosen = constructorOf(type);
+    for (Parameter parameter : chosen.getParameters()) {
+      sources.add(sourceOf(parameter, settings));
+    }
+    for (String name : new TreeSet<>(settings.keySet())) {
+      if (!choices.containsKey(name)) {
+        throw mistake("has no setting '" + name + "'; it has " + choices.keySet());
+      }
+    }
+    constructor = Invoker.of(chosen);
+  }
+
+  private Constructor<?> constructorOf(Class<?> type) {
+    if (Modifier.isAbstract(type.getModifiers())) {
+      throw mistake("cannot be made. Name the class that implements it");
+    }
+    Constructor<?>[] all = type.getDeclaredConstructors();
+    Constructor<?>[] candidates = all.length == 1 ? all : type.getConstructors();
+    if (candidates.length != 1) {
+      throw mistake("must have one constructor, or one public one, so that the choice is clear");
+    }
+    return candidates[0];
+  }
+
+  private BiFunction<Store, WriteContext, @Nullable Object> sourceOf(
+      Parameter parameter, Map<String, String> settings) {
+    Class<?> wanted = parameter.getType();
+    Setting setting = parameter.getAnnotation(Setting.class);
+    if (setting != null) {
+      JavaType javaType = JavaTypes.of(parameter.getAnnotatedType());
+      byte[] value = choose(setting, javaType.shape(), settings);
+      return (store, context) -> javaType.reader().read(new Decoder(value));
+    } else if (wanted == Store.class) {
+      usesStore = true;
+      return (store, context) -> store;
+    } else if (wanted == Clock.class || wanted == InstantSource.class) {
+      return (store, context) -> context.clock();
+    } else if (wanted == RandomGenerator.class) {
+      return (store, context) -> context;
+    }
+    throw mistake(
+        "asks for a "
+            + wanted.getName()
+            + ". Its constructor may take a Store, a Clock, a"
+            + " RandomGenerator and values marked @Setting; a nested class must be static");
+  }
+
+  private byte[] choose(Setting setting, Shape shape, Map<String, String> settings) {
+    String text = settings.getOrDefault(setting.name(), setting.orElse());
+    try {
+      byte[] value = encode(shape, text);
+      // Nodes compare the text, so 0100 and 100 must come out the same.
+      Object plain = Plain.read(shape, new Decoder(value));
+      String usual = plain instanceof Map || plain instanceof List ? text : String.valueOf(plain);
+      boolean isDefault = Arrays.equals(value, encode(shape, setting.orElse()));
+      choices.put(setting.name(), new Schema.Choice(setting.name(), usual, isDefault));
+      return value;
+    } catch (IllegalArgumentException bad) {
+      throw mistake("cannot take that " + setting.name() + ": " + bad.getMessage());
+    }
+  }
+
+  private static byte[] encode(Shape shape, String text) {
+    Encoder out = new Encoder(16);
+    Plain.write(shape, Plain.fromText(shape, text), out);
+    return out.toBytes();
+  }
+
+  private IllegalArgumentException mistake(String text) {
+    return new IllegalArgumentException(type.getName() + " " + text + ".");
+  }
+
+  boolean usesStore() {
+    return usesStore;
+  }
+
+  List<Schema.Choice> choices() {
+    return List.copyOf(choices.values());
+  }
+
+  Object create(Store store, WriteContext context) {
+    Object[] arguments = sources.stream().map(source -> source.apply(store, context)).toArray();
+    return Objects.requireNonNull(constructor.invokeUnchecked(null, arguments));
+  }
+}

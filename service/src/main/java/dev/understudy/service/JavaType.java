@@ -1,0 +1,60 @@
+package dev.understudy.service;
+
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Java type's shape and encoding.
+ *
+ * @param absent what stands for a missing value if the shape is optional: null or an empty Optional
+ */
+record JavaType(Shape shape, Writer writer, Reader reader, @Nullable Object absent) {
+  static final JavaType VOID = new JavaType(Shape.VOID, (value, out) -> {}, in -> null, null);
+
+  interface Writer {
+    void write(@Nullable Object value, Encoder out);
+  }
+
+  interface Reader {
+    @Nullable Object read(Decoder in);
+  }
+
+  /** A type that has no null. */
+  static JavaType of(Shape shape, BiConsumer<Object, Encoder> writer, Reader reader) {
+    Writer checked =
+        (value, out) -> {
+          if (value == null) {
+            throw new IllegalArgumentException(
+                "null is not a valid " + shape + "; declare it as @Nullable or Optional");
+          }
+          writer.accept(value, out);
+        };
+    return new JavaType(shape, checked, reader, null);
+  }
+
+  static void writeFields(JavaType[] types, @Nullable Object[] values, Encoder out) {
+    int count = types.length;
+    while (count > 0 && types[count - 1].isAbsent(values[count - 1])) {
+      count--;
+    }
+    for (int i = 0; i < count; i++) {
+      types[i].writer.write(values[i], out);
+    }
+  }
+
+  private boolean isAbsent(@Nullable Object value) {
+    return shape.isOptional() && (value == null || value.equals(absent));
+  }
+
+  static @Nullable Object[] readFields(JavaType[] types, Decoder in, int end) {
+    @Nullable Object[] values = new Object[types.length];
+    for (int i = 0; i < types.length; i++) {
+      JavaType type = types[i];
+      values[i] = Tuples.has(type.shape, in, end) ? type.reader.read(in) : type.absent;
+    }
+    Tuples.skipRest(in, end);
+    return values;
+  }
+}

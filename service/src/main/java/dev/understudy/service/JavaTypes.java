@@ -1,0 +1,205 @@
+package dev.understudy.service;
+
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.Shape.Kind;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives encodings from declared types. Maps and sets are written in the order of their keys and
+ * read as sorted ones, so that equal values have equal bytes on every replica.
+ */
+final class JavaTypes {
+  private static final List<Class<?>> LISTS = List.of(List.class, ArrayList.class);
+  private static final List<Class<?>> SETS =
+      List.of(Set.class, SortedSet.class, NavigableSet.class, TreeSet.class);
+  private static final List<Class<?>> MAPS =
+      List.of(Map.class, SortedMap.class, NavigableMap.class, TreeMap.class);
+
+  private JavaTypes() {}
+
+  /** Throws {@link IllegalArgumentException}, saying what to use instead. */
+  static JavaType of(AnnotatedType type) {
+    return of(type, 0);
+  }
+
+  private static JavaType of(AnnotatedType type, int depth) {
+    if (depth > Shape.MAX_DEPTH) {
+      throw new IllegalArgumentException(
+          type.getType().getTypeName()
+              + " contains itself or is nested too deeply. Use a flat list");
+    }
+    JavaType bare = withoutNull(type, depth + 1);
+    boolean nullable =
+        Arrays.stream(type.getAnnotations())
+            .anyMatch(mark -> mark.annotationType().getSimpleName().equals("Nullable"));
+    return nullable && !bare.shape().isOptional() ? nullable(bare) : bare;
+  }
+
+  private static JavaType withoutNull(AnnotatedType annotated, int depth) {
+    if (annotated.getType() instanceof Class<?> type) {
+      Kind kind = Scalars.kindOf(type);
+      if (kind != null) {
+        Codec<Object> codec = Scalars.codec(kind);
+        return JavaType.of(Shape.of(kind), codec::encode, codec::decode);
+      } else if (type.isEnum()) {
+        return enumeration(type);
+      } else if (type.isRecord()) {
+        return record(type, depth);
+      }
+    } else if (annotated instanceof AnnotatedParameterizedType generic) {
+      Class<?> type = (Class<?>) ((ParameterizedType) generic.getType()).getRawType();
+      AnnotatedType[] arguments = generic.getAnnotatedActualTypeArguments();
+      if (type == Optional.class) {
+        return optional(of(arguments[0], depth));
+      } else if (LISTS.contains(type)) {
+        return collection(Kind.LIST, of(arguments[0], depth));
+      } else if (SETS.contains(type)) {
+        return collection(Kind.SET, sortable(arguments[0], depth));
+      } else if (MAPS.contains(type)) {
+        return map(sortable(arguments[0], depth), of(arguments[1], depth));
+      }
+    }
+    throw new IllegalArgumentException(
+        annotated.getType().getTypeName()
+            + " is not supported. Use a primitive, String, byte[], BigDecimal, UUID, Instant, an"
+            + " enum, a record without type parameters, or a List, Set, Map or Optional of these");
+  }
+
+  private static JavaType sortable(AnnotatedType annotated, int depth) {
+    JavaType key = of(annotated, depth);
+    return switch (key.shape().kind()) {
+      case BYTES, RECORD, OPTIONAL, LIST, SET, MAP ->
+          throw new IllegalArgumentException(
+              annotated.getType().getTypeName()
+                  + " cannot be the key of a Map or the item of a Set. Use a String, a number or"
+                  + " an enum there, or use a List");
+      default -> key;
+    };
+  }
+
+  private static JavaType nullable(JavaType item) {
+    return new JavaType(
+        Shape.of(Kind.OPTIONAL, item.shape()),
+        (value, out) -> {
+          out.putBoolean(value != null);
+          if (value != null) {
+            item.writer().write(value, out);
+          }
+        },
+        in -> in.getBoolean() ? item.reader().read(in) : null,
+        null);
+  }
+
+  private static JavaType optional(JavaType item) {
+    JavaType nullable = nullable(item);
+    return new JavaType(
+        nullable.shape(),
+        (value, out) ->
+            nullable.writer().write(value instanceof Optional<?> o ? o.orElse(null) : value, out),
+        in -> Optional.ofNullable(nullable.reader().read(in)),
+        Optional.empty());
+  }
+
+  private static JavaType enumeration(Class<?> type) {
+    Map<String, Object> constants = new TreeMap<>();
+    for (Object constant : type.getEnumConstants()) {
+      constants.put(((Enum<?>) constant).name(), constant);
+    }
+    List<Field> names = constants.keySet().stream().map(n -> new Field(n, Shape.VOID)).toList();
+    return JavaType.of(
+        new Shape(Kind.ENUM, names),
+        (value, out) -> out.putString(((Enum<?>) value).name()),
+        in -> {
+          String name = in.getString();
+          if (!constants.containsKey(name)) {
+            throw new MalformedException(type.getName() + " has no constant " + name);
+          }
+          return constants.get(name);
+        });
+  }
+
+  private static JavaType collection(Kind kind, JavaType item) {
+    return JavaType.of(
+        Shape.of(kind, item.shape()),
+        (value, out) -> {
+          Collection<?> items = (Collection<?>) value;
+          out.putVar(items.size());
+          for (Object each : kind == Kind.SET ? items.stream().sorted().toList() : items) {
+            item.writer().write(each, out);
+          }
+        },
+        in -> {
+          Collection<@Nullable Object> items =
+              kind == Kind.SET ? new TreeSet<>() : new ArrayList<>();
+          for (int left = in.getCount(); left > 0; left--) {
+            items.add(item.reader().read(in));
+          }
+          return items;
+        });
+  }
+
+  private static JavaType map(JavaType key, JavaType item) {
+    return JavaType.of(
+        Shape.of(Kind.MAP, key.shape(), item.shape()),
+        (value, out) -> {
+          Map<Object, Object> sorted = new TreeMap<>((Map<?, ?>) value);
+          out.putVar(sorted.size());
+          sorted.forEach(
+              (name, each) -> {
+                key.writer().write(name, out);
+                item.writer().write(each, out);
+              });
+        },
+        in -> {
+          Map<@Nullable Object, @Nullable Object> entries = new TreeMap<>();
+          for (int left = in.getCount(); left > 0; left--) {
+            entries.put(key.reader().read(in), item.reader().read(in));
+          }
+          return entries;
+        });
+  }
+
+  private static JavaType record(Class<?> type, int depth) {
+    RecordComponent[] components = type.getRecordComponents();
+    JavaType[] types = new JavaType[components.length];
+    Invoker[] accessors = new Invoker[components.length];
+    List<Field> fields = new ArrayList<>();
+    for (int i = 0; i < components.length; i++) {
+      types[i] = of(components[i].getAnnotatedType(), depth);
+      accessors[i] = Invoker.of(components[i].getAccessor());
+      fields.add(new Field(components[i].getName(), types[i].shape()));
+    }
+    Invoker constructor = Invoker.ofRecord(type);
+    return JavaType.of(
+        new Shape(Kind.RECORD, List.copyOf(fields)),
+        (value, out) -> {
+          @Nullable Object[] values = new Object[types.length];
+          for (int i = 0; i < values.length; i++) {
+            values[i] = accessors[i].invokeUnchecked(value, null);
+          }
+          int start = Tuples.begin(out);
+          JavaType.writeFields(types, values, out);
+          Tuples.finish(out, start);
+        },
+        in ->
+            constructor.invokeUnchecked(null, JavaType.readFields(types, in, Tuples.readEnd(in))));
+  }
+}

@@ -1,0 +1,171 @@
+package dev.understudy.service;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.service.Shape.Kind;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts between encoded values and those that JSON can hold: null, Boolean, Long, Double,
+ * String, List, and Map by name. It needs only a shape, so a tool can call a service without its
+ * classes.
+ */
+final class Plain {
+  private Plain() {}
+
+  /** Only values with parts are written as JSON, so a string needs no quotes. */
+  static @Nullable Object fromText(Shape shape, String text) {
+    return switch (shape.required().kind()) {
+      case STRING, BYTES, ENUM -> text;
+      case RECORD, LIST, SET, MAP -> Json.parse(text);
+      default -> shape.isOptional() && text.equals("null") ? null : text;
+    };
+  }
+
+  static void write(Shape shape, @Nullable Object value, Encoder out) {
+    if (shape.isOptional()) {
+      out.putBoolean(value != null);
+      if (value != null) {
+        write(shape.part(0), value, out);
+      }
+      return;
+    }
+    if (value == null) {
+      throw new IllegalArgumentException("a value of type " + shape + " is missing");
+    }
+    switch (shape.kind()) {
+      case STRING -> Scalars.codec(Kind.STRING).encode(as(String.class, shape, value), out);
+      case ENUM -> {
+        if (!shape.hasPart(value.toString())) {
+          throw mismatch(shape, value);
+        }
+        out.putString(value.toString());
+      }
+      case RECORD -> writeRecord(shape, as(Map.class, shape, value), out);
+      case LIST, SET -> {
+        List<?> items = as(List.class, shape, value);
+        out.putVar(items.size());
+        items.forEach(item -> write(shape.part(0), item, out));
+      }
+      case MAP -> {
+        Map<?, ?> entries = as(Map.class, shape, value);
+        out.putVar(entries.size());
+        entries.forEach(
+            (key, item) -> {
+              write(shape.part(0), key, out);
+              write(shape.part(1), item, out);
+            });
+      }
+      default -> {
+        boolean raw = shape.kind() == Kind.BYTES && value instanceof byte[];
+        Object scalar = raw ? value : Scalars.parse(shape.kind(), value.toString());
+        Scalars.codec(shape.kind()).encode(scalar, out);
+      }
+    }
+  }
+
+  private static void writeRecord(Shape shape, Map<?, ?> fields, Encoder out) {
+    for (Object name : fields.keySet()) {
+      if (!shape.hasPart(String.valueOf(name))) {
+        throw new IllegalArgumentException(
+            Scalars.quote(String.valueOf(name)) + " is not a field of " + shape);
+      }
+    }
+    List<@Nullable Object> values = new ArrayList<>();
+    shape.parts().forEach(field -> values.add(fields.get(field.name())));
+    int start = Tuples.begin(out);
+    writeFields(shape.parts(), values, out);
+    Tuples.finish(out, start);
+  }
+
+  static void writeFields(List<Field> fields, List<?> values, Encoder out) {
+    int count = values.size();
+    int required = Shape.required(fields);
+    while (count > required && values.get(count - 1) == null) {
+      count--;
+    }
+    for (int i = 0; i < count; i++) {
+      try {
+        write(fields.get(i).shape(), values.get(i), out);
+      } catch (IllegalArgumentException bad) {
+        throw new IllegalArgumentException(fields.get(i).name() + ": " + bad.getMessage(), bad);
+      }
+    }
+  }
+
+  private static <T> T as(Class<T> type, Shape shape, Object value) {
+    if (!type.isInstance(value)) {
+      throw mismatch(shape, value);
+    }
+    return type.cast(value);
+  }
+
+  private static IllegalArgumentException mismatch(Shape shape, Object value) {
+    return new IllegalArgumentException(
+        Scalars.quote(value.toString()) + " is not a valid " + shape);
+  }
+
+  static @Nullable Object read(Shape shape, Decoder in) {
+    return switch (shape.kind()) {
+      case VOID -> null;
+      case OPTIONAL -> in.getBoolean() ? read(shape.part(0), in) : null;
+      case ENUM -> in.getString();
+      case RECORD -> {
+        Iterator<@Nullable Object> values =
+            readFields(shape.parts(), in, Tuples.readEnd(in)).iterator();
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        shape.parts().forEach(field -> fields.put(field.name(), values.next()));
+        yield fields;
+      }
+      case LIST, SET -> {
+        List<@Nullable Object> items = new ArrayList<>();
+        for (int left = in.getCount(); left > 0; left--) {
+          items.add(read(shape.part(0), in));
+        }
+        yield items;
+      }
+      case MAP -> {
+        Map<String, @Nullable Object> entries = new LinkedHashMap<>();
+        for (int left = in.getCount(); left > 0; left--) {
+          entries.put(String.valueOf(read(shape.part(0), in)), read(shape.part(1), in));
+        }
+        yield entries;
+      }
+      default -> Scalars.plain(shape.kind(), Scalars.codec(shape.kind()).decode(in));
+    };
+  }
+
+  static List<@Nullable Object> readFields(List<Field> fields, Decoder in, int end) {
+    List<@Nullable Object> values = new ArrayList<>(fields.size());
+    for (Field field : fields) {
+      values.add(Tuples.has(field.shape(), in, end) ? read(field.shape(), in) : null);
+    }
+    Tuples.skipRest(in, end);
+    return values;
+  }
+
+  /** A class of its own, so that a process that reads no JSON never loads the parser. */
+  private static final class Json {
+    private static final ObjectMapper MAPPER =
+        new ObjectMapper()
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+
+    static @Nullable Object parse(String text) {
+      try {
+        return MAPPER.readValue(text, Object.class);
+      } catch (JsonProcessingException bad) {
+        throw new IllegalArgumentException(
+            Scalars.quote(text) + " is not JSON: " + bad.getOriginalMessage(), bad);
+      }
+    }
+  }
+}

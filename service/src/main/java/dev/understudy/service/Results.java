@@ -1,0 +1,50 @@
+package dev.understudy.service;
+
+import dev.understudy.api.ServiceException;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import java.util.Objects;
+
+/** The encoding of what a method returned or threw. */
+final class Results {
+  private static final int RETURNED = 0;
+  private static final int THREW = 1;
+  private static final int MAX_DETAIL_CHARS = 4096;
+
+  private Results() {}
+
+  /** Starts a result, which the returned value should follow. */
+  static Encoder returned() {
+    return new Encoder(16).putByte(RETURNED);
+  }
+
+  static byte[] threw(Throwable thrown) {
+    String detail = hasStableMessage(thrown) ? Objects.toString(thrown.getMessage(), "") : "";
+    return new Encoder(64)
+        .putByte(THREW)
+        .putString(thrown.getClass().getName())
+        .putString(detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARS)))
+        .toBytes();
+  }
+
+  /**
+   * HotSpot throws these without their message once the code is hot, so replicas would disagree on
+   * the result.
+   */
+  private static boolean hasStableMessage(Throwable thrown) {
+    return !(thrown instanceof NullPointerException
+        || thrown instanceof ArithmeticException
+        || thrown instanceof ArrayIndexOutOfBoundsException
+        || thrown instanceof ArrayStoreException
+        || thrown instanceof ClassCastException);
+  }
+
+  /** The returned value's bytes. Throws {@link ServiceException} if the method threw. */
+  static Decoder open(byte[] result) {
+    Decoder in = new Decoder(result);
+    if (in.getByte() == THREW) {
+      throw new ServiceException(in.getString(), in.getString());
+    }
+    return in;
+  }
+}

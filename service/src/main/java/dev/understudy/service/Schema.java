@@ -1,0 +1,112 @@
+package dev.understudy.service;
+
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.Shape.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that replicas of a service must agree on, and all that a tool needs in order to call it.
+ *
+ * @param name the interface's simple name
+ * @param methods in the order of their names
+ * @param state what the service saves from the heap; void if it uses a store
+ */
+public record Schema(String name, List<Signature> methods, Shape state, List<Choice> settings) {
+  private static final int FORMAT = 1;
+
+  /** The value of a setting, and whether it is the one that the service takes if none is given. */
+  public record Choice(String name, String value, boolean isDefault) {}
+
+  /** The method of that name. Otherwise it throws, and the message lists those that there are. */
+  public Signature method(String wanted) {
+    for (Signature method : methods) {
+      if (method.name().equals(wanted)) {
+        return method;
+      }
+    }
+    throw new IllegalArgumentException(
+        "%s has no method %s; it has %s"
+            .formatted(
+                name,
+                Scalars.quote(wanted),
+                String.join(", ", methods.stream().map(Signature::name).toList())));
+  }
+
+  /** The method that a command calls. */
+  public Signature methodOf(byte[] command) {
+    return methods.get(positionOf(command));
+  }
+
+  int positionOf(byte[] command) {
+    int id = new Decoder(command).getInt();
+    for (int i = 0; i < methods.size(); i++) {
+      if (methods.get(i).id() == id) {
+        return i;
+      }
+    }
+    throw new MalformedException("the method is not known");
+  }
+
+  /** The version here of another schema's method, if there is one. */
+  public @Nullable Signature counterpart(Signature other) {
+    return methods.stream().filter(own -> own.name().equals(other.name())).findAny().orElse(null);
+  }
+
+  /** The values of the settings, by name. */
+  public Map<String, String> settingValues() {
+    Map<String, String> values = new TreeMap<>();
+    settings.forEach(choice -> values.put(choice.name(), choice.value()));
+    return values;
+  }
+
+  public byte[] encode() {
+    Encoder out = new Encoder(256).putVar(FORMAT).putString(name).putVar(methods.size());
+    for (Signature method : methods) {
+      out.putString(method.name()).putBoolean(method.write()).putVar(method.keyPosition());
+      new Shape(Kind.RECORD, method.parameters()).encode(out);
+      method.result().encode(out);
+    }
+    state.encode(out);
+    out.putVar(settings.size());
+    for (Choice choice : settings) {
+      out.putString(choice.name()).putString(choice.value()).putBoolean(choice.isDefault());
+    }
+    return out.toBytes();
+  }
+
+  /** Throws {@link MalformedException} on bad input. */
+  public static Schema decode(byte[] bytes) {
+    Decoder in = new Decoder(bytes);
+    long format = in.getVar();
+    if (format != FORMAT) {
+      throw new MalformedException("schema format " + format + " is not known");
+    }
+    String name = in.getString();
+    List<Signature> methods = new ArrayList<>();
+    for (int left = in.getCount(); left > 0; left--) {
+      Signature method =
+          Signature.of(
+              in.getString(),
+              in.getBoolean(),
+              in.getVarInt(),
+              Shape.decode(in, 0).parts(),
+              Shape.decode(in, 0));
+      if (method.keyPosition() >= method.requiredArguments()) {
+        throw new MalformedException(method.name() + " has no key");
+      }
+      methods.add(method);
+    }
+    Shape state = Shape.decode(in, 0);
+    List<Choice> settings = new ArrayList<>();
+    for (int left = in.getCount(); left > 0; left--) {
+      settings.add(new Choice(in.getString(), in.getString(), in.getBoolean()));
+    }
+    return new Schema(name, List.copyOf(methods), state, List.copyOf(settings));
+  }
+}

@@ -1,0 +1,50 @@
+package dev.understudy.service;
+
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.MalformedException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Lets through the commands that fit the enabled schema exactly and belong to their partition. */
+record SchemaGate(Schema enabled, int partitions) implements Service.Gate {
+  @Override
+  public @Nullable String objection(byte[] command, boolean write, int partition) {
+    try {
+      Signature method = enabled.methodOf(command);
+      if (method.write() != write) {
+        return method.name() + " is a " + (method.write() ? "write" : "read");
+      }
+      int home = checkArguments(method, command);
+      return home == partition
+          ? null
+          : "the key belongs to partition " + home + ", not to " + partition;
+    } catch (MalformedException | IllegalArgumentException bad) {
+      return "%s cannot take this call: %s. What a new version adds can be used once every node runs it."
+          .formatted(enabled.name(), bad.getMessage());
+    }
+  }
+
+  /** Returns the partition of the key. */
+  private int checkArguments(Signature method, byte[] command) {
+    Decoder in = Signature.arguments(command);
+    List<Field> parameters = method.parameters();
+    int home = -1;
+    for (int i = 0; i < parameters.size(); i++) {
+      Shape shape = parameters.get(i).shape();
+      if (!Tuples.has(shape, in, command.length)) {
+        continue;
+      }
+      if (i != method.keyPosition()) {
+        shape.check(in);
+      } else if (shape.kind() == Shape.Kind.STRING) {
+        int length = in.getCount();
+        home = Partitioning.partitionOf(command, in.skip(length), length, partitions);
+      } else {
+        home = Partitioning.partitionOf(String.valueOf(Plain.read(shape, in)), partitions);
+      }
+    }
+    Tuples.checkEnd(in, command.length);
+    return home;
+  }
+}

@@ -1,0 +1,95 @@
+package dev.understudy.service;
+
+import dev.understudy.protocol.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules for running different versions of a service in one cluster. The <i>enabled</i> schema
+ * is what every node can run. Logs may hold anything that was ever enabled, so it only grows.
+ */
+public final class Schemas {
+  private static final String HOW_TO_EVOLVE =
+      " A new version may add methods, enum constants, and optional fields or parameters at the"
+          + " end; it must keep the rest. Put any other change in a method with a new name.";
+
+  private Schemas() {}
+
+  /** Why a node with that schema may not join, or null if it may. An empty one enables nothing. */
+  public static @Nullable String objection(byte[] nodeSchema, byte[] enabledSchema) {
+    try {
+      Schema node = Schema.decode(nodeSchema);
+      return enabledSchema.length == 0 ? null : objection(node, Schema.decode(enabledSchema));
+    } catch (MalformedException bad) {
+      return "the service's schema cannot be read: " + bad.getMessage();
+    }
+  }
+
+  private static @Nullable String objection(Schema node, Schema enabled) {
+    if (!node.name().equals(enabled.name())) {
+      return "the cluster hosts %s, but this node runs %s. Choose the service with --service."
+          .formatted(enabled.name(), node.name());
+    }
+    for (Signature needed : enabled.methods()) {
+      Signature offered = node.counterpart(needed);
+      if (offered == null || !needed.equals(needed.common(offered))) {
+        return "the cluster has '%s', but this node has %s.%s"
+            .formatted(
+                needed, offered == null ? "no such method" : "'" + offered + "'", HOW_TO_EVOLVE);
+      }
+    }
+    if (!enabled.state().equals(enabled.state().common(node.state()))) {
+      return "the cluster keeps %s, but this node keeps %s.%s"
+          .formatted(describeState(enabled), describeState(node), HOW_TO_EVOLVE);
+    }
+    for (Schema.Choice choice : enabled.settings()) {
+      String value = node.settingValues().get(choice.name());
+      if (!choice.value().equals(value)) {
+        return "the cluster has %s=%s for good, but this node has %s. Start it with --setting %s=%s."
+            .formatted(
+                choice.name(),
+                choice.value(),
+                value == null ? "no such setting" : value,
+                choice.name(),
+                choice.value());
+      }
+    }
+    for (Schema.Choice choice : node.settings()) {
+      if (!choice.isDefault() && !enabled.settingValues().containsKey(choice.name())) {
+        return "the cluster was created without the setting %s, so it must keep its default."
+            .formatted(choice.name());
+      }
+    }
+    return null;
+  }
+
+  private static String describeState(Schema schema) {
+    return schema.state().equals(Shape.VOID) ? "its state in a Store" : "state " + schema.state();
+  }
+
+  /** What two nodes can both run. It includes any schema to which neither has an objection. */
+  public static byte[] common(byte[] first, byte[] second) {
+    if (Arrays.equals(first, second)) {
+      return first;
+    }
+    Schema one = Schema.decode(first);
+    Schema other = Schema.decode(second);
+    List<Signature> methods = new ArrayList<>();
+    for (Signature method : one.methods()) {
+      Signature counterpart = other.counterpart(method);
+      Signature shared = counterpart == null ? null : method.common(counterpart);
+      if (shared != null) {
+        methods.add(shared);
+      }
+    }
+    Shape state = Objects.requireNonNullElse(one.state().common(other.state()), one.state());
+    List<Schema.Choice> settings =
+        one.settings().stream()
+            .filter(choice -> choice.value().equals(other.settingValues().get(choice.name())))
+            .toList();
+    return new Schema(one.name(), methods, state, settings).encode();
+  }
+}

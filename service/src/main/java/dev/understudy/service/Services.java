@@ -1,0 +1,83 @@
+package dev.understudy.service;
+
+import dev.understudy.api.HeapState;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.ParameterizedType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Turns an ordinary class into a service. */
+public final class Services {
+  private Services() {}
+
+  /** Binds a class with the default value of each setting. */
+  public static BoundService bind(Class<?> implementation) {
+    return bind(implementation, Map.of());
+  }
+
+  /**
+   * Binds a class that implements one annotated interface.
+   *
+   * @param settings values for the constructor's {@link Setting} parameters, as text
+   * @throws IllegalArgumentException if the declaration or a setting is wrong, saying how to mend
+   *     it
+   */
+  public static BoundService bind(Class<?> implementation, Map<String, String> settings) {
+    Factory factory = new Factory(implementation, settings);
+    Contract contract = Contract.of(interfaceOf(implementation));
+    if (factory.usesStore() == HeapState.class.isAssignableFrom(implementation)) {
+      throw new IllegalArgumentException(
+          implementation.getName()
+              + " must keep its state in exactly one way: either take a Store in its constructor,"
+              + " or implement HeapState to save and load its fields.");
+    }
+    JavaType state = factory.usesStore() ? JavaType.VOID : stateOf(implementation);
+    BoundService service = new BoundService(implementation, contract, factory, state);
+    // A constructor that rejects its settings should do so now, and not at the first request.
+    service.open(
+        group -> {
+          throw new IllegalArgumentException(
+              implementation.getName() + " must not use its Store in its constructor.");
+        });
+    return service;
+  }
+
+  private static Class<?> interfaceOf(Class<?> implementation) {
+    List<Class<?>> found = new ArrayList<>();
+    for (Class<?> type = implementation; type != null; type = type.getSuperclass()) {
+      for (Class<?> candidate : type.getInterfaces()) {
+        if (Contract.isDeclaredBy(candidate)
+            && found.stream().noneMatch(candidate::isAssignableFrom)) {
+          found.add(candidate);
+        }
+      }
+    }
+    if (found.size() != 1) {
+      throw new IllegalArgumentException(
+          "%s must implement exactly one interface with @Write or @Read methods, but has %s."
+              .formatted(implementation.getName(), found.isEmpty() ? "none" : found));
+    }
+    return found.get(0);
+  }
+
+  private static JavaType stateOf(Class<?> implementation) {
+    for (Class<?> type = implementation; type != null; type = type.getSuperclass()) {
+      for (AnnotatedType candidate : type.getAnnotatedInterfaces()) {
+        if (candidate instanceof AnnotatedParameterizedType generic
+            && ((ParameterizedType) generic.getType()).getRawType() == HeapState.class) {
+          try {
+            return JavaTypes.of(generic.getAnnotatedActualTypeArguments()[0]);
+          } catch (IllegalArgumentException bad) {
+            throw new IllegalArgumentException(
+                "The state of " + implementation.getName() + ": " + bad.getMessage() + ".", bad);
+          }
+        }
+      }
+    }
+    throw new IllegalArgumentException(
+        implementation.getName()
+            + " must name the type of its state, as in 'implements HeapState<Map<String, Long>>'.");
+  }
+}

@@ -1,0 +1,123 @@
+package dev.understudy.service;
+
+import dev.understudy.protocol.Write;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One method, apart from any Java class. A command is the method's id and then its arguments.
+ *
+ * <p>A <i>plain</i> value is one that JSON can hold: null, Boolean, a Number, String, List, or a
+ * Map by name. Bad arguments throw {@link IllegalArgumentException}, with a message for the user.
+ *
+ * @param id follows from the name alone, so that methods can be added and reordered
+ */
+public record Signature(
+    int id, String name, boolean write, int keyPosition, List<Field> parameters, Shape result) {
+
+  static Signature of(
+      String name, boolean write, int keyPosition, List<Field> parameters, Shape result) {
+    CRC32 id = new CRC32();
+    id.update(name.getBytes(StandardCharsets.UTF_8));
+    return new Signature((int) id.getValue(), name, write, keyPosition, parameters, result);
+  }
+
+  /** The command for arguments as typed: strings as they are, and JSON for values with parts. */
+  public byte[] encodeText(List<String> arguments) {
+    checkCount(arguments.size());
+    List<@Nullable Object> values = new ArrayList<>();
+    for (String text : arguments) {
+      values.add(plainArgument(values.size(), text));
+    }
+    return encodePlain(values);
+  }
+
+  /** The plain value of one argument as typed. */
+  public @Nullable Object plainArgument(int position, String text) {
+    return Plain.fromText(parameters.get(position).shape(), text);
+  }
+
+  /** The command for plain arguments. Bytes may also be given as an array. */
+  public byte[] encodePlain(List<?> arguments) {
+    checkCount(arguments.size());
+    Encoder out = begin(64);
+    Plain.writeFields(parameters, arguments, out);
+    return finish(out);
+  }
+
+  /** How many arguments a call must have. Any others are optional. */
+  public int requiredArguments() {
+    return Shape.required(parameters);
+  }
+
+  /** Throws unless the method takes that many arguments. */
+  public void checkCount(int count) {
+    if (count > parameters.size() || count < requiredArguments()) {
+      throw new IllegalArgumentException("wrong number of arguments (" + count + ") for " + this);
+    }
+  }
+
+  Encoder begin(int capacity) {
+    return new Encoder(capacity).putInt(id);
+  }
+
+  byte[] finish(Encoder command) {
+    if (command.length() > Write.MAX_COMMAND_BYTES) {
+      throw new IllegalArgumentException(
+          "the call takes %s bytes, and the limit is %s"
+              .formatted(command.length(), Write.MAX_COMMAND_BYTES));
+    }
+    return command.toBytes();
+  }
+
+  /** A command's arguments as plain values, the key included. */
+  public List<@Nullable Object> plainArguments(byte[] command) {
+    return Plain.readFields(parameters, arguments(command), command.length);
+  }
+
+  /** A command's key, which chooses its partition. */
+  public String key(byte[] command) {
+    Decoder in = arguments(command);
+    for (int i = 0; i < keyPosition; i++) {
+      parameters.get(i).shape().check(in);
+    }
+    return String.valueOf(Plain.read(parameters.get(keyPosition).shape(), in));
+  }
+
+  /** A result as a plain value. Throws {@link ServiceException} if the method threw. */
+  public @Nullable Object plainResult(byte[] encoded) {
+    return Plain.read(result, Results.open(encoded));
+  }
+
+  static Decoder arguments(byte[] command) {
+    return new Decoder(command, Integer.BYTES, command.length - Integer.BYTES);
+  }
+
+  /** The calls that both versions of a method understand, or null if they are incompatible. */
+  public @Nullable Signature common(Signature other) {
+    // Parameter names are kept only under javac's -parameters, so they cannot count.
+    List<Field> shared = Shape.commonFields(parameters, other.parameters, false);
+    Shape returned = result.common(other.result);
+    if (shared == null || returned == null) {
+      return null;
+    }
+    return write == other.write && keyPosition == other.keyPosition
+        ? new Signature(id, name, write, keyPosition, shared, returned)
+        : null;
+  }
+
+  @Override
+  public String toString() {
+    List<String> texts = new ArrayList<>();
+    for (Field each : parameters) {
+      texts.add((texts.size() == keyPosition ? "@Key " : "") + each.shape() + " " + each.name());
+    }
+    return "%s %s %s(%s)"
+        .formatted(write ? "@Write" : "@Read", result, name, String.join(", ", texts));
+  }
+}

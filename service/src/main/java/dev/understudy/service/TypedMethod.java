@@ -1,0 +1,131 @@
+package dev.understudy.service;
+
+import dev.understudy.api.Key;
+import dev.understudy.api.Read;
+import dev.understudy.api.Write;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import java.lang.reflect.Method;
+import java.lang.reflect.Parameter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One method of a service's interface, with the encoding of its Java arguments and result. */
+public final class TypedMethod {
+  private final Method method;
+  private final Signature signature;
+  private final JavaType[] parameters;
+  private final JavaType result;
+  private final Invoker invoker;
+
+  /** Throws {@link IllegalArgumentException}, saying how to mend the declaration. */
+  TypedMethod(Method method) {
+    this.method = method;
+    Parameter[] declared = method.getParameters();
+    parameters = new JavaType[declared.length];
+    List<Field> fields = new ArrayList<>();
+    for (int i = 0; i < declared.length; i++) {
+      parameters[i] = JavaTypes.of(declared[i].getAnnotatedType());
+      fields.add(new Field(declared[i].getName(), parameters[i].shape()));
+    }
+    result =
+        method.getReturnType() == void.class
+            ? JavaType.VOID
+            : JavaTypes.of(method.getAnnotatedReturnType());
+    signature =
+        Signature.of(
+            nameOf(method),
+            method.isAnnotationPresent(Write.class),
+            keyPosition(declared),
+            List.copyOf(fields),
+            result.shape());
+    invoker = Invoker.of(method);
+  }
+
+  static boolean isMarked(Method method) {
+    return method.isAnnotationPresent(Write.class) || method.isAnnotationPresent(Read.class);
+  }
+
+  private static String nameOf(Method method) {
+    Write write = method.getAnnotation(Write.class);
+    Read read = method.getAnnotation(Read.class);
+    if ((write == null) == (read == null)) {
+      throw new IllegalArgumentException(
+          "it needs exactly one of @Write, if it may change the state, and @Read");
+    }
+    String given = write != null ? write.value() : Objects.requireNonNull(read).value();
+    return given.isEmpty() ? method.getName() : given;
+  }
+
+  private int keyPosition(Parameter[] declared) {
+    int[] keys =
+        java.util.stream.IntStream.range(0, declared.length)
+            .filter(i -> declared[i].isAnnotationPresent(Key.class))
+            .toArray();
+    if (keys.length != 1) {
+      throw new IllegalArgumentException(
+          "it has %s keys. Mark exactly one parameter with @Key: the one that chooses the partition"
+              .formatted(keys.length));
+    }
+    return switch (parameters[keys[0]].shape().kind()) {
+      case STRING, INT, LONG -> keys[0];
+      default ->
+          throw new IllegalArgumentException(
+              "its @Key must be a String, an int or a long, and not optional");
+    };
+  }
+
+  public Method javaMethod() {
+    return method;
+  }
+
+  public Signature signature() {
+    return signature;
+  }
+
+  /** The key among a call's arguments. */
+  public String key(@Nullable Object... arguments) {
+    return String.valueOf(arguments[signature.keyPosition()]);
+  }
+
+  /** The command for a call. Throws {@link IllegalArgumentException} on a bad argument. */
+  public byte[] encode(@Nullable Object... arguments) {
+    if (arguments.length != parameters.length) {
+      throw new IllegalArgumentException("wrong number of arguments for " + signature);
+    }
+    int capacity = 16;
+    for (Object argument : arguments) {
+      capacity += argument instanceof String text ? text.length() + 4 : 10;
+    }
+    Encoder out = signature.begin(capacity);
+    JavaType.writeFields(parameters, arguments, out);
+    return signature.finish(out);
+  }
+
+  /** What the method returned. Throws {@link ServiceException} if it threw. */
+  public @Nullable Object decode(byte[] encoded) {
+    return result.reader().read(Results.open(encoded));
+  }
+
+  /** Runs a command on an instance. Only an {@link Error} escapes. */
+  byte[] run(Object instance, byte[] command) {
+    try {
+      Decoder in = Signature.arguments(command);
+      Object value = invoker.invoke(instance, JavaType.readFields(parameters, in, command.length));
+      Encoder out = Results.returned();
+      result.writer().write(value, out);
+      if (out.length() > dev.understudy.protocol.Write.MAX_COMMAND_BYTES) {
+        throw new IllegalStateException(
+            "the result takes %s bytes, and the limit is %s"
+                .formatted(out.length(), dev.understudy.protocol.Write.MAX_COMMAND_BYTES));
+      }
+      return out.toBytes();
+    } catch (Error fatal) {
+      throw fatal;
+    } catch (Throwable thrown) {
+      return Results.threw(thrown);
+    }
+  }
+}

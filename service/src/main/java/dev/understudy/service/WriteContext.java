@@ -1,0 +1,71 @@
+package dev.understudy.service;
+
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The time and randomness of the write that is being applied, as the primary logged them. */
+final class WriteContext implements RandomGenerator {
+  private boolean writing;
+  private long wallMillis;
+  private long seed;
+  private @Nullable SplittableRandom random;
+
+  void begin(long loggedMillis, long loggedSeed) {
+    writing = true;
+    wallMillis = loggedMillis;
+    seed = loggedSeed;
+  }
+
+  void end() {
+    writing = false;
+    random = null;
+  }
+
+  @Override
+  public long nextLong() {
+    checkWriting();
+    if (random == null) {
+      random = new SplittableRandom(seed);
+    }
+    return random.nextLong();
+  }
+
+  Clock clock() {
+    return new LoggedClock(ZoneOffset.UTC);
+  }
+
+  private void checkWriting() {
+    if (!writing) {
+      throw new IllegalStateException("only a @Write method may use the clock or random numbers");
+    }
+  }
+
+  private final class LoggedClock extends Clock {
+    private final ZoneId zone;
+
+    LoggedClock(ZoneId zone) {
+      this.zone = zone;
+    }
+
+    @Override
+    public Instant instant() {
+      checkWriting();
+      return Instant.ofEpochMilli(wallMillis);
+    }
+
+    @Override
+    public ZoneId getZone() {
+      return zone;
+    }
+
+    @Override
+    public Clock withZone(ZoneId other) {
+      return new LoggedClock(other);
+    }
+  }
+}
