@@ -14,6 +14,9 @@ public interface Connection {
   /** Stops or resumes delivery to the receiver, which makes the sender's backlog grow. */
   void setReading(boolean reading);
 
+  /** Marks this as one of many client connections, which share a bounded part of each turn. */
+  default void rationReading() {}
+
   /** What the other end has proved it may do. Known from its first frame on. */
   Rights rights();
 

@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Receiver;
+import dev.understudy.env.Rights;
 import dev.understudy.protocol.Member;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -129,6 +130,9 @@ public final class Switchboard {
       } else if (acceptor == null) {
         refuse(purpose, "this process does not serve " + purpose + " (wrong port?)");
       } else {
+        if (purpose.isOpenTo(Rights.CLIENT)) {
+          connection.rationReading();
+        }
         greet(connection, purpose, "");
         acceptor.accept(this);
       }

@@ -1,0 +1,46 @@
+package dev.understudy.node;
+
+/**
+ * The times on which failure detection and leases rest.
+ *
+ * @param heartbeatNanos the longest gap between heartbeats on a link
+ * @param leaseNanos how long a grant lets a primary read alone; with 0, every read takes a round
+ * @param graceNanos how long a node that granted a lease waits before it may take over
+ * @param suspicionNanos the silence after which a node complains of a peer
+ * @param diskStallNanos how long a sync may take before a node gives up its roles
+ */
+public record Timing(
+    long heartbeatNanos,
+    long leaseNanos,
+    long graceNanos,
+    long suspicionNanos,
+    long diskStallNanos) {
+
+  /** A restarted node has forgotten its grants, so it assumes this grace. */
+  public static final long MAX_GRACE_NANOS = 2_000_000_000L;
+
+  public static final Timing DEFAULTS =
+      new Timing(100_000_000L, 500_000_000L, 600_000_000L, 700_000_000L, 1_500_000_000L);
+
+  public Timing {
+    require(heartbeatNanos >= 2_000_000, "the heartbeat must be at least 2 ms");
+    require(leaseNanos >= 0, "the lease cannot be negative");
+    require(graceNanos <= MAX_GRACE_NANOS, "the grace must be at most 2 s");
+    require(
+        leaseNanos <= graceNanos && graceNanos - leaseNanos >= leaseNanos / 10,
+        "the grace must be at least 1.1 times the lease, to allow for clocks that drift by 4%");
+    require(suspicionNanos / 2 >= heartbeatNanos, "suspicion must take at least two heartbeats");
+    require(diskStallNanos > 0, "the disk stall limit must be positive");
+  }
+
+  /** How often a node looks at its links and at the partitions that wait for something. */
+  public long tickNanos() {
+    return heartbeatNanos / 2;
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+}
