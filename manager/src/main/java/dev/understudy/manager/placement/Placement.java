@@ -1,9 +1,20 @@
 package dev.understudy.manager.placement;
 
+import dev.understudy.protocol.NodeIds;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
-/** An index of who holds what, and the choices that follow from it. It is soft state. */
+/**
+ * An index of who holds what, and the choices that follow from it. It is soft state: a manager
+ * rebuilds it from the configurations. A choice takes time in proportion to a node's copysets, not
+ * to the fleet. Record each choice with {@link #setPartition} before asking for the next.
+ */
 public final class Placement {
   /** What a node may be given. */
   public enum Use {
@@ -12,11 +23,23 @@ public final class Placement {
     DRAINING
   }
 
-  public Placement(int partitions, int replicas, int copysetsPerNode) {}
+  private final Holdings holdings;
+  private final HolderChoice choice;
 
-  /** Adds a node or changes it. */
+  /** For each copy that was proposed or is under way, the node that will be dropped at its end. */
+  private final Map<Integer, Integer> leavers = new HashMap<>();
+
+  private List<Move> proposed = List.of();
+  private final Set<Integer> started = new LinkedHashSet<>();
+
+  public Placement(int partitions, int replicas, int copysetsPerNode) {
+    holdings = new Holdings(partitions, replicas);
+    choice = new HolderChoice(holdings, copysetsPerNode);
+  }
+
+  /** Adds a node or changes it. A node that has been removed is simply down. */
   public void setNode(int node, int rack, Use use) {
-    throw new UnsupportedOperationException();
+    holdings.setNode(node, rack, use);
   }
 
   /**
@@ -25,26 +48,80 @@ public final class Placement {
    * @param primary its primary, or {@link NodeIds#NONE}
    */
   public void setPartition(int partition, int primary, int[] holders) {
-    throw new UnsupportedOperationException();
-  }
-
-  /** The candidate that should lead, which is the one that leads least; NONE if there is none. */
-  public int choosePrimary(int[] candidates) {
-    throw new UnsupportedOperationException();
-  }
-
-  /** A node that is up and allowed, to hold a replica or stand in beside those staying; or NONE. */
-  public int chooseHolder(int[] staying, IntPredicate allowed) {
-    throw new UnsupportedOperationException();
-  }
-
-  /** Up to {@code limit} moves, at most one a partition, among the movable partitions. */
-  public List<Move> moves(int limit, IntPredicate movable) {
-    throw new UnsupportedOperationException();
+    int[] sorted = holders.clone();
+    Arrays.sort(sorted);
+    List<Integer> ids = new ArrayList<>(sorted.length);
+    for (int id : sorted) {
+      if (!ids.contains(id)) {
+        ids.add(id);
+      }
+    }
+    if (!leavers.isEmpty()) {
+      // A move under way counts as made, or its donor would be asked to give again.
+      Integer leaver = leavers.get(partition);
+      if (leaver != null && ids.size() > holdings.replicas && ids.remove(leaver)) {
+        started.add(partition);
+      } else if (started.remove(partition)) {
+        leavers.remove(partition);
+      }
+    }
+    holdings.setHolders(partition, List.copyOf(ids));
+    holdings.setPrimary(partition, primary);
   }
 
   /** Sets a partition's recent requests a second, so that primaries are balanced by load too. */
   public void setLoad(int partition, int requestsPerSecond) {
-    throw new UnsupportedOperationException();
+    holdings.setLoad(partition, requestsPerSecond);
+  }
+
+  /** The candidate that should lead: one that is up, and leads least. NONE if there is none. */
+  public int choosePrimary(int[] candidates) {
+    Holder best = null;
+    for (int id : candidates) {
+      Holder node = holdings.node(id);
+      if (best == null
+          || (node.isUp() == best.isUp() ? node.primaries < best.primaries : node.isUp())) {
+        best = node;
+      }
+    }
+    return best == null ? NodeIds.NONE : best.id;
+  }
+
+  /**
+   * A node that is up and allowed, to hold a replica or stand in beside those staying; or NONE. It
+   * is never on one of their machines, and in one of their racks only if no other will do. A choice
+   * that is merely busy should be waited for: turning it down adds peers for good.
+   */
+  public int chooseHolder(int[] staying, IntPredicate allowed) {
+    List<Holder> others = Arrays.stream(staying).mapToObj(holdings::node).toList();
+    Holder chosen = choice.choose(others, others.size(), node -> allowed.test(node.id));
+    return chosen == null ? NodeIds.NONE : chosen.id;
+  }
+
+  /**
+   * Up to {@code limit} moves, at most one a partition, among the movable partitions, most urgent
+   * first. Any of them may be ignored. A call looks at every node once.
+   */
+  public List<Move> moves(int limit, IntPredicate movable) {
+    for (Move move : proposed) {
+      if (!started.contains(move.partition())) {
+        leavers.remove(move.partition());
+      }
+    }
+    Plan plan =
+        new Plan(
+            holdings, limit, partition -> !started.contains(partition) && movable.test(partition));
+    PrimaryMoves primaries = new PrimaryMoves(holdings, plan);
+    ReplicaMoves replicas = new ReplicaMoves(holdings, choice, plan);
+    primaries.drain();
+    replicas.drain();
+    primaries.balance();
+    replicas.spreadOverRacks();
+    replicas.balance();
+    proposed = plan.finish();
+    proposed.stream()
+        .filter(Move::copy)
+        .forEach(move -> leavers.put(move.partition(), move.from()));
+    return proposed;
   }
 }

@@ -1,0 +1,28 @@
+package dev.understudy.manager.placement;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A set of nodes that hold some partitions together. */
+final class Copyset {
+  final List<Integer> ids;
+  final List<Holder> holders;
+
+  /** The head of its list of partitions, which {@link Holdings} links. */
+  int first = Holdings.END;
+
+  Copyset(List<Integer> ids, List<Holder> holders) {
+    this.ids = ids;
+    this.holders = holders;
+  }
+
+  List<Holder> without(Holder leaver) {
+    List<Holder> rest = new ArrayList<>(holders);
+    rest.remove(leaver);
+    return rest;
+  }
+
+  int racks() {
+    return (int) holders.stream().mapToInt(holder -> holder.rack).distinct().count();
+  }
+}

@@ -1,0 +1,50 @@
+package dev.understudy.manager.placement;
+
+import dev.understudy.manager.placement.Placement.Use;
+import dev.understudy.protocol.NodeIds;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** A node, with what it holds and leads. */
+final class Holder {
+  /** By the replica count at the last sorting, which lets many changes share one re-sort. */
+  static final Comparator<Holder> EMPTIEST_FIRST =
+      Comparator.<Holder>comparingInt(holder -> holder.sortedReplicas)
+          .thenComparingInt(holder -> holder.scrambledId());
+
+  final int id;
+  final List<Copyset> copysets = new ArrayList<>();
+  int rack;
+  Use use = Use.DOWN;
+  int replicas;
+  int primaries;
+  long load;
+  int sortedReplicas;
+  boolean unsorted;
+
+  Holder(int id) {
+    this.id = id;
+  }
+
+  boolean isUp() {
+    return use == Use.UP;
+  }
+
+  /** How many of the others are in this node's rack; the maximum if one is on its machine. */
+  int crowding(List<Holder> others) {
+    int count = 0;
+    for (Holder other : others) {
+      if (NodeIds.machine(other.id) == NodeIds.machine(id)) {
+        return Integer.MAX_VALUE;
+      }
+      count += other.rack == rack ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Breaks ties without favouring low numbers. The multiplier is odd, so no two collide. */
+  private int scrambledId() {
+    return id * 0x9E3779B1;
+  }
+}

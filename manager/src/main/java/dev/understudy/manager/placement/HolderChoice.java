@@ -1,0 +1,104 @@
+package dev.understudy.manager.placement;
+
+import dev.understudy.protocol.NodeIds;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a node to join some others. The emptiest node would be best for balance, but a new choice
+ * for each partition would soon make everyone a peer of everyone. So a node that already holds
+ * something with them is preferred, while it is at most one copyset's worth fuller.
+ */
+final class HolderChoice {
+  private static final int SAMPLED_RACKS = 8;
+  private static final int SAMPLED_IN_RACK = 16;
+
+  private final Holdings holdings;
+  private final int copysetsPerNode;
+
+  HolderChoice(Holdings holdings, int copysetsPerNode) {
+    this.holdings = holdings;
+    this.copysetsPerNode = copysetsPerNode;
+  }
+
+  /**
+   * Shares a rack with at most {@code mostCrowding} of those staying, and with as few as it can.
+   */
+  @Nullable Holder choose(List<Holder> staying, int mostCrowding, Predicate<Holder> allowed) {
+    for (int crowding = 0; crowding <= mostCrowding; crowding++) {
+      int limit = crowding;
+      Predicate<Holder> fits =
+          node -> node.isUp() && node.crowding(staying) <= limit && allowed.test(node);
+      Holder stranger = stranger(staying, limit, fits);
+      if (stranger != null) {
+        Holder familiar = familiar(staying, fits);
+        boolean close =
+            familiar != null && familiar.replicas < burden(stranger, staying) + copysetWorth();
+        return close ? familiar : stranger;
+      }
+    }
+    return null;
+  }
+
+  /** The emptiest fitting node that already holds something with all of those staying. */
+  @Nullable Holder familiar(List<Holder> staying, Predicate<Holder> fits) {
+    Holder best = null;
+    for (Copyset copyset : staying.isEmpty() ? List.<Copyset>of() : staying.get(0).copysets) {
+      if (copyset.holders.containsAll(staying)) {
+        for (Holder node : copyset.holders) {
+          if ((best == null || node.replicas < best.replicas) && fits.test(node)) {
+            best = node;
+          }
+        }
+      }
+    }
+    return best;
+  }
+
+  /** The least burdened in a sample of the emptiest fitting nodes. */
+  private @Nullable Holder stranger(
+      List<Holder> staying, int mostCrowding, Predicate<Holder> fits) {
+    Holder best = null;
+    int racksSeen = 0;
+    for (Holder first : holdings.racks.emptiest()) {
+      if (best != null && (racksSeen >= SAMPLED_RACKS || first.replicas >= burden(best, staying))) {
+        break;
+      }
+      if (staying.stream().filter(node -> node.rack == first.rack).count() > mostCrowding) {
+        continue;
+      }
+      racksSeen++;
+      int seen = 0;
+      for (Holder node : holdings.racks.around(first)) {
+        if (best != null && (++seen > SAMPLED_IN_RACK || node.replicas >= burden(best, staying))) {
+          break;
+        }
+        if ((best == null || burden(node, staying) < burden(best, staying)) && fits.test(node)) {
+          best = node;
+        }
+      }
+    }
+    return best;
+  }
+
+  /**
+   * A node's replicas, plus those likely to follow the copysets that it has joined beyond its
+   * share. Without that, every repair under way would pick the same lagging node.
+   */
+  private long burden(Holder node, List<Holder> staying) {
+    boolean otherLoop =
+        !staying.isEmpty() && NodeIds.loop(node.id) != NodeIds.loop(staying.get(0).id);
+    int extraCopysets =
+        Math.max(0, node.copysets.size() - copysetsPerNode - 1) + (otherLoop ? 2 : 0);
+    return node.replicas + extraCopysets * copysetWorth() / 2;
+  }
+
+  private long copysetWorth() {
+    if (copysetsPerNode == Layout.RANDOM) {
+      return 0;
+    }
+    long total = (long) holdings.partitions() * holdings.replicas;
+    return 1 + total / ((long) Math.max(1, holdings.racks.nodes()) * copysetsPerNode);
+  }
+}

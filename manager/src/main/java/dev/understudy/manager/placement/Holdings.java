@@ -1,0 +1,172 @@
+package dev.understudy.manager.placement;
+
+import dev.understudy.manager.placement.Placement.Use;
+import dev.understudy.protocol.NodeIds;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Who holds and leads each partition, indexed by node and by copyset, in 16 bytes a partition. */
+final class Holdings {
+  static final int END = -1;
+
+  final int replicas;
+  final Racks racks = new Racks();
+
+  private final Map<Integer, Holder> nodes = new LinkedHashMap<>();
+  private final Map<List<Integer>, Copyset> copysets = new HashMap<>();
+
+  /** Copysets with two nodes in one rack, by the number of racks that they span. */
+  private final TreeMap<Integer, Set<Copyset>> crowded = new TreeMap<>();
+
+  private final Map<Integer, Integer> loads = new HashMap<>();
+  private final @Nullable Copyset[] copysetOf;
+  private final int[] primaryOf;
+  private final int[] next;
+  private final int[] previous;
+  private int shortCopysets;
+
+  Holdings(int partitions, int replicas) {
+    this.replicas = replicas;
+    copysetOf = new Copyset[partitions];
+    primaryOf = new int[partitions];
+    next = new int[partitions];
+    previous = new int[partitions];
+    Arrays.fill(primaryOf, NodeIds.NONE);
+  }
+
+  /** A node that was never described counts as down. */
+  Holder node(int id) {
+    return nodes.computeIfAbsent(id, Holder::new);
+  }
+
+  Collection<Holder> nodes() {
+    return nodes.values();
+  }
+
+  void setNode(int id, int rack, Use use) {
+    Holder node = node(id);
+    racks.remove(node);
+    if (node.rack != rack) {
+      node.copysets.forEach(copyset -> crowded.values().forEach(set -> set.remove(copyset)));
+      node.rack = rack;
+      node.copysets.forEach(this::noteCrowding);
+    }
+    node.use = use;
+    racks.add(node);
+  }
+
+  void setPrimary(int partition, int primary) {
+    lead(partition, -1);
+    primaryOf[partition] = primary;
+    lead(partition, 1);
+  }
+
+  int primary(int partition) {
+    return primaryOf[partition];
+  }
+
+  void setLoad(int partition, int load) {
+    lead(partition, -1);
+    loads.compute(partition, (key, old) -> load == 0 ? null : load);
+    lead(partition, 1);
+  }
+
+  int load(int partition) {
+    return loads.isEmpty() ? 0 : loads.getOrDefault(partition, 0);
+  }
+
+  /** The ids must be sorted and distinct. */
+  void setHolders(int partition, List<Integer> ids) {
+    Copyset old = copysetOf[partition];
+    if (old != null) {
+      if (old.ids.equals(ids)) {
+        return;
+      }
+      unlink(partition, old);
+    }
+    Copyset copyset = copysets.computeIfAbsent(ids, this::create);
+    copysetOf[partition] = copyset;
+    previous[partition] = END;
+    next[partition] = copyset.first;
+    if (copyset.first != END) {
+      previous[copyset.first] = partition;
+    }
+    copyset.first = partition;
+    count(copyset, 1);
+  }
+
+  /** The partition after this one in its copyset, or {@link #END}. */
+  int next(int partition) {
+    return next[partition];
+  }
+
+  int partitions() {
+    return copysetOf.length;
+  }
+
+  /** Whether some partition has fewer holders than it should. */
+  boolean anyShort() {
+    return shortCopysets > 0;
+  }
+
+  /** The copysets that share a rack although enough racks are up to span more. */
+  List<Copyset> needlesslyCrowded() {
+    return crowded.headMap(racks.count()).values().stream().flatMap(Set::stream).toList();
+  }
+
+  private void lead(int partition, int sign) {
+    if (primaryOf[partition] != NodeIds.NONE) {
+      Holder primary = node(primaryOf[partition]);
+      primary.primaries += sign;
+      primary.load += (long) sign * load(partition);
+    }
+  }
+
+  private Copyset create(List<Integer> ids) {
+    Copyset copyset = new Copyset(ids, ids.stream().map(this::node).toList());
+    copyset.holders.forEach(holder -> holder.copysets.add(copyset));
+    shortCopysets += ids.size() < replicas ? 1 : 0;
+    noteCrowding(copyset);
+    return copyset;
+  }
+
+  private void noteCrowding(Copyset copyset) {
+    int spanned = copyset.racks();
+    if (spanned < copyset.ids.size()) {
+      crowded.computeIfAbsent(spanned, key -> new LinkedHashSet<>()).add(copyset);
+    }
+  }
+
+  private void unlink(int partition, Copyset copyset) {
+    if (previous[partition] == END) {
+      copyset.first = next[partition];
+    } else {
+      next[previous[partition]] = next[partition];
+    }
+    if (next[partition] != END) {
+      previous[next[partition]] = previous[partition];
+    }
+    count(copyset, -1);
+    if (copyset.first == END) {
+      copysets.remove(copyset.ids);
+      copyset.holders.forEach(holder -> holder.copysets.remove(copyset));
+      crowded.values().forEach(set -> set.remove(copyset));
+      shortCopysets -= copyset.ids.size() < replicas ? 1 : 0;
+    }
+  }
+
+  private void count(Copyset copyset, int change) {
+    for (Holder holder : copyset.holders) {
+      holder.replicas += change;
+      racks.changed(holder);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.understudy.manager.placement;
+
+import dev.understudy.manager.placement.Placement.Use;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+
+/**
+ * Moves being chosen. Each is applied to the index at once, so the next sees it, and undone later.
+ */
+final class Plan {
+  /** Bounds a call's work when the manager calls nearly every partition immovable. */
+  private static final int MAX_PROBES = 200_000;
+
+  private final Holdings holdings;
+  private final int limit;
+  private final IntPredicate movable;
+  private final Map<Integer, Move> moves = new LinkedHashMap<>();
+  private final List<Runnable> undo = new ArrayList<>();
+  private int probes;
+
+  Plan(Holdings holdings, int limit, IntPredicate movable) {
+    this.holdings = holdings;
+    this.limit = limit;
+    this.movable = movable;
+  }
+
+  boolean isOpen() {
+    return moves.size() < limit && probes < MAX_PROBES;
+  }
+
+  boolean mayMove(int partition) {
+    probes++;
+    return !moves.containsKey(partition) && movable.test(partition);
+  }
+
+  /** Whether the copyset is whole, with none of its nodes down. */
+  boolean isHealthy(Copyset copyset) {
+    probes++;
+    return copyset.holders.size() <= holdings.replicas
+        && copyset.holders.stream().noneMatch(holder -> holder.use == Use.DOWN);
+  }
+
+  /** Moves one of the copyset's partitions, if any may move. */
+  boolean copy(Copyset copyset, Holder from, Holder to) {
+    int partition = copyset.first;
+    while (partition != Holdings.END && !mayMove(partition)) {
+      partition = holdings.next(partition);
+    }
+    if (partition == Holdings.END) {
+      return false;
+    }
+    int moved = partition;
+    moves.put(moved, new Move(moved, from.id, to.id, true));
+    undo.add(() -> holdings.setHolders(moved, copyset.ids));
+    holdings.setHolders(
+        moved, copyset.ids.stream().map(id -> id == from.id ? to.id : id).sorted().toList());
+    return true;
+  }
+
+  void handOver(int partition, Holder to) {
+    int from = holdings.primary(partition);
+    moves.put(partition, new Move(partition, from, to.id, false));
+    undo.add(() -> holdings.setPrimary(partition, from));
+    holdings.setPrimary(partition, to.id);
+  }
+
+  /** Restores the index, since the manager may not make every move. */
+  List<Move> finish() {
+    undo.forEach(Runnable::run);
+    return List.copyOf(moves.values());
+  }
+}

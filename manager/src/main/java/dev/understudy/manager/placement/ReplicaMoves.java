@@ -1,0 +1,192 @@
+package dev.understudy.manager.placement;
+
+import dev.understudy.manager.placement.Placement.Use;
+import dev.understudy.protocol.NodeIds;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Plans copies: off draining nodes, out of shared racks, and from full nodes to empty ones. */
+final class ReplicaMoves {
+  /** How many of a rack's fullest nodes are tried as donors. */
+  private static final int DONORS_PER_RACK = 4;
+
+  private final Holdings holdings;
+  private final HolderChoice choice;
+  private final Plan plan;
+
+  ReplicaMoves(Holdings holdings, HolderChoice choice, Plan plan) {
+    this.holdings = holdings;
+    this.choice = choice;
+    this.plan = plan;
+  }
+
+  void drain() {
+    List<Holder> draining =
+        holdings.nodes().stream().filter(node -> node.use == Use.DRAINING).toList();
+    // One partition from each copyset in turn, so that the copies have many senders and receivers.
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      for (Holder node : draining) {
+        for (Copyset copyset : List.copyOf(node.copysets)) {
+          moved |= replace(copyset, node, holdings.replicas);
+        }
+      }
+    }
+  }
+
+  void spreadOverRacks() {
+    for (Copyset copyset : holdings.needlesslyCrowded()) {
+      Holder leaver =
+          copyset.holders.stream()
+              .filter(node -> node.crowding(copyset.without(node)) > 0)
+              .max(Comparator.comparingInt(node -> node.replicas))
+              .orElseThrow();
+      boolean moved = true;
+      while (moved) {
+        moved = replace(copyset, leaver, 0);
+      }
+    }
+  }
+
+  void balance() {
+    // A node that has just come back holds nothing, until its partitions take it in again.
+    if (holdings.anyShort() || holdings.racks.nodes() == 0) {
+      return;
+    }
+    long total =
+        holdings.nodes().stream()
+            .filter(node -> node.use != Use.DOWN)
+            .mapToLong(node -> node.replicas)
+            .sum();
+    Band band = Band.around((double) total / holdings.racks.nodes());
+    Set<Holder> stuck = new LinkedHashSet<>();
+    for (boolean found = true; found && plan.isOpen(); ) {
+      Holder empty =
+          first(
+              holdings.racks.emptiest(),
+              node -> node.replicas < band.low() && !stuck.contains(node));
+      Holder full =
+          first(
+              holdings.racks.fullest(),
+              node -> node.replicas > band.high() && !stuck.contains(node));
+      if (empty != null) {
+        if (!fillFromFamiliar(empty, band) && !fillFromFullest(empty, band)) {
+          stuck.add(empty);
+        }
+      } else if (full != null && !relieve(full, band)) {
+        stuck.add(full);
+      }
+      found = empty != null || full != null;
+    }
+  }
+
+  private static @Nullable Holder first(Collection<Holder> nodes, Predicate<Holder> wanted) {
+    return nodes.stream().filter(wanted).findFirst().orElse(null);
+  }
+
+  private boolean replace(Copyset copyset, Holder leaver, int mostCrowding) {
+    if (!plan.isOpen() || !plan.isHealthy(copyset)) {
+      return false;
+    }
+    Holder to =
+        choice.choose(
+            copyset.without(leaver), mostCrowding, node -> !copyset.holders.contains(node));
+    return to != null && plan.copy(copyset, leaver, to);
+  }
+
+  /** Takes a partition that then joins a copyset which the receiver is already in. */
+  private boolean fillFromFamiliar(Holder to, Band band) {
+    int fullest = holdings.racks.fullest().iterator().next().replicas;
+    // A donor goes below the mean only when no other is far above it, or it would need a refill.
+    int floor = fullest > band.high() ? (int) Math.ceil(band.mean()) : band.low();
+    for (Copyset own : to.copysets) {
+      List<Holder> others = own.without(to);
+      for (Copyset source : others.isEmpty() ? List.<Copyset>of() : others.get(0).copysets) {
+        if (source.holders.size() == own.holders.size() && source.holders.containsAll(others)) {
+          Holder from = first(source.holders, node -> !others.contains(node));
+          if (from != null && from.replicas > floor && tryCopy(source, from, to)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean fillFromFullest(Holder to, Band band) {
+    for (Holder fullest : holdings.racks.fullest()) {
+      for (Holder from :
+          holdings.racks.around(fullest).descendingSet().stream().limit(DONORS_PER_RACK).toList()) {
+        if (from.replicas - to.replicas >= 2
+            && (from.replicas > band.low() || from.rack == to.rack)) {
+          for (Copyset source : fewestStrangersFirst(from, to)) {
+            if (tryCopy(source, from, to)) {
+              return true;
+            }
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * The donor's copysets: those of the receiver's loop first, then those that bring few new peers.
+   */
+  private static List<Copyset> fewestStrangersFirst(Holder from, Holder to) {
+    Set<Holder> peers = new LinkedHashSet<>();
+    to.copysets.forEach(copyset -> peers.addAll(copyset.holders));
+    return from.copysets.stream()
+        .sorted(
+            Comparator.<Copyset>comparingLong(
+                    copyset ->
+                        copyset.without(from).stream()
+                            .filter(node -> NodeIds.loop(node.id) != NodeIds.loop(to.id))
+                            .count())
+                .thenComparingLong(
+                    copyset ->
+                        copyset.without(from).stream()
+                            .filter(node -> !peers.contains(node))
+                            .count()))
+        .toList();
+  }
+
+  private boolean relieve(Holder from, Band band) {
+    Predicate<Holder> hasRoom =
+        node -> node.isUp() && node.replicas < band.high() && from.replicas - node.replicas >= 2;
+    for (Copyset source : from.copysets) {
+      Holder to =
+          choice.familiar(
+              source.without(from), hasRoom.and(node -> !source.holders.contains(node)));
+      if (to != null && tryCopy(source, from, to)) {
+        return true;
+      }
+    }
+    for (Copyset source : from.copysets) {
+      List<Holder> staying = source.without(from);
+      Holder to =
+          choice.choose(
+              staying,
+              Math.min(from.crowding(staying), staying.size()),
+              node -> from.replicas - node.replicas >= 2);
+      if (to != null && tryCopy(source, from, to)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Every move narrows a gap and crowds no rack further, so balancing comes to an end. */
+  private boolean tryCopy(Copyset source, Holder from, Holder to) {
+    List<Holder> staying = source.without(from);
+    return from.replicas - to.replicas >= 2
+        && to.crowding(staying) <= Math.min(from.crowding(staying), staying.size())
+        && plan.isHealthy(source)
+        && plan.copy(source, from, to);
+  }
+}

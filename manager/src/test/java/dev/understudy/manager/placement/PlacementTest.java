@@ -1,0 +1,159 @@
+package dev.understudy.manager.placement;
+
+import static dev.understudy.manager.placement.ModelFleet.sites;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.manager.placement.Placement.Use;
+import dev.understudy.protocol.NodeIds;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+  private static ModelFleet fleet(int machines, int racks, int partitions) {
+    return new ModelFleet(sites(machines, racks, 1), partitions, 3, Layout.DEFAULT_COPYSETS);
+  }
+
+  private static void assertWithin(double share, IntSummaryStatistics counts) {
+    assertTrue(
+        counts.getMin() >= counts.getAverage() * (1 - share)
+            && counts.getMax() <= counts.getAverage() * (1 + share),
+        counts.toString());
+  }
+
+  @Test
+  void everyShapeOfFleetKeepsReplicasApartAndNeedsNoMove() {
+    Random random = new Random(1);
+    for (int round = 0; round < 3000; round++) {
+      int machines = 1 + random.nextInt(round % 10 == 0 ? 130 : 14);
+      int racks = 1 + random.nextInt(Math.min(machines, 9));
+      int loops = random.nextBoolean() ? 1 : 1 + random.nextInt(4);
+      int replicas = 1 + random.nextInt(5);
+      int partitions = 1 + random.nextInt(random.nextBoolean() ? 40 : 1000);
+      String shape = List.of(machines, racks, loops, replicas, partitions).toString();
+      ModelFleet fleet = new ModelFleet(sites(machines, racks, loops), partitions, replicas, 8);
+      assertEquals(Math.min(replicas, machines), fleet.leastMachines(), shape);
+      assertEquals(Math.min(replicas, racks), fleet.leastRacks(), shape);
+      if (replicas <= 3) {
+        assertEquals(List.of(), fleet.placement.moves(10, partition -> true), shape);
+      }
+      fleet.settle();
+    }
+  }
+
+  @Test
+  void aLargeFleetIsEvenWithFewPeers() {
+    ModelFleet fleet = fleet(1000, 20, 75_000);
+    assertWithin(0.01, fleet.replicas());
+    assertWithin(0.03, fleet.primaries());
+    assertTrue(fleet.peers().getMax() <= 18, fleet.peers().toString());
+  }
+
+  @Test
+  void copysetsJoinEqualLoopsAndOddLoopsStillGetWork() {
+    List<Site> sites = new ArrayList<>(sites(6, 3, 2));
+    for (int[] members : new ModelFleet(sites, 240, 3, 8).members) {
+      assertEquals(1, Arrays.stream(members).map(NodeIds::loop).distinct().count());
+    }
+    sites.add(new Site(NodeIds.of(0, 2), 0));
+    ModelFleet uneven = new ModelFleet(sites, 240, 3, 8);
+    assertEquals(3, uneven.leastRacks());
+    assertTrue(uneven.replicas().getMin() > 0);
+  }
+
+  @Test
+  void aLostRackIsSpreadOverPeersAndRebuiltWithoutManyNewOnes() {
+    ModelFleet fleet = fleet(400, 8, 30_000);
+    List<Integer> hit = fleet.fail(node -> node % 8 == 3);
+    assertWithin(0.25, fleet.primaries());
+    fleet.repair(hit);
+    assertEquals(3, fleet.leastRacks());
+    fleet.settle();
+    assertWithin(0.10, fleet.replicas());
+    assertTrue(fleet.peers().getMax() <= 32, fleet.peers().toString());
+  }
+
+  @Test
+  void aStandInIsAPeerInAnotherRack() {
+    ModelFleet fleet = fleet(400, 8, 30_000);
+    int[] members = fleet.members[0];
+    int standIn =
+        fleet.placement.chooseHolder(
+            new int[] {members[0]}, node -> node != members[1] && node != members[2]);
+    assertNotEquals(fleet.rack(members[0]), fleet.rack(standIn));
+    assertTrue(
+        Arrays.stream(fleet.members)
+            .anyMatch(
+                nodes ->
+                    Arrays.stream(nodes)
+                            .filter(node -> node == standIn || node == members[0])
+                            .count()
+                        == 2));
+    assertEquals(NodeIds.NONE, fleet.placement.chooseHolder(members, node -> false));
+  }
+
+  @Test
+  void growingFromTwelveToEighteenMovesAThird() {
+    for (int racks : new int[] {3, 6}) {
+      ModelFleet fleet = fleet(12, racks, 900);
+      IntStream.range(12, 18).forEach(node -> fleet.add(node, node % racks));
+      fleet.settle();
+      assertTrue(fleet.copies <= 945, fleet.copies + " copies");
+      assertWithin(0.10, fleet.replicas());
+      assertWithin(0.10, fleet.primaries());
+      assertEquals(3, fleet.leastRacks());
+    }
+  }
+
+  @Test
+  void oneNewNodeInALargeFleetGetsFewPeers() {
+    ModelFleet fleet = fleet(400, 8, 30_000);
+    fleet.add(400, 0);
+    fleet.settle();
+    assertWithin(0.10, fleet.replicas());
+    assertTrue(fleet.peers().getMax() <= 32, fleet.peers().toString());
+  }
+
+  @Test
+  void drainingEmptiesANode() {
+    ModelFleet fleet = fleet(12, 6, 900);
+    fleet.placement.setNode(5, fleet.rack(5), Use.DRAINING);
+    fleet.settle();
+    assertTrue(
+        Arrays.stream(fleet.members).flatMapToInt(Arrays::stream).noneMatch(node -> node == 5));
+    fleet.rackOf.remove(5);
+    assertWithin(0.10, fleet.replicas());
+    assertEquals(3, fleet.leastRacks());
+  }
+
+  @Test
+  void racksAreSharedOnlyWhileTooFewAreUp() {
+    ModelFleet fleet = fleet(9, 3, 90);
+    fleet.repair(fleet.fail(node -> node % 3 == 0));
+    assertEquals(3, fleet.leastMachines());
+    assertEquals(2, fleet.leastRacks());
+    IntStream.of(0, 3, 6).forEach(node -> fleet.add(node, 0));
+    fleet.settle();
+    assertEquals(3, fleet.leastRacks());
+  }
+
+  @Test
+  void twoHotPartitionsStopSharingAPrimary() {
+    ModelFleet fleet = fleet(6, 3, 60);
+    int[] hot =
+        IntStream.range(0, 60)
+            .filter(partition -> fleet.members[partition][0] == 0)
+            .limit(2)
+            .toArray();
+    Arrays.stream(hot).forEach(partition -> fleet.placement.setLoad(partition, 5000));
+    fleet.settle();
+    assertNotEquals(fleet.members[hot[0]][0], fleet.members[hot[1]][0]);
+    assertEquals(0, fleet.copies);
+  }
+}
