@@ -5,15 +5,15 @@ package dev.understudy.log;
  *
  * @param segmentBytes the size that segments grow to; a new log starts with far smaller ones
  * @param tailBytes checkpointed entries stay at least until this much has been logged after them
- * @param replayBytes about the most that may lie in the log without a checkpoint, which bounds the
- *     replay after a restart
- * @param limitBytes beyond this size, entries are no longer kept for absent members
+ * @param replayBytes beyond this size the log asks for the checkpoints that are worth their cost
+ * @param limitBytes near this size it asks for all that it needs, which bounds the replay after a
+ *     restart; beyond it, entries are no longer kept for absent members
  * @param cacheBytes the weight of the durable entries that may stay in memory
  */
 public record LogSettings(
     int segmentBytes, long tailBytes, long replayBytes, long limitBytes, long cacheBytes) {
   public static final LogSettings DEFAULTS =
-      new LogSettings(32 << 20, 64L << 20, 512L << 20, 2L << 30, 32L << 20);
+      new LogSettings(16 << 20, 64L << 20, 256L << 20, 1L << 30, 32L << 20);
 
   /** So small that a run of seconds rolls, trims, checkpoints and evicts. */
   public static final LogSettings TINY =

@@ -53,6 +53,12 @@ public interface PartitionLog {
   void checkpointed(long index);
 
   /**
+   * Says about how many bytes a checkpoint of this partition writes. The log then asks for none
+   * before the partition has logged as many, unless it nears its size limit.
+   */
+  default void checkpointCost(long bytes) {}
+
+  /**
    * Asks to keep the entries after this index for an absent member. It is honoured until the log
    * reaches its size limit. {@link Long#MAX_VALUE} withdraws the request.
    */

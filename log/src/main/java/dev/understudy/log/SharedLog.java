@@ -1,16 +1,313 @@
 package dev.understudy.log;
 
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The log of one node, on its disk. */
-public final class SharedLog {
-  private SharedLog() {}
+public final class SharedLog implements NodeLog {
+  private static final int KEPT_BOOTS = 32;
 
-  /** Recovers the log, or formats an empty directory. */
+  final Environment env;
+  final Observer observer;
+  final Segments segments;
+  final BatchWriter writer;
+  final EntryReader reader;
+  final Trimmer trimmer;
+  Listener listener = new Deaf();
+
+  /** The weight of all entries in memory. */
+  long cachedBytes;
+
+  private final LogSettings settings;
+  private final Map<Integer, Partition> partitions = new LinkedHashMap<>();
+  private final Member self;
+  private final List<Mark> earlierBoots;
+  private final boolean lostUnknown;
+  private final long salt;
+  private List<Mark> witnessed;
+  private long cluster;
+  private @Nullable Runnable whenOpen;
+  private boolean savingIdentity;
+  private boolean identityStale;
+  private int newestSynced;
+
+  /**
+   * Recovers the log, or formats an empty directory. It halts the process if the directory is not
+   * this node's, and waits for as long as the disk takes no writes.
+   */
   public static void open(
       Environment env, int node, LogSettings settings, Observer observer, Consumer<NodeLog> ready) {
-    env.halt("the log cannot be opened yet");
+    new Recovery(
+            env,
+            node,
+            found -> new SharedLog(env, node, settings, observer, found).boot(found.scan(), ready))
+        .start();
+  }
+
+  private SharedLog(
+      Environment env, int node, LogSettings settings, Observer observer, Recovery.Outcome found) {
+    this.env = env;
+    this.settings = settings;
+    this.observer = observer;
+    Scan scan = found.scan();
+    cluster = found.cluster();
+    lostUnknown = found.lostUnknown();
+    witnessed = scan.witnessed;
+    salt = scan.salt == 0 ? Batch.newSalt(env.random()) : scan.salt;
+    // After an untraced loss the disk takes a new id. Unlike a flag, that needs nobody to clear it,
+    // and it still tells the managers if this boot ends before it has reached them.
+    Manifest last = lostUnknown ? null : scan.manifest;
+    self = new Member(node, last == null ? newId() : last.self().disk(), newId());
+    List<Mark> boots = new ArrayList<>();
+    if (last != null) {
+      boots.addAll(last.earlierBoots());
+      boots.add(new Mark(last.self(), scan.position));
+    }
+    earlierBoots = List.copyOf(boots.subList(Math.max(0, boots.size() - KEPT_BOOTS), boots.size()));
+    writer = new BatchWriter(this, salt, scan.sequence, scan.position);
+    segments =
+        new Segments(
+            env, settings.segmentBytes(), scan.segments, found.lastNumber(), writer::flush);
+    reader = new EntryReader(this);
+    trimmer = new Trimmer(this, settings);
+  }
+
+  @Override
+  public Member self() {
+    return self;
+  }
+
+  @Override
+  public long cluster() {
+    return cluster;
+  }
+
+  @Override
+  public void join(long joined, Runnable done) {
+    if (cluster != 0 && cluster != joined) {
+      env.halt(
+          "this data directory belongs to cluster %016x, not to %016x".formatted(cluster, joined));
+      return;
+    }
+    cluster = joined;
+    writer.saveManifest(
+        () -> {
+          saveIdentity();
+          done.run();
+        });
+  }
+
+  @Override
+  public List<Integer> partitions() {
+    return all().stream().filter(Partition::exists).map(each -> each.number).sorted().toList();
+  }
+
+  @Override
+  public PartitionLog partition(int partition) {
+    Partition known = partitions.get(partition);
+    if (known == null) {
+      known = new Partition(this, partition);
+      partitions.put(partition, known);
+    }
+    return known;
+  }
+
+  @Override
+  public void remove(int partition) {
+    Partition known = partitions.get(partition);
+    if (known != null) {
+      known.clear();
+    }
+  }
+
+  @Override
+  public Mark mark() {
+    return new Mark(self, writer.position());
+  }
+
+  @Override
+  public List<Mark> earlierBoots() {
+    return earlierBoots;
+  }
+
+  @Override
+  public boolean lostUnknownPartitions() {
+    return lostUnknown;
+  }
+
+  @Override
+  public List<Mark> witnessed() {
+    return witnessed;
+  }
+
+  @Override
+  public void witness(List<Mark> marks) {
+    if (!marks.equals(witnessed)) {
+      witnessed = List.copyOf(marks);
+      writer.saveWitnessed();
+    }
+  }
+
+  @Override
+  public long stalledNanos() {
+    return writer.stalledNanos();
+  }
+
+  @Override
+  public long syncNanos() {
+    return writer.syncNanos();
+  }
+
+  @Override
+  public long unsyncedBytes() {
+    return writer.unsyncedBytes();
+  }
+
+  @Override
+  public long sizeBytes() {
+    return segments.sizeBytes();
+  }
+
+  @Override
+  public void listen(Listener newListener) {
+    listener = newListener;
+  }
+
+  Collection<Partition> all() {
+    return partitions.values();
+  }
+
+  Manifest manifest(long segmentBytes) {
+    return new Manifest(self, cluster, earlierBoots, witnessed, segmentBytes);
+  }
+
+  void reportDurable(Partition partition) {
+    reportLogged(partition);
+    listener.onDurable(partition.number);
+  }
+
+  /** The first batch of a segment is durable. */
+  void onRolled(Segment segment) {
+    if (segment.usedBytes > 0) {
+      newestSynced = segment.number;
+      saveIdentity();
+      trimmer.reviewSoon();
+    }
+  }
+
+  void limitCache() {
+    if (cachedBytes - unsyncedBytes() > settings.cacheBytes()
+        || env.rarely("log: an early eviction")) {
+      all().forEach(Partition::evictHalf);
+    }
+  }
+
+  private void boot(Scan scan, Consumer<NodeLog> ready) {
+    scan.partitions.forEach(this::adopt);
+    // The last batch may be only in the page cache, and if its sync had failed, a second sync would
+    // succeed without writing it. So its entries are written again, with this boot's manifest.
+    scan.forEachLastSection(
+        (number, entries) -> {
+          Partition partition = partitions.get(number);
+          if (partition != null) {
+            List<Entry> held = entries.stream().filter(partition::holds).toList();
+            if (!held.isEmpty()) {
+              writer.carry(partition, held, () -> {});
+            }
+          }
+        });
+    reportDamage(scan.sawDamage);
+    whenOpen =
+        () -> {
+          all().forEach(this::reportLogged);
+          ready.accept(this);
+        };
+    writer.saveManifest(() -> {});
+  }
+
+  private void adopt(int number, FoundPartition found) {
+    SectionIndex sections = found.settle();
+    if (found.damaged || !found.shape.isUntouched()) {
+      boolean damaged = found.damaged || lostUnknown;
+      partitions.put(
+          number,
+          new Partition(this, number, found.shape, sections, found.checkpointedIndex, damaged));
+    }
+  }
+
+  private void reportDamage(boolean sawDamage) {
+    long flagged = all().stream().filter(Partition::isDamaged).count();
+    if (lostUnknown) {
+      env.reached("log: untraced damage");
+      env.log(
+          Environment.Level.ALARM,
+          "part of the log is damaged or missing; this node counts as having a new disk");
+    } else if (flagged > 0) {
+      env.reached("log: traced damage");
+      env.log(
+          Environment.Level.ALARM,
+          "the logs of " + flagged + " partitions are damaged, and must be repaired from peers");
+    } else if (sawDamage) {
+      env.log(Environment.Level.WARN, "the log has damage, but in nothing that is still needed");
+    }
+  }
+
+  private void reportLogged(Partition partition) {
+    long index = partition.durableIndex();
+    if (index >= 0) {
+      observer.onLogged(partition.number, index, partition.termAt(index));
+    }
+  }
+
+  private void saveIdentity() {
+    identityStale = savingIdentity;
+    if (!savingIdentity) {
+      savingIdentity = true;
+      new Identity(self.node(), cluster, salt, newestSynced)
+          .save(env.disk(), this::onIdentitySaved);
+    }
+  }
+
+  private void onIdentitySaved(@Nullable IOException failure) {
+    savingIdentity = false;
+    if (failure != null) {
+      env.schedule(Steps.RETRY_NANOS, this::saveIdentity);
+      return;
+    }
+    if (identityStale) {
+      saveIdentity();
+    }
+    Runnable open = whenOpen;
+    whenOpen = null;
+    if (open != null) {
+      open.run();
+    }
+  }
+
+  private long newId() {
+    return env.random().nextLong(1, Long.MAX_VALUE);
+  }
+
+  /** Stands in until the node listens. Flags and repeated requests make up for what it misses. */
+  private static final class Deaf implements Listener {
+    @Override
+    public void onDurable(int partition) {}
+
+    @Override
+    public void onCheckpointWanted(int partition) {}
+
+    @Override
+    public void onDamaged(int partition) {}
   }
 }

@@ -1,0 +1,112 @@
+package dev.understudy.log;
+
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The frame around what one sync made durable: a header, then tagged records. It counts as a whole
+ * or not at all.
+ *
+ * <p>The header starts with the directory's random salt and the segment's number. So neither what
+ * is left in a recycled file nor the bytes of a user's write can pass for a batch.
+ *
+ * @param sequence one more than that of the batch before
+ * @param position the node's mark once this batch is durable
+ * @param recordsAt the offset of the first record, and {@code end} that of the next batch
+ * @param before what the previous batch changed, which traces the damage if that one is lost
+ */
+record Batch(long salt, long sequence, long position, Footprint before, int recordsAt, int end) {
+  /** A {@link Section}. */
+  static final int ENTRIES = 1;
+
+  /** A partition's number, damage flag, checkpointed index and {@link Shape} after this batch. */
+  static final int SHAPE = 2;
+
+  /** A {@link Manifest}. Shapes of all partitions follow. */
+  static final int MANIFEST = 3;
+
+  /** A {@link Manifest.Witnessed}. */
+  static final int WITNESSED = 4;
+
+  private static final int LENGTH_AT = 12;
+  private static final int CHECKSUM_AT = 16;
+  private static final int FIXED_BYTES = 20;
+
+  /**
+   * What a batch changed.
+   *
+   * @param everything whether its manifest said something that no other record did
+   */
+  record Footprint(boolean everything, int[] partitions) {}
+
+  /** Starts a batch in an empty buffer. */
+  static void begin(
+      Encoder out, long salt, int segment, long sequence, long position, Footprint before) {
+    out.putLong(salt).putInt(segment).putInt(0).putInt(0).putVar(sequence).putVar(position);
+    out.putBoolean(before.everything).putVar(before.partitions.length);
+    for (int partition : before.partitions) {
+      out.putVar(partition);
+    }
+  }
+
+  static void finish(Encoder out) {
+    out.setInt(LENGTH_AT, out.length());
+    out.setInt(CHECKSUM_AT, checksum(out.array(), 0, out.length()));
+  }
+
+  /** The intact batch of that segment that starts at an offset, whatever its salt, or null. */
+  static @Nullable Batch at(byte[] bytes, int offset, int limit, int segment) {
+    try {
+      Decoder head = new Decoder(bytes, offset, limit - offset);
+      long salt = head.getLong();
+      int number = head.getInt();
+      int length = head.getInt();
+      if (number != segment
+          || length < FIXED_BYTES
+          || length > limit - offset
+          || head.getInt() != checksum(bytes, offset, length)) {
+        return null;
+      }
+      Decoder in = new Decoder(bytes, offset + FIXED_BYTES, length - FIXED_BYTES);
+      long sequence = in.getVar();
+      long position = in.getVar();
+      boolean everything = in.getBoolean();
+      int[] partitions = new int[in.getCount()];
+      Arrays.setAll(partitions, unused -> in.getVarInt());
+      Footprint before = new Footprint(everything, partitions);
+      return new Batch(salt, sequence, position, before, in.position(), offset + length);
+    } catch (MalformedException notABatch) {
+      return null;
+    }
+  }
+
+  /** The first intact batch with that salt at or after an offset, or null. */
+  static @Nullable Batch next(byte[] bytes, int offset, int limit, int segment, long salt) {
+    for (int at = offset; at <= limit - FIXED_BYTES; at++) {
+      if (bytes[at] == (byte) salt && new Decoder(bytes, at, Long.BYTES).getLong() == salt) {
+        Batch batch = at(bytes, at, limit, segment);
+        if (batch != null) {
+          return batch;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** A salt whose first byte is not zero, so that the search skips unused space quickly. */
+  static long newSalt(RandomGenerator random) {
+    return random.nextLong() | 0x80;
+  }
+
+  private static int checksum(byte[] bytes, int offset, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, offset, CHECKSUM_AT);
+    crc.update(bytes, offset + FIXED_BYTES, length - FIXED_BYTES);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,281 @@
+package dev.understudy.log;
+
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.wire.Encoder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Group commit. Everything that changed goes into one batch, with one write and one sync, and one
+ * batch is under way at a time. So only the very last batch can be torn.
+ */
+final class BatchWriter {
+  /** After this long without a batch, an empty one proves that the last was synced. */
+  private static final long SEAL_NANOS = 100_000_000;
+
+  /** A manifest is repeated after this many times its size, which confines damage. */
+  private static final int MANIFEST_SPACING = 64;
+
+  private static final int KEPT_BUFFER_BYTES = 4 << 20;
+
+  private final SharedLog log;
+  private final Environment env;
+  private final long salt;
+  private final CRC32C crc = new CRC32C();
+  private final Runnable flushTask = this::flushAtEndOfTurn;
+  private Encoder out = new Encoder(256);
+  private Changes waiting = new Changes();
+  private @Nullable Changes writing;
+  private Batch.Footprint previous = new Batch.Footprint(true, new int[0]);
+  private boolean flushDue;
+  private boolean backingOff;
+  private boolean sealDue;
+  private long sequence;
+  private long position;
+  private long address;
+  private long manifestBytes;
+  private long bytesSinceManifest;
+  private long lastStartNanos;
+  private long syncNanos;
+
+  /** What goes into one batch. */
+  private static final class Changes {
+    final List<Partition> partitions = new ArrayList<>();
+    final List<Carry> carries = new ArrayList<>();
+    final List<Runnable> whenDurable = new ArrayList<>();
+    boolean manifest;
+    boolean witnessed;
+    long bytes;
+
+    /** When the first change came, or 0 if there is none. */
+    long sinceNanos;
+  }
+
+  /** Consecutive entries that are written again, so that their old segment can go. */
+  private record Carry(Partition partition, int cuts, List<Entry> entries, SectionIndex moved) {}
+
+  BatchWriter(SharedLog log, long salt, long sequence, long position) {
+    this.log = log;
+    this.env = log.env;
+    this.salt = salt;
+    this.sequence = sequence;
+    this.position = position;
+  }
+
+  long position() {
+    return position;
+  }
+
+  long syncNanos() {
+    return syncNanos;
+  }
+
+  long unsyncedBytes() {
+    return waiting.bytes + (writing == null ? 0 : writing.bytes);
+  }
+
+  long stalledNanos() {
+    long since = writing == null ? waiting.sinceNanos : writing.sinceNanos;
+    return since == 0 ? 0 : env.nanos() - since;
+  }
+
+  void onChange(Partition partition, int bytes) {
+    waiting.bytes += bytes;
+    if (!partition.queued) {
+      partition.queued = true;
+      waiting.partitions.add(partition);
+      wake();
+    }
+  }
+
+  /** Stores a manifest, and with it every partition's base. */
+  void saveManifest(Runnable done) {
+    waiting.manifest = true;
+    waiting.whenDurable.add(done);
+    wake();
+  }
+
+  void saveWitnessed() {
+    waiting.witnessed = true;
+    wake();
+  }
+
+  /** Stores durable entries again. Whether they then lie in the new place is not promised. */
+  void carry(Partition partition, List<Entry> entries, Runnable done) {
+    waiting.carries.add(new Carry(partition, partition.cuts, entries, new SectionIndex()));
+    waiting.whenDurable.add(done);
+    wake();
+  }
+
+  /** Starts a batch if there is something to write and nothing in the way. */
+  void flush() {
+    if (writing != null || backingOff || waiting.sinceNanos == 0) {
+      return;
+    }
+    Changes changes = waiting;
+    long expectedBytes = changes.bytes + (changes.manifest ? manifestBytes : 0);
+    if (log.segments.rollFor(expectedBytes, 8 * manifestBytes)) {
+      changes.manifest = true;
+      Segment segment = log.segments.newest();
+      changes.whenDurable.add(() -> log.onRolled(segment));
+    }
+    if (log.segments.isWritable()) {
+      writing = changes;
+      waiting = new Changes();
+      encode(changes);
+      lastStartNanos = env.nanos();
+      log.segments.append(out.array(), out.length(), failure -> onWritten(changes, failure));
+    }
+  }
+
+  /** Adds sections to the batch that is being encoded, and notes where they will lie. */
+  void putEntries(
+      int partition, long first, long last, LongFunction<Entry> entries, SectionIndex index) {
+    for (long from = first; from <= last; ) {
+      int start = out.putByte(Batch.ENTRIES).length();
+      long next = Section.write(out, crc, partition, from, last, entries);
+      index.add(from, next - 1, address + start, out.length() - start);
+      from = next;
+    }
+  }
+
+  void putShape(Partition partition) {
+    partition.encodeShape(out.putByte(Batch.SHAPE));
+  }
+
+  private void wake() {
+    if (waiting.sinceNanos == 0) {
+      waiting.sinceNanos = env.nanos();
+      if (writing == null && !flushDue) {
+        flushDue = true;
+        env.atEndOfTurn(flushTask);
+      }
+    }
+  }
+
+  private void flushAtEndOfTurn() {
+    flushDue = false;
+    flush();
+  }
+
+  private void encode(Changes changes) {
+    Segment segment = log.segments.newest();
+    address = segment.start + segment.usedBytes;
+    // A manifest with news is repeated at once, so that no one batch holds the only copy.
+    boolean withManifest =
+        changes.manifest
+            || previous.everything()
+            || bytesSinceManifest > MANIFEST_SPACING * manifestBytes;
+    out.clear();
+    long nextPosition = position + (changes.partitions.isEmpty() ? 0 : 1);
+    Batch.begin(out, salt, segment.number, ++sequence, nextPosition, previous);
+    for (Carry carry : changes.carries) {
+      if (carry.cuts == carry.partition.cuts) {
+        long first = carry.entries.get(0).index();
+        long last = first + carry.entries.size() - 1;
+        LongFunction<Entry> entries = index -> carry.entries.get((int) (index - first));
+        putEntries(carry.partition.number, first, last, entries, carry.moved);
+      }
+    }
+    int[] changed = new int[changes.partitions.size()];
+    for (int i = 0; i < changed.length; i++) {
+      Partition partition = changes.partitions.get(i);
+      partition.queued = false;
+      partition.writeChanges(this, withManifest);
+      changed[i] = partition.number;
+    }
+    if (withManifest) {
+      putManifest(segment);
+    } else if (changes.witnessed) {
+      Manifest.Witnessed marks = new Manifest.Witnessed(log.witnessed());
+      Manifest.Witnessed.CODEC.encode(marks, out.putByte(Batch.WITNESSED));
+    }
+    Batch.finish(out);
+    bytesSinceManifest += out.length();
+    previous = new Batch.Footprint(changes.manifest, changed);
+  }
+
+  private void putManifest(Segment segment) {
+    int start = out.length();
+    Manifest.CODEC.encode(log.manifest(segment.fileBytes), out.putByte(Batch.MANIFEST));
+    for (Partition partition : log.all()) {
+      if (partition.exists()) {
+        putShape(partition);
+      }
+    }
+    manifestBytes = out.length() - start;
+    bytesSinceManifest = 0;
+  }
+
+  private void onWritten(Changes changes, @Nullable IOException failure) {
+    writing = null;
+    if (out.length() > KEPT_BUFFER_BYTES) {
+      out = new Encoder(256);
+    }
+    if (failure != null) {
+      retryLater(changes);
+      return;
+    }
+    long took = env.nanos() - lastStartNanos;
+    syncNanos += syncNanos == 0 ? took : (took - syncNanos) / 8;
+    position += changes.partitions.isEmpty() ? 0 : 1;
+    changes.partitions.forEach(Partition::onWritten);
+    for (Carry carry : changes.carries) {
+      carry.partition.onCarried(carry.moved, carry.cuts);
+    }
+    // The disk works on the next batch while the listeners work on this one.
+    flush();
+    changes.partitions.forEach(log::reportDurable);
+    changes.whenDurable.forEach(Runnable::run);
+    log.limitCache();
+    sealLater(SEAL_NANOS);
+  }
+
+  /** Puts a failed batch back in front of what has come since. */
+  private void retryLater(Changes failed) {
+    for (Partition partition : failed.partitions) {
+      partition.onWriteFailed();
+      onChange(partition, 0);
+    }
+    for (Carry carry : failed.carries) {
+      waiting.carries.add(
+          new Carry(carry.partition, carry.cuts, carry.entries, new SectionIndex()));
+    }
+    waiting.whenDurable.addAll(0, failed.whenDurable);
+    waiting.bytes += failed.bytes;
+    waiting.sinceNanos = failed.sinceNanos;
+    backingOff = true;
+    env.schedule(
+        Steps.RETRY_NANOS,
+        () -> {
+          backingOff = false;
+          flush();
+        });
+  }
+
+  private void sealLater(long delayNanos) {
+    if (!sealDue && needsSeal()) {
+      sealDue = true;
+      env.schedule(delayNanos, this::seal);
+    }
+  }
+
+  private void seal() {
+    sealDue = false;
+    long quietNanos = env.nanos() - lastStartNanos;
+    if (quietNanos < SEAL_NANOS) {
+      sealLater(SEAL_NANOS - quietNanos);
+    } else if (writing == null && needsSeal()) {
+      wake();
+    }
+  }
+
+  private boolean needsSeal() {
+    return previous.everything() || previous.partitions().length > 0;
+  }
+}

@@ -1,0 +1,286 @@
+package dev.understudy.log;
+
+import dev.understudy.env.Disk;
+import dev.understudy.env.DiskFile;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.MalformedException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads entries back. Requests that lie close together are served from one pass over that part of
+ * the log, so partitions that replay or catch up at once read it about once, not once each.
+ */
+final class EntryReader {
+  /** One round covers this much of the log. */
+  private static final int WINDOW_BYTES = 4 << 20;
+
+  /** A sparse partition gets this many sections even if they lie beyond the window. */
+  private static final int LEAST_SECTIONS = 8;
+
+  /** Reading over a gap of this size costs less than another read. */
+  private static final int GAP_BYTES = 32 << 10;
+
+  private static final int MAX_READ_BYTES = 1 << 20;
+
+  /** Rounds start at the oldest data, which gathers readers; this often, at the oldest request. */
+  private static final int FAIR_ROUND = 3;
+
+  /** Entries count as damaged after this many rounds in a row could not read the disk. */
+  private static final int MAX_FAILURES = 25;
+
+  private final SharedLog log;
+  private List<Request> waiting = new ArrayList<>();
+  private boolean busy;
+  private int rounds;
+  private int failures;
+  private int openReads;
+  private @Nullable IOException failure;
+
+  private record Request(
+      Partition partition, long fromIndex, int maxBytes, Consumer<List<Entry>> then) {
+    boolean needsDisk() {
+      return fromIndex > partition.baseIndex() && fromIndex < partition.firstCachedIndex();
+    }
+
+    long address() {
+      return partition.sections().address(partition.sections().slotOf(fromIndex));
+    }
+  }
+
+  /** The part of one section that a request wants. */
+  private static final class Piece {
+    final int partition;
+    final long first;
+    final long last;
+    final long address;
+    final int length;
+
+    /** Null until read, and if damaged. */
+    @Nullable List<Entry> entries;
+
+    Piece(Partition owner, int slot, long fromIndex) {
+      SectionIndex index = owner.sections();
+      partition = owner.number;
+      first = Math.max(fromIndex, index.firstIndex(slot));
+      last = index.lastIndex(slot);
+      address = index.address(slot);
+      length = index.length(slot);
+    }
+  }
+
+  private record Job(Request request, int cuts, List<Piece> pieces) {}
+
+  EntryReader(SharedLog log) {
+    this.log = log;
+  }
+
+  void read(Partition partition, long fromIndex, int maxBytes, Consumer<List<Entry>> then) {
+    int limit = log.env.rarely("log: a short read") ? 1 : maxBytes;
+    Request request = new Request(partition, fromIndex, limit, then);
+    if (request.needsDisk()) {
+      enqueue(request);
+    } else {
+      log.env.atEndOfTurn(() -> answerFromMemory(request));
+    }
+  }
+
+  private void enqueue(Request request) {
+    waiting.add(request);
+    if (!busy) {
+      busy = true;
+      log.env.atEndOfTurn(this::startRound);
+    }
+  }
+
+  private void answerFromMemory(Request request) {
+    if (request.needsDisk()) {
+      enqueue(request);
+      return;
+    }
+    List<Entry> entries = new ArrayList<>();
+    long bytes = 0;
+    Entry next = request.partition.cached(request.fromIndex);
+    while (next != null && (entries.isEmpty() || bytes < request.maxBytes)) {
+      entries.add(next);
+      bytes += next.weightBytes();
+      next = request.partition.cached(next.index() + 1);
+    }
+    request.then.accept(entries);
+  }
+
+  private void startRound() {
+    List<Request> candidates = new ArrayList<>();
+    for (Request request : waiting) {
+      if (request.needsDisk()) {
+        candidates.add(request);
+      } else {
+        log.env.atEndOfTurn(() -> answerFromMemory(request));
+      }
+    }
+    waiting = new ArrayList<>();
+    if (candidates.isEmpty()) {
+      busy = false;
+      return;
+    }
+    long start =
+        ++rounds % FAIR_ROUND == 0
+            ? candidates.get(0).address()
+            : candidates.stream().mapToLong(Request::address).min().orElseThrow();
+    List<Job> jobs = new ArrayList<>();
+    for (Request request : candidates) {
+      long address = request.address();
+      if (address >= start && address < start + WINDOW_BYTES) {
+        jobs.add(plan(request, start + WINDOW_BYTES));
+      } else {
+        waiting.add(request);
+      }
+    }
+    fetch(jobs);
+  }
+
+  private static Job plan(Request request, long windowEnd) {
+    Partition partition = request.partition;
+    SectionIndex index = partition.sections();
+    long cachedFrom = partition.firstCachedIndex();
+    List<Piece> pieces = new ArrayList<>();
+    long bytes = 0;
+    int slot = index.slotOf(request.fromIndex);
+    do {
+      pieces.add(new Piece(partition, slot, request.fromIndex));
+      bytes += index.length(slot++);
+    } while (slot < index.size()
+        && index.firstIndex(slot) < cachedFrom
+        && bytes < request.maxBytes
+        && (index.address(slot) < windowEnd || pieces.size() < LEAST_SECTIONS));
+    return new Job(request, partition.cuts, pieces);
+  }
+
+  private void fetch(List<Job> jobs) {
+    List<Piece> pieces = new ArrayList<>();
+    jobs.forEach(job -> pieces.addAll(job.pieces));
+    pieces.sort(Comparator.comparingLong(piece -> piece.address));
+    for (int next = 0; next < pieces.size(); ) {
+      Segment segment = log.segments.containing(pieces.get(next).address);
+      DiskFile file = log.env.disk().open(segment.name(), Disk.Lane.BULK);
+      while (next < pieces.size() && pieces.get(next).address < segment.end()) {
+        List<Piece> span = pieces.subList(next, endOfSpan(pieces, next, segment));
+        readSpan(file, segment, span, jobs);
+        next += span.size();
+      }
+      file.close();
+    }
+  }
+
+  private static int endOfSpan(List<Piece> pieces, int from, Segment segment) {
+    long limit = Math.min(segment.end(), pieces.get(from).address + MAX_READ_BYTES);
+    int end = from + 1;
+    while (end < pieces.size()) {
+      Piece before = pieces.get(end - 1);
+      long address = pieces.get(end).address;
+      if (address >= limit || address > before.address + before.length + GAP_BYTES) {
+        break;
+      }
+      end++;
+    }
+    return end;
+  }
+
+  private void readSpan(DiskFile file, Segment segment, List<Piece> span, List<Job> jobs) {
+    long start = span.get(0).address;
+    Piece last = span.get(span.size() - 1);
+    openReads++;
+    file.read(
+        start - segment.start,
+        (int) (last.address + last.length - start),
+        bytes -> {
+          span.forEach(
+              piece -> piece.entries = decode(piece, bytes, (int) (piece.address - start)));
+          onSpanDone(jobs);
+        },
+        failed -> {
+          failure = failed;
+          onSpanDone(jobs);
+        });
+  }
+
+  private static @Nullable List<Entry> decode(Piece piece, byte[] bytes, int offset) {
+    if (offset + piece.length > bytes.length) {
+      return null;
+    }
+    try {
+      Section section = Section.parse(new Decoder(bytes, offset, piece.length));
+      if (section.partition() != piece.partition
+          || section.firstIndex() > piece.first
+          || section.lastIndex() < piece.last) {
+        return null;
+      }
+      int from = (int) (piece.first - section.firstIndex());
+      return section.entries(bytes).subList(from, from + (int) (piece.last - piece.first + 1));
+    } catch (MalformedException damaged) {
+      return null;
+    }
+  }
+
+  private void onSpanDone(List<Job> jobs) {
+    if (--openReads > 0) {
+      return;
+    }
+    IOException failed = failure;
+    failure = null;
+    if (failed != null && ++failures < MAX_FAILURES) {
+      if (failures == 1) {
+        log.env.log(Environment.Level.WARN, "cannot read the log: " + failed.getMessage());
+      }
+      jobs.forEach(job -> waiting.add(job.request));
+      log.env.schedule(Steps.RETRY_NANOS, this::startRound);
+      return;
+    }
+    failures = 0;
+    jobs.forEach(this::answer);
+    log.env.atEndOfTurn(this::startRound);
+  }
+
+  private void answer(Job job) {
+    Partition partition = job.request.partition;
+    if (partition.cuts != job.cuts) {
+      // Some of what was read may no longer be in the log, so look again.
+      waiting.add(job.request);
+      return;
+    }
+    List<Entry> entries = new ArrayList<>();
+    for (Piece piece : job.pieces) {
+      if (piece.entries == null) {
+        onDamage(partition, piece);
+        break;
+      }
+      entries.addAll(piece.entries);
+    }
+    // Damage further on may have made the listener cut the log, or raised its base.
+    entries.removeIf(entry -> !partition.holds(entry));
+    boolean starts = !entries.isEmpty() && entries.get(0).index() == job.request.fromIndex;
+    if (starts) {
+      job.request.then.accept(entries);
+    } else {
+      waiting.add(job.request);
+    }
+  }
+
+  private void onDamage(Partition partition, Piece piece) {
+    SectionIndex index = partition.sections();
+    if (piece.last > partition.baseIndex()
+        && index.address(index.slotOf(piece.last)) == piece.address) {
+      log.env.log(
+          Environment.Level.ALARM,
+          "entries %d to %d of partition %d are damaged on disk"
+              .formatted(piece.first, piece.last, partition.number));
+      partition.onUnreadable(index.firstIndex(index.slotOf(piece.last)), piece.last);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package dev.understudy.log;
+
+import dev.understudy.protocol.wire.Decoder;
+import java.util.Arrays;
+
+/**
+ * What recovery has seen of one partition. The shape says which entries the log should have, and
+ * any stored entry of the right index and term will do, wherever it was found.
+ */
+final class FoundPartition {
+  private static final int WORDS = 4;
+
+  Shape shape = new Shape();
+  long checkpointedIndex;
+  boolean damaged;
+
+  /** Whether a batch that changed it was lost, and no whole shape has been seen since. */
+  boolean missedChange;
+
+  /** For each section, oldest first: its first index, term, address, and count with length. */
+  private long[] seen = new long[WORDS];
+
+  private int used;
+  private long entriesSeen;
+
+  void forgetShape() {
+    shape = new Shape();
+    checkpointedIndex = 0;
+    damaged = false;
+    missedChange = false;
+  }
+
+  void onShape(Decoder in) {
+    damaged = in.getBoolean();
+    long checkpointed = in.getVar();
+    shape = Shape.decode(in);
+    checkpointedIndex = Math.min(checkpointed, shape.lastIndex());
+    missedChange = false;
+  }
+
+  /** Takes a section. It extends the log if it follows, and no change may have been missed. */
+  void onSection(Section section, long address, boolean mayExtend) {
+    if (mayExtend && !missedChange && section.firstIndex() == shape.lastIndex() + 1) {
+      shape.extend(section.term(), section.count());
+    }
+    if (used == seen.length) {
+      seen = Arrays.copyOf(seen, 2 * used);
+    }
+    seen[used++] = section.firstIndex();
+    seen[used++] = section.term();
+    seen[used++] = address;
+    seen[used++] = (long) section.count() << 32 | section.length();
+    entriesSeen += section.count();
+  }
+
+  /**
+   * Cuts the shape to the unbroken stretch of stored entries around the checkpoint, flags the
+   * partition if that loses any after it, and says where they lie.
+   */
+  SectionIndex settle() {
+    checkpointedIndex = Math.max(checkpointedIndex, shape.baseIndex());
+    long low = Math.max(shape.baseIndex(), checkpointedIndex - entriesSeen);
+    long high = Math.min(shape.lastIndex(), checkpointedIndex + entriesSeen);
+    int[] places = places(low, high);
+    int from = (int) (checkpointedIndex - low);
+    int to = from;
+    while (from > 0 && places[from - 1] >= 0) {
+      from--;
+    }
+    while (to < places.length && places[to] >= 0) {
+      to++;
+    }
+    damaged |= missedChange || low + to < shape.lastIndex();
+    shape.truncateAfter(low + to);
+    shape.raiseBase(low + from);
+    SectionIndex index = new SectionIndex();
+    while (from < to) {
+      int at = places[from];
+      long first = low + from + 1;
+      while (from < to && places[from] == at) {
+        from++;
+      }
+      index.add(first, low + from, seen[at + 2], (int) seen[at + 3]);
+    }
+    return index;
+  }
+
+  /** For each index after the low one, the latest section that holds its entry, or -1. */
+  private int[] places(long low, long high) {
+    int[] places = new int[(int) (high - low)];
+    Arrays.fill(places, -1);
+    for (int at = 0; at < used; at += WORDS) {
+      long last = Math.min(high, seen[at] + (seen[at + 3] >>> 32) - 1);
+      for (long index = Math.max(low + 1, seen[at]); index <= last; index++) {
+        if (shape.termAt(index) == seen[at + 1]) {
+          places[(int) (index - low - 1)] = at;
+        }
+      }
+    }
+    return places;
+  }
+}

@@ -1,0 +1,91 @@
+package dev.understudy.log;
+
+import dev.understudy.env.Completion;
+import dev.understudy.env.Disk;
+import dev.understudy.env.DiskFile;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.protocol.wire.Records;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file that says whose directory this is. Manifests repeat all of it but the newest segment, so
+ * a damaged one is simply written again.
+ *
+ * @param newestSegment a segment known to hold a synced batch, which exposes the loss of the log's
+ *     end
+ */
+record Identity(int node, long cluster, long salt, int newestSegment) {
+  static final String FILE = "identity";
+  static final int MAX_BYTES = 4096;
+
+  /** The version of this file and of the segments. */
+  static final int FORMAT = 1;
+
+  private static final String KIND = "Understudy node";
+  private static final String DRAFT = FILE + ".new";
+  private static final Codec<Identity> BODY = Records.codec(Identity.class);
+
+  /** An intact file that this build must leave alone. */
+  static final class Foreign extends Exception {
+    private static final long serialVersionUID = 1;
+
+    Foreign(String message) {
+      super(message);
+    }
+  }
+
+  /** Every format keeps this envelope: a checksum of the rest, the kind and the version. */
+  byte[] toBytes(int format) {
+    Encoder out = new Encoder(64).putInt(0).putString(KIND).putInt(format);
+    BODY.encode(this, out);
+    out.setInt(0, checksum(out.array(), out.length()));
+    return out.toBytes();
+  }
+
+  /** Gives null if the file is damaged. */
+  static @Nullable Identity fromBytes(byte[] bytes) throws Foreign {
+    try {
+      Decoder in = new Decoder(bytes);
+      if (in.getInt() != checksum(bytes, bytes.length)) {
+        return null;
+      }
+      if (!in.getString().equals(KIND)) {
+        throw new Foreign("it is not a node's directory");
+      }
+      int format = in.getInt();
+      if (format != FORMAT) {
+        throw new Foreign("it has log format " + format + ", and this build reads " + FORMAT);
+      }
+      return BODY.decode(in);
+    } catch (MalformedException damaged) {
+      return null;
+    }
+  }
+
+  /** Replaces the file atomically. */
+  void save(Disk disk, Completion done) {
+    byte[] bytes = toBytes(FORMAT);
+    // A draft left by a crash may be longer, and its tail would fail the checksum.
+    disk.delete(DRAFT, Disk.Lane.BULK, absentIsFine -> {});
+    DiskFile draft = disk.open(DRAFT, Disk.Lane.BULK);
+    Runnable publish =
+        () ->
+            disk.rename(
+                DRAFT,
+                FILE,
+                Disk.Lane.BULK,
+                Steps.then(done, () -> disk.syncDirectory(Disk.Lane.BULK, done)));
+    draft.writeAndSync(0, bytes, bytes.length, Steps.then(done, publish));
+    draft.close();
+  }
+
+  private static int checksum(byte[] bytes, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, Integer.BYTES, length - Integer.BYTES);
+    return (int) crc.getValue();
+  }
+}

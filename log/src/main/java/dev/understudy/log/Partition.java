@@ -1,0 +1,320 @@
+package dev.understudy.log;
+
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.LogSummary;
+import dev.understudy.protocol.wire.Encoder;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One partition's log. Its changes wait here until the {@link BatchWriter} collects them. */
+final class Partition implements PartitionLog {
+  final int number;
+  private final SharedLog log;
+  private final Shape shape;
+  private @Nullable SectionIndex sections;
+  private @Nullable EntryCache cache;
+  private boolean damaged;
+
+  /** The entries through this index are durable. */
+  private long storedIndex;
+
+  /** The entries through this index are durable, or in the batch that is being written. */
+  private long writtenIndex;
+
+  private long uncachedIndex;
+  private long checkpointedIndex;
+  private long retainedAfter = Long.MAX_VALUE;
+
+  /** Counts truncations and resets, which overtake work on the entries they drop. */
+  int cuts;
+
+  /** Whether the next batch must store the shape, because more than appends happened. */
+  private boolean reshaped;
+
+  private boolean resetWaiting;
+  private boolean resetWriting;
+
+  /** Whether it is on the writer's list for the next batch. */
+  boolean queued;
+
+  boolean carrying;
+  long checkpointCost;
+  long checkpointAskedNanos;
+
+  Partition(SharedLog log, int number) {
+    this(log, number, new Shape(), null, 0, false);
+  }
+
+  Partition(
+      SharedLog log,
+      int number,
+      Shape shape,
+      @Nullable SectionIndex sections,
+      long checkpointedIndex,
+      boolean damaged) {
+    this.log = log;
+    this.number = number;
+    this.shape = shape;
+    this.sections = sections;
+    this.checkpointedIndex = checkpointedIndex;
+    this.damaged = damaged;
+    this.storedIndex = shape.lastIndex();
+    this.writtenIndex = storedIndex;
+  }
+
+  @Override
+  public long baseIndex() {
+    return shape.baseIndex();
+  }
+
+  @Override
+  public long lastIndex() {
+    return shape.lastIndex();
+  }
+
+  @Override
+  public long termAt(long index) {
+    return shape.termAt(index);
+  }
+
+  @Override
+  public LogSummary summary() {
+    return shape.summary();
+  }
+
+  @Override
+  public long durableIndex() {
+    return resetWaiting || resetWriting ? -1 : storedIndex;
+  }
+
+  @Override
+  public void append(Entry entry) {
+    if (entry.index() != lastIndex() + 1) {
+      throw new IllegalArgumentException(
+          "entry " + entry.index() + " cannot follow " + summary() + " in partition " + number);
+    }
+    if (cache == null) {
+      cache = new EntryCache();
+    }
+    cache.add(entry);
+    shape.extend(entry.term(), 1);
+    int weight = entry.weightBytes();
+    log.cachedBytes += weight;
+    log.writer.onChange(this, weight);
+  }
+
+  @Override
+  public void truncateAfter(long index) {
+    if (index >= lastIndex()) {
+      return;
+    }
+    shape.truncateAfter(index);
+    boolean lowered = index < durableIndex();
+    cutAfter(index);
+    if (lowered) {
+      log.observer.onLogged(number, index, termAt(index));
+    }
+  }
+
+  @Override
+  public void reset(long baseIndex, long baseTerm) {
+    shape.reset(baseIndex, baseTerm);
+    cutAfter(0);
+    sections = null;
+    cache = null;
+    storedIndex = baseIndex;
+    writtenIndex = baseIndex;
+    resetWaiting = true;
+  }
+
+  @Override
+  public @Nullable Entry cached(long index) {
+    return cache == null ? null : cache.get(index);
+  }
+
+  @Override
+  public void uncacheThrough(long index) {
+    uncachedIndex = Math.min(Math.max(uncachedIndex, index), lastIndex());
+    evictThrough(uncachedIndex);
+  }
+
+  @Override
+  public void read(long fromIndex, int maxBytes, Consumer<List<Entry>> then) {
+    log.reader.read(this, fromIndex, maxBytes, then);
+  }
+
+  @Override
+  public void checkpointed(long index) {
+    checkpointedIndex = Math.max(checkpointedIndex, index);
+    if (checkpointAskedNanos != 0) {
+      checkpointAskedNanos = 0;
+      log.trimmer.reviewSoon();
+    }
+  }
+
+  @Override
+  public void checkpointCost(long bytes) {
+    checkpointCost = bytes;
+  }
+
+  @Override
+  public void retainAfter(long index) {
+    retainedAfter = index;
+  }
+
+  @Override
+  public boolean isDamaged() {
+    return damaged;
+  }
+
+  @Override
+  public void setDamaged(boolean value) {
+    if (damaged != value) {
+      damaged = value;
+      reshape();
+    }
+  }
+
+  /** Makes it like a log that never existed. */
+  void clear() {
+    if (exists()) {
+      reset(0, 0);
+      damaged = false;
+    }
+    checkpointedIndex = 0;
+    retainedAfter = Long.MAX_VALUE;
+    checkpointCost = 0;
+  }
+
+  boolean exists() {
+    return damaged || !shape.isUntouched();
+  }
+
+  boolean holds(Entry entry) {
+    return shape.holds(entry.index(), entry.term());
+  }
+
+  boolean hasEntries() {
+    return lastIndex() > baseIndex();
+  }
+
+  SectionIndex sections() {
+    if (sections == null) {
+      sections = new SectionIndex();
+    }
+    return sections;
+  }
+
+  /** The entries from this index on are in memory. */
+  long firstCachedIndex() {
+    return lastIndex() + 1 - (cache == null ? 0 : cache.count());
+  }
+
+  /** Frees the older half of the durable entries in memory. */
+  void evictHalf() {
+    long first = firstCachedIndex();
+    evictThrough(first + (storedIndex - first) / 2);
+  }
+
+  /** The base may rise to this index without costing this node anything. */
+  long checkpointedIndex() {
+    return Math.max(baseIndex(), Math.min(checkpointedIndex, storedIndex));
+  }
+
+  /** The base may rise to this index without costing an absent member anything either. */
+  long unneededIndex() {
+    return Math.max(baseIndex(), Math.min(checkpointedIndex(), retainedAfter));
+  }
+
+  /** The caller sees to it that the new base becomes durable. */
+  void raiseBase(long index) {
+    if (index > baseIndex()) {
+      shape.raiseBase(index);
+      sections = sections().after(index);
+      evictThrough(index);
+    }
+  }
+
+  /** Gives up stored entries that cannot be read. Only those beyond the checkpoint are a loss. */
+  void onUnreadable(long first, long last) {
+    long safe = checkpointedIndex();
+    if (first <= safe) {
+      log.env.reached("log: damage below a checkpoint");
+      raiseBase(Math.min(last, safe));
+      reshape();
+    }
+    if (last > safe) {
+      log.env.reached("log: a read found damage");
+      truncateAfter(Math.max(first - 1, safe));
+      setDamaged(true);
+      log.listener.onDamaged(number);
+    }
+  }
+
+  /** Moves entries that are durable in a second place there, unless they were cut meanwhile. */
+  void onCarried(SectionIndex moved, int cutsBefore) {
+    if (cuts == cutsBefore) {
+      sections = sections().overlaid(moved);
+    }
+  }
+
+  /** Adds the waiting changes to a batch. The shape is left out if a manifest will bring it. */
+  void writeChanges(BatchWriter batch, boolean withManifest) {
+    if (writtenIndex < lastIndex()) {
+      LongFunction<Entry> entries = index -> Objects.requireNonNull(cached(index));
+      batch.putEntries(number, writtenIndex + 1, lastIndex(), entries, sections());
+      writtenIndex = lastIndex();
+    }
+    if (reshaped && !withManifest) {
+      batch.putShape(this);
+    }
+    reshaped = false;
+    resetWriting = resetWaiting;
+    resetWaiting = false;
+  }
+
+  void encodeShape(Encoder out) {
+    shape.encode(out.putVar(number).putBoolean(damaged).putVar(checkpointedIndex()));
+  }
+
+  void onWritten() {
+    storedIndex = writtenIndex;
+    resetWriting = false;
+    evictThrough(uncachedIndex);
+  }
+
+  /** Makes the changes of a failed batch wait again. The next batch has a manifest. */
+  void onWriteFailed() {
+    writtenIndex = storedIndex;
+    sections().truncateAfter(storedIndex);
+    resetWaiting |= resetWriting;
+    resetWriting = false;
+  }
+
+  private void cutAfter(long index) {
+    cuts++;
+    storedIndex = Math.min(storedIndex, index);
+    writtenIndex = Math.min(writtenIndex, index);
+    uncachedIndex = Math.min(uncachedIndex, index);
+    checkpointedIndex = Math.min(checkpointedIndex, index);
+    sections().truncateAfter(index);
+    if (cache != null) {
+      log.cachedBytes -= cache.dropAfter(index);
+    }
+    reshape();
+  }
+
+  private void reshape() {
+    reshaped = true;
+    log.writer.onChange(this, 0);
+  }
+
+  private void evictThrough(long index) {
+    if (cache != null) {
+      log.cachedBytes -= cache.dropThrough(Math.min(index, storedIndex));
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package dev.understudy.log;
+
+import dev.understudy.env.Disk;
+import dev.understudy.env.DiskFile;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.NodeIds;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a directory at start-up, and refuses one that is not this node's. It writes nothing. */
+final class Recovery {
+  private static final int READ_BYTES = 1 << 20;
+  private static final int MAX_FILE_BYTES = 1 << 30;
+
+  private final Environment env;
+  private final int node;
+  private final Consumer<Outcome> then;
+  private final TreeMap<String, Long> files;
+  private final ArrayDeque<String> unread = new ArrayDeque<>();
+  private @Nullable Identity identity;
+  private byte[] buffer = new byte[0];
+
+  /**
+   * What was found.
+   *
+   * @param lostUnknown whether synced changes may be lost that cannot be traced to partitions
+   * @param lastNumber no segment has had a higher number
+   */
+  record Outcome(Scan scan, long cluster, boolean lostUnknown, int lastNumber) {}
+
+  Recovery(Environment env, int node, Consumer<Outcome> then) {
+    this.env = env;
+    this.node = node;
+    this.then = then;
+    this.files = env.disk().filesAtStart();
+    files.keySet().stream().filter(name -> Segment.numberOf(name) > 0).forEach(unread::add);
+  }
+
+  void start() {
+    if (files.containsKey(Identity.FILE)) {
+      DiskFile file = env.disk().open(Identity.FILE, Disk.Lane.BULK);
+      file.read(0, Identity.MAX_BYTES, this::onIdentity, failure -> halt(Identity.FILE, failure));
+      file.close();
+    } else if (files.keySet().stream().anyMatch(name -> name.matches("(raft|manager).*"))) {
+      refuse("it belongs to a manager");
+    } else {
+      env.atEndOfTurn(() -> readNext(new Scan(0)));
+    }
+  }
+
+  private void onIdentity(byte[] bytes) {
+    try {
+      identity = Identity.fromBytes(bytes);
+    } catch (Identity.Foreign foreign) {
+      refuse(String.valueOf(foreign.getMessage()));
+      return;
+    }
+    if (identity == null && unread.isEmpty()) {
+      refuse("its file '" + Identity.FILE + "' is not a node's, and it holds no log");
+    } else if (identity == null) {
+      env.reached("log: damaged identity");
+      env.log(Environment.Level.WARN, "the identity file is damaged; restoring it from the log");
+      readNext(new Scan(0));
+    } else if (isOurs(identity.node())) {
+      readNext(new Scan(identity.salt()));
+    }
+  }
+
+  private void readNext(Scan scan) {
+    String name = unread.poll();
+    if (name == null) {
+      finish(scan);
+      return;
+    }
+    int length = (int) Math.min(files.getOrDefault(name, 0L), MAX_FILE_BYTES);
+    if (buffer.length < length) {
+      buffer = new byte[length];
+    }
+    readFrom(env.disk().open(name, Disk.Lane.BULK), name, 0, length, scan);
+  }
+
+  private void readFrom(DiskFile file, String name, int offset, int length, Scan scan) {
+    int wanted = Math.min(READ_BYTES, length - offset);
+    file.read(
+        offset,
+        wanted,
+        bytes -> {
+          System.arraycopy(bytes, 0, buffer, offset, bytes.length);
+          int end = offset + bytes.length;
+          if (bytes.length == wanted && end < length) {
+            readFrom(file, name, end, length, scan);
+          } else {
+            file.close();
+            scan.onSegment(Segment.numberOf(name), buffer, end);
+            readNext(scan);
+          }
+        },
+        failure -> halt(name, failure));
+  }
+
+  private void finish(Scan scan) {
+    Manifest manifest = scan.manifest;
+    if (manifest != null && !isOurs(manifest.self().node())) {
+      return;
+    }
+    int promised = identity == null ? 0 : identity.newestSegment();
+    // The identity file follows the first batch, so without either nothing was ever stored.
+    boolean formatted = files.containsKey(Identity.FILE) || scan.lastSegment > 0;
+    boolean lostUnknown = formatted && (scan.lostTrack || scan.lastSegment < promised);
+    long cluster = manifest == null ? 0 : manifest.cluster();
+    if (cluster == 0 && identity != null) {
+      cluster = identity.cluster();
+    }
+    int lastFile = scan.segments.stream().mapToInt(segment -> segment.number).max().orElse(0);
+    then.accept(new Outcome(scan, cluster, lostUnknown, Math.max(promised, lastFile)));
+  }
+
+  private boolean isOurs(int owner) {
+    if (owner != node) {
+      refuse("it belongs to " + describe(owner));
+    }
+    return owner == node;
+  }
+
+  private void refuse(String reason) {
+    env.halt(
+        describe(node) + " cannot use this data directory: " + reason + ". Nothing was changed.");
+  }
+
+  private void halt(String name, IOException failure) {
+    env.halt("cannot read '" + name + "' in the data directory: " + failure.getMessage());
+  }
+
+  private static String describe(int node) {
+    int loop = NodeIds.loop(node);
+    return NodeIds.processName(node) + (loop == 0 ? "" : " (loop " + loop + ")");
+  }
+}

@@ -1,0 +1,152 @@
+package dev.understudy.log;
+
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the batches of all segments, oldest first, and works out what the log held. */
+final class Scan {
+  final TreeMap<Integer, FoundPartition> partitions = new TreeMap<>();
+  final List<Segment> segments = new ArrayList<>();
+
+  /** 0 until it is known. */
+  long salt;
+
+  long sequence;
+  long position;
+  @Nullable Manifest manifest;
+  List<Mark> witnessed = List.of();
+
+  /** The segment of the last intact batch, or 0. */
+  int lastSegment;
+
+  /** Whether changes since the last manifest may be lost, with no way to tell whose. */
+  boolean lostTrack = true;
+
+  /** Whether a batch is damaged that a later one shows to have been synced. */
+  boolean sawDamage;
+
+  /** The records of the last intact batch, whose sync may never have succeeded. */
+  private byte[] lastRecords = new byte[0];
+
+  /** Looks up faster than the sorted map. */
+  private final Map<Integer, FoundPartition> byNumber = new HashMap<>();
+
+  Scan(long salt) {
+    this.salt = salt;
+  }
+
+  void onSegment(int number, byte[] bytes, int length) {
+    // An empty file still takes an address of its own.
+    Segment segment = new Segment(number, Math.max(1, length));
+    segment.start = segments.isEmpty() ? 0 : segments.get(segments.size() - 1).end();
+    segments.add(segment);
+    if (salt == 0) {
+      Batch first = Batch.at(bytes, 0, length, number);
+      if (first == null) {
+        return;
+      }
+      salt = first.salt();
+    }
+    Batch last = null;
+    Batch batch = Batch.next(bytes, 0, length, number, salt);
+    while (batch != null) {
+      onBatch(batch, segment, bytes);
+      last = batch;
+      batch = Batch.next(bytes, batch.end(), length, number, salt);
+    }
+    if (last != null) {
+      segment.usedBytes = last.end();
+      lastRecords = Arrays.copyOfRange(bytes, last.recordsAt(), last.end());
+      lostTrack |= manifest != null && length < manifest.segmentBytes();
+    }
+  }
+
+  /** The entries of the last intact batch, section by section. */
+  void forEachLastSection(BiConsumer<Integer, List<Entry>> action) {
+    Decoder in = new Decoder(lastRecords);
+    try {
+      while (in.remaining() > 0) {
+        switch (in.getByte()) {
+          case Batch.ENTRIES -> {
+            Section section = Section.parse(in);
+            action.accept(section.partition(), section.entries(lastRecords));
+          }
+          case Batch.SHAPE -> {
+            in.getVarInt();
+            new FoundPartition().onShape(in);
+          }
+          default -> in.skip(in.remaining());
+        }
+      }
+    } catch (MalformedException unreadable) {
+      // The scan has met the same bytes, and a later read of those entries reports them.
+      sawDamage = true;
+    }
+  }
+
+  private void onBatch(Batch batch, Segment segment, byte[] bytes) {
+    boolean sameSegment = segment.number == lastSegment;
+    if (!sameSegment || batch.sequence() != sequence + 1) {
+      // Each segment starts with a manifest, which puts the scan on track again.
+      sawDamage |= sameSegment;
+      if (sameSegment && batch.sequence() == sequence + 2 && !batch.before().everything()) {
+        for (int partition : batch.before().partitions()) {
+          partition(partition).missedChange = true;
+        }
+      } else {
+        lostTrack = true;
+      }
+    }
+    lastSegment = segment.number;
+    sequence = batch.sequence();
+    position = batch.position();
+    try {
+      Decoder in = new Decoder(bytes, batch.recordsAt(), batch.end() - batch.recordsAt());
+      while (in.remaining() > 0) {
+        onRecord(in, segment);
+      }
+    } catch (MalformedException unreadable) {
+      sawDamage = true;
+      lostTrack = true;
+    }
+  }
+
+  private void onRecord(Decoder in, Segment segment) {
+    switch (in.getByte()) {
+      case Batch.ENTRIES -> {
+        Section section = Section.parse(in);
+        partition(section.partition())
+            .onSection(section, segment.start + section.offset(), !lostTrack);
+      }
+      case Batch.SHAPE -> partition(in.getVarInt()).onShape(in);
+      case Batch.MANIFEST -> {
+        manifest = Manifest.CODEC.decode(in);
+        witnessed = manifest.witnessed();
+        partitions.values().forEach(FoundPartition::forgetShape);
+        lostTrack = false;
+      }
+      case Batch.WITNESSED -> witnessed = Manifest.Witnessed.CODEC.decode(in).marks();
+      default -> throw new MalformedException("unknown kind of record");
+    }
+  }
+
+  private FoundPartition partition(int number) {
+    FoundPartition found = byNumber.get(number);
+    if (found == null) {
+      found = new FoundPartition();
+      byNumber.put(number, found);
+      partitions.put(number, found);
+    }
+    return found;
+  }
+}

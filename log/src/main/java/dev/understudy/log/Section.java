@@ -1,0 +1,92 @@
+package dev.understudy.log;
+
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.zip.CRC32C;
+
+/**
+ * Consecutive entries of one partition and term, as a batch stores them. A section has its own
+ * checksum so that it can be read without its batch.
+ *
+ * @param offset where it starts in the bytes that it was parsed from
+ */
+record Section(
+    int partition, long firstIndex, long term, int count, int offset, int length, int entriesAt) {
+  /** Leaves room for arithmetic on indexes that came from a disk. */
+  static final long MAX_INDEX = 1L << 62;
+
+  /** A section ends with the entry that takes it past this size. */
+  private static final int FULL_BYTES = 64 << 10;
+
+  private static final int CHECKSUM_BYTES = 4;
+
+  /**
+   * Writes one section that starts at an index and takes as much of the range as it can.
+   *
+   * @return the index that follows it
+   */
+  static long write(
+      Encoder out, CRC32C crc, int partition, long first, long last, LongFunction<Entry> entries) {
+    int start = out.length();
+    long term = entries.apply(first).term();
+    out.putInt(0).putInt(0).putInt(0).putVar(partition).putVar(first).putVar(term);
+    long next = first;
+    while (next <= last && out.length() - start < FULL_BYTES) {
+      Entry entry = entries.apply(next);
+      if (entry.term() != term) {
+        break;
+      }
+      entry.encode(out);
+      next++;
+    }
+    int length = out.length() - start;
+    out.setInt(start + 4, length);
+    out.setInt(start + 8, (int) (next - first));
+    crc.reset();
+    crc.update(out.array(), start + CHECKSUM_BYTES, length - CHECKSUM_BYTES);
+    out.setInt(start, (int) crc.getValue());
+    return next;
+  }
+
+  /** Reads the head of a section, and passes over its entries. */
+  static Section parse(Decoder in) {
+    int offset = in.skip(CHECKSUM_BYTES);
+    int length = in.getInt();
+    int count = in.getInt();
+    Section section =
+        new Section(in.getVarInt(), in.getVar(), in.getVar(), count, offset, length, in.position());
+    in.skip(length - (in.position() - offset));
+    if (count < 1 || count > length || section.firstIndex < 1 || section.firstIndex > MAX_INDEX) {
+      throw new MalformedException("a section has impossible indexes");
+    }
+    return section;
+  }
+
+  long lastIndex() {
+    return firstIndex + count - 1;
+  }
+
+  /** Checks the checksum and decodes the entries. */
+  List<Entry> entries(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, offset + CHECKSUM_BYTES, length - CHECKSUM_BYTES);
+    if (new Decoder(bytes, offset, length).getInt() != (int) crc.getValue()) {
+      throw new MalformedException("a section fails its checksum");
+    }
+    Decoder in = new Decoder(bytes, entriesAt, offset + length - entriesAt);
+    List<Entry> entries = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      Entry entry = Entry.decode(in);
+      if (entry.index() != firstIndex + i || entry.term() != term) {
+        throw new MalformedException("an entry is not where its section says");
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+}

@@ -1,0 +1,141 @@
+package dev.understudy.log;
+
+import java.util.Arrays;
+
+/**
+ * Where a partition's entries lie on disk, in 16 bytes for each section. A slot covers the indexes
+ * from its first to the next slot's, which may be fewer than its section holds.
+ */
+final class SectionIndex {
+  /** For each slot, its address, and then the low half of its first index with its length. */
+  private long[] words = new long[4];
+
+  private int size;
+  private long lastIndex;
+  private long bytes;
+
+  /** Whether addresses rise with indexes, as they do unless entries were carried forward. */
+  private boolean ascending = true;
+
+  int size() {
+    return size;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  long address(int slot) {
+    return words[2 * slot];
+  }
+
+  int length(int slot) {
+    return (int) words[2 * slot + 1];
+  }
+
+  long firstIndex(int slot) {
+    return lastIndex - ((int) lastIndex - (int) (words[2 * slot + 1] >>> 32));
+  }
+
+  long lastIndex(int slot) {
+    return slot + 1 < size ? firstIndex(slot + 1) - 1 : lastIndex;
+  }
+
+  /** Adds a slot that follows the last. */
+  void add(long first, long last, long address, int length) {
+    if (2 * size == words.length) {
+      words = Arrays.copyOf(words, 2 * (size + size / 2 + 2));
+    }
+    ascending &= size == 0 || address > address(size - 1);
+    words[2 * size] = address;
+    words[2 * size + 1] = first << 32 | length;
+    size++;
+    lastIndex = last;
+    bytes += length;
+  }
+
+  /** The slot that covers an index. */
+  int slotOf(long index) {
+    int low = 0;
+    int high = size - 1;
+    while (low < high) {
+      int middle = (low + high + 1) >>> 1;
+      if (firstIndex(middle) <= index) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  /** The highest index that lies below an address, or 0. */
+  long lastIndexBelow(long address) {
+    int end = size;
+    if (ascending) {
+      for (int low = 0; low < end; ) {
+        int middle = (low + end) >>> 1;
+        if (address(middle) < address) {
+          low = middle + 1;
+        } else {
+          end = middle;
+        }
+      }
+    }
+    while (end > 0 && address(end - 1) >= address) {
+      end--;
+    }
+    return end == 0 ? 0 : lastIndex(end - 1);
+  }
+
+  /** The lowest index after the given one that lies below an address. There must be one. */
+  long firstIndexBelow(long address, long after) {
+    int slot = slotOf(after + 1);
+    while (address(slot) >= address) {
+      slot++;
+    }
+    return Math.max(after + 1, firstIndex(slot));
+  }
+
+  void truncateAfter(long index) {
+    while (size > 0 && firstIndex(size - 1) > index) {
+      bytes -= length(--size);
+    }
+    lastIndex = Math.min(lastIndex, index);
+  }
+
+  /** A copy of the part after an index. */
+  SectionIndex after(long index) {
+    SectionIndex rest = new SectionIndex();
+    if (size > 0 && index < lastIndex) {
+      rest.words = new long[2 * (size - slotOf(index + 1) + 2)];
+      rest.addRange(this, index + 1, lastIndex);
+    }
+    return rest;
+  }
+
+  /** A copy in which the indexes that both cover lie where the other says. */
+  SectionIndex overlaid(SectionIndex moved) {
+    SectionIndex merged = new SectionIndex();
+    if (size > 0) {
+      long first = Math.max(firstIndex(0), moved.firstIndex(0));
+      long last = Math.min(lastIndex, moved.lastIndex);
+      if (first > last) {
+        return this;
+      }
+      merged.addRange(this, firstIndex(0), first - 1);
+      merged.addRange(moved, first, last);
+      merged.addRange(this, last + 1, lastIndex);
+    }
+    return merged;
+  }
+
+  private void addRange(SectionIndex source, long first, long last) {
+    long next = first;
+    for (int slot = source.slotOf(first); next <= last; slot++) {
+      long end = Math.min(last, source.lastIndex(slot));
+      add(next, end, source.address(slot), source.length(slot));
+      next = end + 1;
+    }
+  }
+}

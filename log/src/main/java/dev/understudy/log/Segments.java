@@ -1,0 +1,223 @@
+package dev.understudy.log;
+
+import dev.understudy.env.Completion;
+import dev.understudy.env.Disk;
+import dev.understudy.env.DiskFile;
+import dev.understudy.env.Environment;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of the log. The next one is made ready in the background, from a retired file or from
+ * zeros, so that a sync changes no file metadata. Writers never wait for it while the current one
+ * works: that one grows instead.
+ */
+final class Segments {
+  private static final int FIRST_BYTES = 64 << 10;
+
+  /** Zeros are synced in pieces, so that a writer's sync never queues behind much. */
+  private static final int FILL_BYTES = 256 << 10;
+
+  private static final int KEPT_RETIRED = 4;
+
+  private final Environment env;
+  private final Disk disk;
+  private final int fullBytes;
+  private final Runnable onSpareReady;
+  private final TreeMap<Long, Segment> live = new TreeMap<>();
+  private final ArrayDeque<Segment> retired = new ArrayDeque<>();
+  private @Nullable DiskFile file;
+  private @Nullable Segment spare;
+  private boolean preparing;
+  private boolean warned;
+  private int lastNumber;
+
+  Segments(
+      Environment env, int fullBytes, List<Segment> found, int lastNumber, Runnable onSpareReady) {
+    this.env = env;
+    this.disk = env.disk();
+    this.fullBytes = fullBytes;
+    this.lastNumber = lastNumber;
+    this.onSpareReady = onSpareReady;
+    found.forEach(segment -> live.put(segment.start, segment));
+  }
+
+  Segment containing(long address) {
+    return live.floorEntry(address).getValue();
+  }
+
+  Segment oldest() {
+    return live.firstEntry().getValue();
+  }
+
+  Segment newest() {
+    return live.lastEntry().getValue();
+  }
+
+  int count() {
+    return live.size();
+  }
+
+  /** The bytes in batches. */
+  long usedBytes() {
+    return live.values().stream().mapToLong(segment -> segment.usedBytes).sum();
+  }
+
+  /** The size of the files that hold the log. */
+  long liveBytes() {
+    return live.isEmpty() ? 0 : newest().end() - oldest().start;
+  }
+
+  /** The size of all files. */
+  long sizeBytes() {
+    long waiting = retired.stream().mapToLong(segment -> segment.fileBytes).sum();
+    return liveBytes() + waiting + (spare == null ? 0 : spare.fileBytes);
+  }
+
+  boolean isWritable() {
+    return file != null;
+  }
+
+  /**
+   * Moves on to the next segment if that is ready, and a batch of this size calls for it.
+   *
+   * @param leastBytes the next segment will be no smaller
+   */
+  boolean rollFor(long batchBytes, long leastBytes) {
+    Segment next = spare;
+    if (next == null) {
+      if (file == null || newest().usedBytes + batchBytes > newest().fileBytes / 2) {
+        prepare(leastBytes);
+      }
+      return false;
+    }
+    if (file != null) {
+      if (newest().usedBytes + batchBytes <= newest().fileBytes) {
+        return false;
+      }
+      file.close();
+    }
+    spare = null;
+    next.start = live.isEmpty() ? 0 : newest().end();
+    live.put(next.start, next);
+    file = disk.open(next.name(), Disk.Lane.LOG);
+    return true;
+  }
+
+  /** Writes and syncs a batch after the last. After a failure there is no writable segment. */
+  void append(byte[] bytes, int length, Completion done) {
+    Segment segment = newest();
+    DiskFile target = Objects.requireNonNull(file);
+    target.writeAndSync(
+        segment.usedBytes,
+        bytes,
+        length,
+        failure -> {
+          if (failure == null) {
+            segment.usedBytes += length;
+            segment.fileBytes = Math.max(segment.fileBytes, segment.usedBytes);
+            warned = false;
+          } else {
+            target.close();
+            file = null;
+            segment.failed = true;
+            warn("write to " + segment.name(), failure);
+            if (segment.usedBytes == 0) {
+              live.remove(segment.start);
+              delete(segment);
+            }
+          }
+          done.onComplete(failure);
+        });
+  }
+
+  /**
+   * Takes the oldest segment out of the log. Its file stays until it is {@link #retire retired}.
+   */
+  Segment detachOldest() {
+    return live.pollFirstEntry().getValue();
+  }
+
+  /** Keeps the file of a segment that no durable state needs for reuse, or deletes it. */
+  void retire(Segment segment) {
+    if (!segment.failed && segment.fileBytes >= fullBytes && retired.size() < KEPT_RETIRED) {
+      retired.add(segment);
+    } else {
+      delete(segment);
+    }
+  }
+
+  private void prepare(long leastBytes) {
+    if (preparing) {
+      return;
+    }
+    preparing = true;
+    // With no segment to write to, writers wait for this one, so it is small.
+    long grown = file == null ? FIRST_BYTES : Math.max(FIRST_BYTES, liveBytes());
+    long wanted = Math.max(leastBytes, Math.min(fullBytes, grown));
+    Segment old = retired.poll();
+    Segment next = new Segment(++lastNumber, old == null ? wanted : old.fileBytes);
+    Completion end = failure -> onPrepared(next, old, failure);
+    Completion listed = Steps.then(end, () -> disk.syncDirectory(Disk.Lane.BULK, end));
+    if (old != null) {
+      env.reached("log: recycled a segment");
+      disk.rename(old.name(), next.name(), Disk.Lane.BULK, listed);
+    } else {
+      DiskFile fresh = disk.open(next.name(), Disk.Lane.BULK);
+      Completion filled =
+          failure -> {
+            fresh.close();
+            listed.onComplete(failure);
+          };
+      fill(fresh, new byte[(int) Math.min(wanted, FILL_BYTES)], 0, wanted, filled);
+    }
+  }
+
+  private static void fill(DiskFile fresh, byte[] zeros, long from, long to, Completion done) {
+    int length = (int) Math.min(zeros.length, to - from);
+    Completion next =
+        from + length == to
+            ? done
+            : Steps.then(done, () -> fill(fresh, zeros, from + length, to, done));
+    fresh.writeAndSync(from, zeros, length, next);
+  }
+
+  private void onPrepared(Segment next, @Nullable Segment old, @Nullable IOException failure) {
+    if (failure == null) {
+      preparing = false;
+      spare = next;
+      onSpareReady.run();
+      return;
+    }
+    warn("prepare " + next.name(), failure);
+    delete(next);
+    if (old != null) {
+      delete(old);
+    }
+    env.schedule(
+        Steps.RETRY_NANOS,
+        () -> {
+          preparing = false;
+          onSpareReady.run();
+        });
+  }
+
+  /** A file that cannot be deleted holds nothing needed, and the next boot retires it again. */
+  private void delete(Segment segment) {
+    disk.delete(segment.name(), Disk.Lane.BULK, harmless -> {});
+  }
+
+  private void warn(String action, IOException failure) {
+    env.reached("log: the disk failed");
+    if (!warned) {
+      warned = true;
+      env.log(
+          Environment.Level.WARN,
+          "cannot " + action + " (" + failure.getMessage() + "); the log keeps trying");
+    }
+  }
+}

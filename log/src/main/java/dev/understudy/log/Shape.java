@@ -1,0 +1,117 @@
+package dev.understudy.log;
+
+import dev.understudy.protocol.LogSummary;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Which positions a partition's log has, and their terms. */
+final class Shape {
+  private static final List<LogSummary.Run> UNTOUCHED = List.of(new LogSummary.Run(0, 0));
+
+  /** Replaced and never changed, because terms change rarely and summaries can then share it. */
+  private List<LogSummary.Run> runs = UNTOUCHED;
+
+  private long baseIndex;
+  private long lastIndex;
+  private long lastTerm;
+
+  long baseIndex() {
+    return baseIndex;
+  }
+
+  long lastIndex() {
+    return lastIndex;
+  }
+
+  boolean isUntouched() {
+    return lastIndex == 0 && lastTerm == 0;
+  }
+
+  LogSummary summary() {
+    return new LogSummary(runs, lastIndex);
+  }
+
+  long termAt(long index) {
+    if (index < baseIndex || index > lastIndex) {
+      throw new IllegalArgumentException(index + " is outside " + summary());
+    }
+    return runs.get(runAt(index)).term();
+  }
+
+  /** Whether the log holds an entry of that term there. If so, it is that very entry. */
+  boolean holds(long index, long term) {
+    return index > baseIndex && index <= lastIndex && termAt(index) == term;
+  }
+
+  void extend(long term, int count) {
+    if (term != lastTerm) {
+      List<LogSummary.Run> longer = new ArrayList<>(runs);
+      longer.add(new LogSummary.Run(lastIndex + 1, term));
+      runs = List.copyOf(longer);
+      lastTerm = term;
+    }
+    lastIndex += count;
+  }
+
+  void truncateAfter(long index) {
+    lastTerm = termAt(index);
+    runs = List.copyOf(runs.subList(0, runAt(index) + 1));
+    lastIndex = index;
+  }
+
+  void raiseBase(long index) {
+    long term = termAt(index);
+    List<LogSummary.Run> rest = new ArrayList<>(runs.subList(runAt(index), runs.size()));
+    rest.set(0, new LogSummary.Run(index, term));
+    runs = List.copyOf(rest);
+    baseIndex = index;
+  }
+
+  void reset(long index, long term) {
+    runs = List.of(new LogSummary.Run(index, term));
+    baseIndex = index;
+    lastIndex = index;
+    lastTerm = term;
+  }
+
+  void encode(Encoder out) {
+    out.putVar(runs.size());
+    for (int i = 0; i < runs.size(); i++) {
+      out.putVar(runs.get(i).firstIndex()).putVar(runs.get(i).term());
+    }
+    out.putVar(lastIndex);
+  }
+
+  static Shape decode(Decoder in) {
+    List<LogSummary.Run> runs = new ArrayList<>();
+    long previous = -1;
+    for (int left = in.getCount(); left > 0; left--) {
+      long firstIndex = in.getVar();
+      if (firstIndex <= previous) {
+        throw new MalformedException("a log's terms are out of order");
+      }
+      runs.add(new LogSummary.Run(firstIndex, in.getVar()));
+      previous = firstIndex;
+    }
+    Shape shape = new Shape();
+    shape.lastIndex = in.getVar();
+    if (runs.isEmpty() || shape.lastIndex < previous || shape.lastIndex > Section.MAX_INDEX) {
+      throw new MalformedException("a log has no base, or an impossible end");
+    }
+    shape.runs = List.copyOf(runs);
+    shape.baseIndex = runs.get(0).firstIndex();
+    shape.lastTerm = runs.get(runs.size() - 1).term();
+    return shape;
+  }
+
+  private int runAt(long index) {
+    int run = runs.size() - 1;
+    while (runs.get(run).firstIndex() > index) {
+      run--;
+    }
+    return run;
+  }
+}

@@ -1,0 +1,160 @@
+package dev.understudy.log;
+
+import dev.understudy.env.Timer;
+import dev.understudy.protocol.Entry;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the log's size level by dropping its oldest segment. A partition that still needs entries
+ * there has them carried forward, or is asked for a checkpoint, whichever writes less.
+ */
+final class Trimmer {
+  private static final long SOON_NANOS = 10_000_000;
+  private static final long AGAIN_NANOS = 1_000_000_000;
+
+  /** Carrying this much is cheaper than any checkpoint. */
+  private static final int FEW_BYTES = 4 << 10;
+
+  private static final int CARRY_BYTES = 64 << 10;
+  private static final int MAX_CARRIES = 128;
+  private static final int LEAST_CHECKPOINTS = 8;
+
+  private final SharedLog log;
+  private final LogSettings settings;
+  private @Nullable Timer timer;
+  private boolean soon;
+  private int carries;
+
+  Trimmer(SharedLog log, LogSettings settings) {
+    this.log = log;
+    this.settings = settings;
+  }
+
+  void reviewSoon() {
+    if (!soon) {
+      soon = true;
+      if (timer != null) {
+        timer.cancel();
+      }
+      timer = log.env.schedule(SOON_NANOS, this::review);
+    }
+  }
+
+  private void review() {
+    soon = false;
+    timer = null;
+    Segments segments = log.segments;
+    List<Partition> holders = log.all().stream().filter(Partition::hasEntries).toList();
+    while (segments.count() > 1 && (isOverLimit() || leavesTail())) {
+      long end = segments.oldest().end();
+      List<Partition> pinning =
+          holders.stream()
+              .filter(each -> each.sections().lastIndexBelow(end) > floor(each))
+              .toList();
+      if (!pinning.isEmpty()) {
+        if (segments.liveBytes() > settings.replayBytes()) {
+          timer = log.env.schedule(AGAIN_NANOS, this::review);
+          release(pinning, holders, end);
+        }
+        return;
+      }
+      holders.forEach(each -> each.raiseBase(each.sections().lastIndexBelow(end)));
+      Segment dropped = segments.detachOldest();
+      log.writer.saveManifest(() -> segments.retire(dropped));
+    }
+  }
+
+  private boolean leavesTail() {
+    return log.segments.usedBytes() - log.segments.oldest().usedBytes >= settings.tailBytes();
+  }
+
+  private boolean isOverLimit() {
+    return log.segments.liveBytes() > settings.limitBytes();
+  }
+
+  /** The entries after this index must stay. */
+  private long floor(Partition partition) {
+    return isOverLimit() ? partition.checkpointedIndex() : partition.unneededIndex();
+  }
+
+  /** About what the entries after an index take. */
+  private static long bytesAfter(Partition partition, long index) {
+    long held = Math.max(1, partition.lastIndex() - partition.baseIndex());
+    return partition.sections().bytes() / held * (partition.lastIndex() - index);
+  }
+
+  private void release(List<Partition> pinning, List<Partition> holders, long end) {
+    long size = log.segments.liveBytes();
+    boolean nearLimit = size > settings.limitBytes() / 4 * 3;
+    // What is carried by choice stays within a quarter of the replay size.
+    long share = settings.replayBytes() / 4 / holders.size();
+    // Some partitions cannot checkpoint, such as those that wait for a copy. Carrying them is
+    // worthwhile as long as it frees more than it writes.
+    boolean forced =
+        isOverLimit()
+            && holders.stream().mapToLong(each -> bytesAfter(each, floor(each))).sum() < size / 2;
+    List<Partition> due = new ArrayList<>();
+    for (Partition partition : pinning) {
+      long needed = bytesAfter(partition, floor(partition));
+      boolean cheap = needed <= Math.min(share, Math.max(FEW_BYTES, partition.checkpointCost / 4));
+      long checkpointed = partition.checkpointedIndex();
+      if (!cheap
+          && partition.sections().lastIndexBelow(end) > checkpointed
+          && (nearLimit || bytesAfter(partition, checkpointed) >= partition.checkpointCost)) {
+        due.add(partition);
+      }
+      if (cheap || forced) {
+        carry(partition, end);
+      }
+    }
+    askForCheckpoints(due, Math.max(LEAST_CHECKPOINTS, holders.size() / 16));
+  }
+
+  /** Asks a few at a time. Those that have not answered lose their turn to the others. */
+  private void askForCheckpoints(List<Partition> due, int atOnce) {
+    long now = log.env.nanos();
+    due.sort(Comparator.comparingLong(partition -> partition.checkpointAskedNanos));
+    List<Partition> ready =
+        due.stream()
+            .filter(
+                each ->
+                    each.checkpointAskedNanos == 0
+                        || now - each.checkpointAskedNanos >= AGAIN_NANOS)
+            .toList();
+    int room = Math.max(0, atOnce - (due.size() - ready.size()));
+    for (Partition partition : ready.subList(0, Math.min(room, ready.size()))) {
+      partition.checkpointAskedNanos = now;
+      log.listener.onCheckpointWanted(partition.number);
+    }
+  }
+
+  private void carry(Partition partition, long end) {
+    if (partition.carrying || carries >= MAX_CARRIES) {
+      return;
+    }
+    partition.carrying = true;
+    carries++;
+    Runnable done =
+        () -> {
+          partition.carrying = false;
+          carries--;
+          reviewSoon();
+        };
+    partition.read(
+        partition.sections().firstIndexBelow(end, floor(partition)),
+        CARRY_BYTES,
+        read -> {
+          List<Entry> durable =
+              read.stream().filter(entry -> entry.index() <= partition.durableIndex()).toList();
+          if (durable.isEmpty()) {
+            done.run();
+          } else {
+            log.env.reached("log: carried entries forward");
+            log.writer.carry(partition, durable, done);
+          }
+        });
+  }
+}
