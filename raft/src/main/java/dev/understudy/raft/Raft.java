@@ -17,7 +17,7 @@ public interface Raft {
   /** Recovers from the disk and joins the group, accepting {@code RAFT} connections. */
   static Raft start(
       Environment env, Switchboard switchboard, RaftOptions options, Replicated state) {
-    throw new UnsupportedOperationException();
+    return RaftNode.start(env, switchboard, options, Limits.forEnvironment(env), state);
   }
 
   /**

@@ -1,0 +1,132 @@
+package dev.understudy.raft;
+
+import dev.understudy.env.Disk;
+import dev.understudy.env.DiskFile;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.wire.Encoder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds the replicated state: committed commands, a bounded amount at a time, and snapshots. */
+final class Applier {
+  private static final long BYTES_PER_TURN = 1 << 20;
+
+  private final Environment env;
+  private final Replicated state;
+  private long cluster;
+  private long appliedIndex;
+  private long scannedIndex;
+  private long loadedBytes;
+  private boolean loading;
+
+  Applier(Environment env, Replicated state) {
+    this.env = env;
+    this.state = state;
+  }
+
+  /** Never in the middle of a command, so a snapshot may be taken here. */
+  long appliedIndex() {
+    return appliedIndex;
+  }
+
+  boolean isLoading() {
+    return loading;
+  }
+
+  /** The length of the snapshot file last loaded. */
+  long loadedBytes() {
+    return loadedBytes;
+  }
+
+  void announceCluster(long known) {
+    if (cluster == 0 && known != 0) {
+      cluster = known;
+      state.onCluster(known);
+    }
+  }
+
+  /** Applies some committed commands, and tells whether more are waiting. */
+  boolean applySome(RaftLog log) {
+    long start = scannedIndex;
+    while (!loading && scannedIndex < log.commitIndex()) {
+      if (log.weightBetween(start, scannedIndex) > BYTES_PER_TURN) {
+        return true;
+      }
+      LogEntry entry = log.get(++scannedIndex);
+      if (entry.kind() == LogEntry.Kind.COMMAND) {
+        state.apply(entry.term(), scannedIndex, joinParts(log, entry));
+      }
+      if (entry.kind() != LogEntry.Kind.PART) {
+        appliedIndex = scannedIndex;
+      }
+    }
+    return false;
+  }
+
+  private byte[] joinParts(RaftLog log, LogEntry last) {
+    if (scannedIndex == appliedIndex + 1) {
+      return last.bytes();
+    }
+    Encoder command = new Encoder((int) log.weightBetween(appliedIndex, scannedIndex));
+    for (long index = appliedIndex + 1; index <= scannedIndex; index++) {
+      byte[] part = log.get(index).bytes();
+      command.putRaw(part, 0, part.length);
+    }
+    return command.toBytes();
+  }
+
+  /** Replaces the state with the snapshot file's. If that is damaged: null, and an empty state. */
+  void load(Consumer<@Nullable Snapshot> then) {
+    loading = true;
+    new Load(then).readAt(0);
+  }
+
+  private final class Load {
+    private final DiskFile file = env.disk().open(Snapshots.FILE, Disk.Lane.BULK);
+    private final Encoder chunk = new Encoder(0);
+    private final Consumer<@Nullable Snapshot> then;
+
+    Load(Consumer<@Nullable Snapshot> then) {
+      this.then = then;
+    }
+
+    void readAt(long position) {
+      SnapshotBlock.read(file, position, found -> onBlock(position, found));
+    }
+
+    private void onBlock(long position, Frame.@Nullable Found<SnapshotBlock> found) {
+      if (found == null) {
+        state.reset();
+        finish(null);
+        return;
+      }
+      SnapshotBlock block = found.value();
+      if (position == 0) {
+        announceCluster(block.snapshot().cluster());
+        state.reset();
+      }
+      for (SnapshotBlock.Piece piece : block.pieces()) {
+        chunk.putRaw(piece.bytes(), 0, piece.bytes().length);
+        if (piece.endsChunk()) {
+          state.restore(chunk.toBytes());
+          chunk.clear();
+        }
+      }
+      loadedBytes = position + found.length();
+      if (block.last()) {
+        finish(block.snapshot());
+      } else {
+        readAt(loadedBytes);
+      }
+    }
+
+    private void finish(@Nullable Snapshot snapshot) {
+      file.close();
+      appliedIndex = snapshot == null ? 0 : snapshot.index();
+      scannedIndex = appliedIndex;
+      loading = false;
+      state.onRestored();
+      then.accept(snapshot);
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package dev.understudy.raft;
+
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when to stand, and how to vote. A candidate first holds a trial that changes nothing, so
+ * one that merely lost touch cannot depose a leader that the others still hear.
+ */
+final class Election {
+  /** Seven heartbeats. */
+  private static final long SILENCE_NANOS = 350_000_000;
+
+  /** A voter that heard the leader this recently refuses to help replace it. */
+  private static final long LOYALTY_NANOS = 250_000_000;
+
+  /** Voters stand in order of id, this far apart, so that the vote is rarely split. */
+  private static final long STAGGER_NANOS = 50_000_000;
+
+  private static final long RETRY_NANOS = 100_000_000;
+  private static final long PAUSED_NANOS = 100_000_000;
+  private static final int MAX_BACKOFF_DOUBLINGS = 3;
+
+  private final Replica replica;
+  private final Environment env;
+  private final Set<Long> votes = new TreeSet<>();
+  private Phase phase = Phase.IDLE;
+  private @Nullable Timer timer;
+  private long timerNanos;
+  private long deadlineNanos;
+  private long loyalUntilNanos;
+  private long stoodAtNanos;
+  private int failures;
+  private boolean excusedForPause;
+  private @Nullable Consumer<RaftMessage> owedVote;
+
+  private enum Phase {
+    IDLE,
+    TRIAL,
+    STANDING
+  }
+
+  Election(Replica replica) {
+    this.replica = replica;
+    this.env = replica.env;
+  }
+
+  /** Ends any candidacy and any vote not yet sent, since the term has changed. */
+  void onNewTerm() {
+    phase = Phase.IDLE;
+    owedVote = null;
+  }
+
+  void onHeardLeader(int leader) {
+    phase = Phase.IDLE;
+    failures = 0;
+    excusedForPause = false;
+    loyalUntilNanos = env.nanos() + LOYALTY_NANOS;
+    standIn(SILENCE_NANOS + stagger(leader));
+  }
+
+  /** The leader's process is known to be dead, so there is no silence to wait out. */
+  void onLeaderGone(int leader) {
+    loyalUntilNanos = 0;
+    standIn(STAGGER_NANOS / 5 + stagger(leader));
+  }
+
+  /** Gives others a whole time-out to make themselves heard. */
+  void holdBack() {
+    standIn(SILENCE_NANOS + env.random().nextLong(4 * STAGGER_NANOS));
+  }
+
+  void standIn(long delayNanos) {
+    deadlineNanos = env.nanos() + delayNanos;
+    if (timer == null || deadlineNanos < timerNanos) {
+      arm();
+    }
+  }
+
+  void onAskVote(Envelope.Sender from, RaftMessage.AskVote ask, Consumer<RaftMessage> reply) {
+    boolean loyal = !ask.invited() && (replica.leads() || env.nanos() < loyalUntilNanos);
+    if (!ask.trial() && !loyal) {
+      replica.observeTerm(ask.term());
+    }
+    RaftLog log = replica.log;
+    Promises promises = replica.storage.promises();
+    boolean upToDate =
+        ask.lastTerm() > log.lastTerm()
+            || (ask.lastTerm() == log.lastTerm() && ask.lastIndex() >= log.lastIndex());
+    boolean free =
+        ask.trial()
+            ? ask.term() > promises.term()
+            : ask.term() == promises.term()
+                && (promises.vote() == 0 || promises.vote() == from.disk());
+    if (loyal || !upToDate || !free) {
+      reply.accept(new RaftMessage.Vote(promises.term(), ask.trial(), false));
+    } else if (ask.trial()) {
+      reply.accept(new RaftMessage.Vote(ask.term(), true, true));
+    } else {
+      phase = Phase.IDLE;
+      replica.storage.promise(promises.inTerm(ask.term(), from.disk()));
+      owedVote = reply;
+      holdBack();
+      onSynced();
+    }
+  }
+
+  void onVote(Envelope.Sender from, RaftMessage.Vote vote) {
+    if (!vote.granted()) {
+      // Even from a trial. Otherwise the longer log and the higher term refuse each other for ever.
+      replica.observeTerm(vote.term());
+    } else if (vote.trial()
+        ? phase == Phase.TRIAL && vote.term() == replica.term() + 1
+        : phase == Phase.STANDING && vote.term() == replica.term()) {
+      votes.add(from.disk());
+      count();
+    }
+  }
+
+  void onTakeOver() {
+    if (mayStand()) {
+      stand(true);
+    }
+  }
+
+  void onSynced() {
+    if (owedVote != null && replica.storage.arePromisesSynced()) {
+      owedVote.accept(new RaftMessage.Vote(replica.term(), false, true));
+      owedVote = null;
+      holdBack();
+    }
+    count();
+  }
+
+  private void arm() {
+    if (timer != null) {
+      timer.cancel();
+    }
+    timerNanos = deadlineNanos;
+    timer = env.schedule(Math.max(0, deadlineNanos - env.nanos()), this::onTimer);
+  }
+
+  private void onTimer() {
+    timer = null;
+    long now = env.nanos();
+    if (now < deadlineNanos) {
+      arm();
+    } else if (now - timerNanos > PAUSED_NANOS && !excusedForPause) {
+      // The silence was our own, and the leader may be busy with the same long command.
+      excusedForPause = true;
+      holdBack();
+    } else if (replica.leads()) {
+      holdBack();
+    } else {
+      replica.follower.forgetLeader();
+      retryLater();
+      if (mayStand()) {
+        canvass(Phase.TRIAL, replica.term() + 1, false);
+      }
+    }
+  }
+
+  private boolean mayStand() {
+    return replica.isVouchedFor()
+        && replica.log.membership().isVoter(replica.id(), replica.disk())
+        && replica.storage.isHealthy()
+        && replica.storage.arePromisesSynced();
+  }
+
+  private void stand(boolean invited) {
+    long term = replica.term() + 1;
+    replica.observeTerm(term);
+    replica.storage.promise(replica.storage.promises().inTerm(term, replica.disk()));
+    stoodAtNanos = env.nanos();
+    failures++;
+    retryLater();
+    // The others sync their votes while we sync ours; we lead only once ours is durable.
+    canvass(Phase.STANDING, term, invited);
+  }
+
+  private void canvass(Phase next, long term, boolean invited) {
+    phase = next;
+    votes.clear();
+    votes.add(replica.disk());
+    RaftLog log = replica.log;
+    RaftMessage ask =
+        new RaftMessage.AskVote(
+            term, log.lastIndex(), log.lastTerm(), next == Phase.TRIAL, invited);
+    for (Seat seat : log.membership().voters()) {
+      if (seat.id() != replica.id()) {
+        replica.links.send(seat.address(), ask);
+      }
+    }
+    count();
+  }
+
+  private void count() {
+    if (phase == Phase.IDLE
+        || !mayStand()
+        || !replica.log.membership().isMajority(seat -> votes.contains(seat.disk()))) {
+      return;
+    }
+    if (phase == Phase.TRIAL) {
+      stand(false);
+    } else {
+      phase = Phase.IDLE;
+      failures = 0;
+      replica.lead(env.nanos() - stoodAtNanos);
+    }
+  }
+
+  /** Waits longer after each lost election, in case disks or links are slower than the wait. */
+  private void retryLater() {
+    long base = RETRY_NANOS << Math.min(failures, MAX_BACKOFF_DOUBLINGS);
+    long disk = Math.min(replica.storage.lastSyncNanos(), 1_000_000_000);
+    standIn(base + env.random().nextLong(base) + disk);
+  }
+
+  private long stagger(int leader) {
+    long ahead = 0;
+    for (Seat seat : replica.log.membership().seats()) {
+      ahead += seat.voter() && seat.id() != leader && seat.id() < replica.id() ? 1 : 0;
+    }
+    return ahead * STAGGER_NANOS;
+  }
+}

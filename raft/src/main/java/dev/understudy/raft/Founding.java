@@ -1,0 +1,96 @@
+package dev.understudy.raft;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Creates a cluster, only when asked to and only if every listed manager says that it has never
+ * been in one. Any manager that holds data, or is merely absent, therefore prevents it. The one
+ * with the lowest id acts, so that there is a single founder.
+ */
+final class Founding {
+  private static final long FRESH_NANOS = 1_000_000_000;
+  private static final long COMPLAIN_EVERY_NANOS = 5_000_000_000L;
+
+  private final Replica replica;
+  private final RaftOptions options;
+  private final boolean everUsed;
+  private final Map<Address, Answer> answers = new LinkedHashMap<>();
+  private long complainAtNanos;
+
+  private record Answer(Seat seat, RaftMessage.Standing standing, long atNanos) {}
+
+  Founding(Replica replica, RaftOptions options, boolean everUsed) {
+    this.replica = replica;
+    this.options = options;
+    this.everUsed = everUsed;
+    this.complainAtNanos = replica.env.nanos() + COMPLAIN_EVERY_NANOS;
+  }
+
+  boolean isBlank() {
+    return replica.cluster() == 0 && !everUsed && replica.storage.arePromisesSynced();
+  }
+
+  void onStanding(Envelope.Sender from, RaftMessage.Standing standing) {
+    if (replica.cluster() == 0 && options.managers().contains(from.address())) {
+      Seat seat = new Seat(from.id(), from.address(), from.disk(), true);
+      answers.put(from.address(), new Answer(seat, standing, replica.env.nanos()));
+    }
+  }
+
+  /** Tells whether it has just created the cluster. */
+  boolean tryToFound() {
+    if (replica.cluster() != 0) {
+      return false;
+    }
+    List<Seat> seats = new ArrayList<>();
+    seats.add(new Seat(options.id(), options.address(), replica.disk(), true));
+    String obstacle = gather(seats);
+    if (!obstacle.isEmpty()) {
+      if (replica.env.nanos() >= complainAtNanos) {
+        complainAtNanos = replica.env.nanos() + COMPLAIN_EVERY_NANOS;
+        replica.env.log(Environment.Level.WARN, "this manager is in no cluster yet: " + obstacle);
+      }
+      return false;
+    }
+    long term = replica.term() + 1;
+    long cluster = Recovery.newId(replica.env);
+    replica.storage.promise(replica.storage.promises().inCluster(cluster).inTerm(term, 0));
+    replica.storage.append(new Membership(seats).toEntry(term));
+    replica.env.log(Environment.Level.INFO, "created cluster %016x".formatted(cluster));
+    return true;
+  }
+
+  /** Adds the others' seats, and returns what stands in the way or nothing. */
+  private String gather(List<Seat> seats) {
+    boolean asked = options.init();
+    for (Address address : replica.peers()) {
+      Answer answer = answers.get(address);
+      if (answer == null || replica.env.nanos() - answer.atNanos > FRESH_NANOS) {
+        return "the manager at " + address + " has not answered";
+      }
+      List<Address> theirs = answer.standing.blankWith();
+      if (theirs == null) {
+        return "a cluster exists, and this manager waits for its leader to add it";
+      } else if (theirs.size() != options.managers().size()
+          || !theirs.containsAll(options.managers())) {
+        return "the manager at " + address + " was given other managers: " + theirs;
+      } else if (seats.stream().anyMatch(seat -> seat.id() == answer.seat.id())) {
+        return "two managers have the number " + answer.seat.id();
+      }
+      asked |= answer.standing.init();
+      seats.add(answer.seat);
+    }
+    if (!asked) {
+      return "no manager was started with init";
+    } else if (!isBlank() || !options.managers().contains(options.address())) {
+      return "its directory is not blank, or it is not among the managers listed";
+    }
+    boolean lowest = seats.stream().allMatch(seat -> seat.id() >= options.id());
+    return lowest ? "" : "it waits for the manager with the lowest number";
+  }
+}

@@ -1,0 +1,210 @@
+package dev.understudy.raft;
+
+import dev.understudy.env.Environment;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One term of leadership: appends, commits, and gives way when it cannot do either. */
+final class Leader {
+  private static final int QUORUM_TICKS = 12;
+  private static final int HANDOVER_TICKS = 15;
+
+  private final Replica replica;
+  private final RaftLog log;
+  private final Map<Integer, Feed> feeds = new TreeMap<>();
+  private final long firstIndex;
+  private final long quorumTicks;
+  private @Nullable Feed successor;
+  private int handoverTicks;
+  private boolean successorInvited;
+  private boolean pumpDue;
+  private boolean closed;
+
+  /** The election's length tells how slow the links are, and the first answers may be as slow. */
+  Leader(Replica replica, long electionNanos) {
+    this.replica = replica;
+    this.log = replica.log;
+    this.firstIndex = log.lastIndex() + 1;
+    this.quorumTicks = QUORUM_TICKS + Math.min(electionNanos / Replica.TICK_NANOS, QUORUM_TICKS);
+    matchFeedsToSeats();
+    // No limit applies to this entry, since a full backlog can commit only behind it.
+    append(new LogEntry(replica.term(), LogEntry.Kind.TERM_START, new byte[0]));
+  }
+
+  long firstIndex() {
+    return firstIndex;
+  }
+
+  Collection<Feed> feeds() {
+    return feeds.values();
+  }
+
+  boolean isHandingOver() {
+    return successor != null;
+  }
+
+  boolean isReachable(int id) {
+    Feed feed = feeds.get(id);
+    return feed == null ? id == replica.id() : feed.isResponsive();
+  }
+
+  boolean isWorking(Seat seat) {
+    Feed feed = feeds.get(seat.id());
+    return feed == null ? replica.storage.isHealthy() : feed.isWorking();
+  }
+
+  long propose(byte[] command) {
+    long backlog = log.weightBetween(log.commitIndex(), log.lastIndex());
+    if (isHandingOver() || backlog >= replica.limits.uncommittedBytes()) {
+      return Raft.REFUSED;
+    }
+    int from = 0;
+    do {
+      int to = from + Math.min(command.length - from, replica.limits.pieceBytes());
+      LogEntry.Kind kind = to == command.length ? LogEntry.Kind.COMMAND : LogEntry.Kind.PART;
+      append(new LogEntry(replica.term(), kind, Arrays.copyOfRange(command, from, to)));
+      from = to;
+    } while (from < command.length);
+    return log.lastIndex();
+  }
+
+  /** One change at a time, and none before this term has committed: only then do quorums meet. */
+  boolean mayChangeMembership() {
+    return !isHandingOver() && log.commitIndex() >= Math.max(firstIndex, log.membershipIndex());
+  }
+
+  void changeMembership(Membership next, String what) {
+    replica.env.log(Environment.Level.INFO, what);
+    append(next.toEntry(replica.term()));
+    matchFeedsToSeats();
+  }
+
+  boolean handOver(int id) {
+    Feed best = null;
+    for (Feed feed : feeds.values()) {
+      if ((id == Raft.ANY || id == feed.seat().id())
+          && feed.seat().voter()
+          && feed.isWorking()
+          && (best == null || feed.matchIndex() > best.matchIndex())) {
+        best = feed;
+      }
+    }
+    if (best != null && successor == null) {
+      successor = best;
+      handoverTicks = 0;
+      successorInvited = false;
+      inviteSuccessor();
+    }
+    return best != null;
+  }
+
+  void onAppended(Envelope.Sender from, RaftMessage.Appended appended) {
+    Feed feed = feeds.get(from.id());
+    if (feed != null && feed.accepts(from)) {
+      feed.onAppended(appended);
+      advanceCommit();
+      inviteSuccessor();
+    }
+  }
+
+  void onInstalled(Envelope.Sender from, RaftMessage.Installed installed) {
+    Feed feed = feeds.get(from.id());
+    if (feed != null && feed.accepts(from)) {
+      feed.onInstalled(installed);
+    }
+  }
+
+  void tick() {
+    feeds.values().forEach(Feed::tick);
+    Membership membership = log.membership();
+    if (!membership.isMajority(this::isInTouch)) {
+      replica.stepDown("a majority of the managers has stopped answering");
+      return;
+    }
+    if (successor != null && ++handoverTicks > HANDOVER_TICKS) {
+      successor = null;
+      if (!replica.storage.isHealthy()) {
+        replica.stepDown("its disk has stopped");
+      }
+    } else if (!replica.storage.isHealthy() && membership.isMajority(this::isWorking)) {
+      replica.env.reached("raft: leader's disk stopped");
+      handOver(Raft.ANY);
+    }
+  }
+
+  /** The leader's own disk is just one vote, so a slow one delays nothing. */
+  void advanceCommit() {
+    long best = log.commitIndex();
+    for (Seat seat : log.membership().seats()) {
+      long index = durableAt(seat);
+      if (index > best
+          && index >= firstIndex
+          && log.membership().isMajority(voter -> durableAt(voter) >= index)) {
+        best = index;
+      }
+    }
+    replica.commitThrough(best);
+  }
+
+  void close() {
+    closed = true;
+    feeds.values().forEach(Feed::close);
+  }
+
+  private boolean isInTouch(Seat seat) {
+    Feed feed = feeds.get(seat.id());
+    return feed == null || feed.silentTicks() <= quorumTicks;
+  }
+
+  private long durableAt(Seat seat) {
+    Feed feed = feeds.get(seat.id());
+    return feed == null ? replica.storage.durableIndex() : feed.matchIndex();
+  }
+
+  private void inviteSuccessor() {
+    if (successor != null && !successorInvited && successor.matchIndex() == log.lastIndex()) {
+      successorInvited = true;
+      replica.links.send(successor.seat().address(), new RaftMessage.TakeOver(replica.term()));
+    }
+  }
+
+  private void append(LogEntry entry) {
+    replica.storage.append(entry);
+    if (!pumpDue) {
+      pumpDue = true;
+      replica.env.atEndOfTurn(this::pump);
+    }
+  }
+
+  private void pump() {
+    pumpDue = false;
+    if (!closed) {
+      feeds.values().forEach(Feed::pump);
+    }
+  }
+
+  /**
+   * A removed manager is not sent its own removal. If it held that entry and the leader died, it
+   * could refuse its vote to a voter that still needs it.
+   */
+  private void matchFeedsToSeats() {
+    for (Feed feed : List.copyOf(feeds.values())) {
+      Seat seat = log.membership().seat(feed.seat().id());
+      if (seat != null && seat.disk() == feed.seat().disk()) {
+        feed.setSeat(seat);
+      } else {
+        feed.close();
+        feeds.remove(feed.seat().id());
+      }
+    }
+    for (Seat seat : log.membership().seats()) {
+      if (seat.id() != replica.id()) {
+        feeds.computeIfAbsent(seat.id(), id -> new Feed(replica, seat, log.lastIndex()));
+      }
+    }
+  }
+}

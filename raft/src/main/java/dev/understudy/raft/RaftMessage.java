@@ -1,0 +1,85 @@
+package dev.understudy.raft;
+
+import dev.understudy.env.Address;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Family;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What managers say to each other. Each travels in an {@link Envelope}. */
+sealed interface RaftMessage {
+  Codec<RaftMessage> CODEC =
+      new Family<RaftMessage>()
+          .with(Probe.class)
+          .with(Standing.class)
+          .with(Synced.class)
+          .with(AskVote.class)
+          .with(Vote.class)
+          .with(TakeOver.class)
+          .with(Append.class)
+          .with(Appended.class)
+          .with(Install.class)
+          .with(Installed.class);
+
+  /** Asks for a {@link Standing}. It also keeps an idle connection tested. */
+  record Probe() implements RaftMessage {}
+
+  /**
+   * What a starting manager needs to know of another.
+   *
+   * @param yourMark the highest mark held of the asker's disk
+   * @param blankWith if the sender has never been in a cluster, the managers that it was told of
+   */
+  record Standing(
+      @Nullable DiskMark yourMark, boolean leading, @Nullable List<Address> blankWith, boolean init)
+      implements RaftMessage {}
+
+  /** Sent for the mark on its envelope. */
+  record Synced() implements RaftMessage {}
+
+  /**
+   * Asks for a vote.
+   *
+   * @param trial a pre-vote: the term is the one that it would stand in, and nothing changes
+   * @param invited the leader asked it to stand, so a voter need not wait for that leader's silence
+   */
+  record AskVote(long term, long lastIndex, long lastTerm, boolean trial, boolean invited)
+      implements RaftMessage {}
+
+  /** A granted vote has the term asked for. A refusal has the voter's own. */
+  record Vote(long term, boolean trial, boolean granted) implements RaftMessage {}
+
+  /** The leader asks a voter to stand at once. */
+  record TakeOver(long term) implements RaftMessage {}
+
+  /**
+   * Entries, or a heartbeat.
+   *
+   * @param attempt rises when the leader backs up, so it can ignore refusals of what was in flight
+   */
+  record Append(
+      long term,
+      int attempt,
+      long previousIndex,
+      long previousTerm,
+      List<LogEntry> entries,
+      long commitIndex)
+      implements RaftMessage {}
+
+  /**
+   * A follower's position, sent on receipt and again after each sync.
+   *
+   * @param index if accepted, the last entry that is durable and matches the leader's; if not, the
+   *     entry to try from
+   */
+  record Appended(long term, int attempt, boolean accepted, long index, boolean diskHealthy)
+      implements RaftMessage {}
+
+  /** The block at a position of the leader's snapshot file. */
+  record Install(long term, int attempt, long position, SnapshotBlock block)
+      implements RaftMessage {}
+
+  /** The follower holds the file up to a position. If not accepted, sending resumes from there. */
+  record Installed(long term, int attempt, boolean accepted, long position)
+      implements RaftMessage {}
+}

@@ -1,0 +1,150 @@
+package dev.understudy.raft;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.wire.Switchboard;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What the manager holds: it answers for the replica, and tells the state what has changed. */
+final class RaftNode implements Raft {
+  private static final String NOT_LEADER = "this manager does not lead";
+
+  private final Environment env;
+  private final Replicated state;
+  private final Applier applier;
+  private @Nullable Replica replica;
+  private long announcedTerm;
+  private @Nullable Seat announcedLeader;
+  private List<Seat> announcedSeats = List.of();
+  private boolean notifyDue;
+
+  private RaftNode(Environment env, Replicated state) {
+    this.env = env;
+    this.state = state;
+    this.applier = new Applier(env, state);
+  }
+
+  static RaftNode start(
+      Environment env,
+      Switchboard switchboard,
+      RaftOptions options,
+      Limits limits,
+      Replicated state) {
+    RaftNode node = new RaftNode(env, state);
+    Replica.Host host = new Replica.Host(env, switchboard, options, limits, state, node.applier);
+    new Recovery(env, options, node.applier, recovered -> node.onRecovered(host, recovered))
+        .start();
+    return node;
+  }
+
+  @Override
+  public long propose(byte[] command) {
+    Leader leader = announcedLeadership();
+    return leader == null ? REFUSED : leader.propose(command);
+  }
+
+  @Override
+  public boolean isLeader() {
+    return announcedLeadership() != null;
+  }
+
+  @Override
+  public long term() {
+    return replica == null ? 0 : replica.term();
+  }
+
+  @Override
+  public @Nullable Seat leader() {
+    if (replica == null) {
+      return null;
+    }
+    return replica.leads()
+        ? replica.log.membership().seat(replica.id())
+        : replica.follower.leader();
+  }
+
+  @Override
+  public long cluster() {
+    return replica == null ? 0 : replica.cluster();
+  }
+
+  @Override
+  public List<Seat> seats() {
+    return replica == null
+        ? List.of()
+        : replica.log.membershipAt(replica.log.commitIndex()).seats();
+  }
+
+  @Override
+  public boolean isReachable(int id) {
+    Leader leader = announcedLeadership();
+    return leader != null && leader.isReachable(id);
+  }
+
+  @Override
+  public String add(int id, Address address) {
+    return changeSeats(seating -> seating.add(id, address));
+  }
+
+  @Override
+  public String remove(int id) {
+    return changeSeats(seating -> seating.remove(id));
+  }
+
+  @Override
+  public boolean transferLeadership(int id) {
+    Leader leader = announcedLeadership();
+    return leader != null && leader.handOver(id);
+  }
+
+  private String changeSeats(Function<Seating, String> change) {
+    Leader leader = announcedLeadership();
+    return replica == null || leader == null
+        ? NOT_LEADER
+        : change.apply(new Seating(replica, leader));
+  }
+
+  private @Nullable Leader announcedLeadership() {
+    return replica != null && replica.term() == announcedTerm ? replica.leader() : null;
+  }
+
+  private void onRecovered(Replica.Host host, Recovery.Result recovered) {
+    replica = new Replica(host, recovered, this::notifySoon);
+    replica.start();
+    notifySoon();
+  }
+
+  private void notifySoon() {
+    if (!notifyDue) {
+      notifyDue = true;
+      env.atEndOfTurn(this::notifyState);
+    }
+  }
+
+  private void notifyState() {
+    Replica running = Objects.requireNonNull(replica);
+    applier.announceCluster(running.cluster());
+    if (announcedTerm != 0 && !isLeader()) {
+      announcedTerm = 0;
+      state.onDeposed();
+    }
+    notifyDue = applier.applySome(running.log);
+    if (notifyDue) {
+      // A timer, unlike the end of this turn, lets heartbeats through.
+      env.schedule(0, this::notifyState);
+    }
+    Leader leader = running.leader();
+    if (leader != null && announcedTerm == 0 && applier.appliedIndex() >= leader.firstIndex()) {
+      announcedTerm = running.term();
+      state.onLeading(announcedTerm);
+    }
+    if (!Objects.equals(leader(), announcedLeader) || !seats().equals(announcedSeats)) {
+      announcedLeader = leader();
+      announcedSeats = seats();
+      state.onGroupChanged();
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.understudy.raft;
+
+import dev.understudy.env.DiskFile;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Records;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One frame of a snapshot file, and the unit in which the file is sent. */
+record SnapshotBlock(Snapshot snapshot, List<Piece> pieces, boolean last) {
+  static final Codec<SnapshotBlock> CODEC = Records.codec(SnapshotBlock.class);
+
+  /** A piece's share of a block beyond its bytes, rounded up. */
+  static final int PIECE_OVERHEAD_BYTES = 8;
+
+  private static final int MAX_FRAME_BYTES = Limits.MAX_PIECE_BYTES + (8 << 10);
+
+  /** All or part of one of the state's chunks. */
+  @SuppressWarnings("ArrayRecordComponent") // Pieces are never compared.
+  record Piece(byte[] bytes, boolean endsChunk) {}
+
+  /** Reads the block at a position, or gives null if it is damaged or unreadable. */
+  static void read(
+      DiskFile file, long position, Consumer<Frame.@Nullable Found<SnapshotBlock>> then) {
+    file.read(
+        position,
+        MAX_FRAME_BYTES,
+        bytes -> then.accept(Frame.decode(CODEC, bytes, 0, position)),
+        failure -> then.accept(null));
+  }
+
+  @Override
+  public String toString() {
+    return (last ? "last block of " : "block of ") + snapshot.index();
+  }
+}
