@@ -130,6 +130,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   /** See {@link ReadBudget}. */
+  @Override
   public void rationReading() {
     sizes.ration();
   }

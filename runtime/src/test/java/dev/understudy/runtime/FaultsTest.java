@@ -6,37 +6,24 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.understudy.env.Address;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.DiskFile;
-import dev.understudy.env.Network;
-import dev.understudy.env.Receiver;
-import dev.understudy.env.Rights;
 import dev.understudy.runtime.Loops.Heard;
 import dev.understudy.runtime.faults.Conditions;
 import dev.understudy.runtime.faults.FaultyEnvironment;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,12 +46,14 @@ class FaultsTest {
   private void sendToEcho(FaultyEnvironment client, int frames, int bytes) {
     RealEnvironment server = loops.start(address);
     on(server, () -> Loops.echo(server));
-    on(client.real(), () -> {
-      Connection connection = client.network().connect(address, heard);
-      for (int i = 0; i < frames; i++) {
-        connection.send(ByteBuffer.allocate(bytes).putInt(i).array(), bytes);
-      }
-    });
+    on(
+        client.real(),
+        () -> {
+          Connection connection = client.network().connect(address, heard);
+          for (int i = 0; i < frames; i++) {
+            connection.send(ByteBuffer.allocate(bytes).putInt(i).array(), bytes);
+          }
+        });
   }
 
   @Test
@@ -98,29 +87,36 @@ class FaultsTest {
     env.apply(Conditions.HEALTHY);
     assertEquals("done", next(events));
     env.apply(disk(false, true, false));
-    on(env.real(), () -> {
-      file.write(0, new byte[10], 10, note);
-      file.write(5, new byte[10], 10, note);
-    });
+    on(
+        env.real(),
+        () -> {
+          file.write(0, new byte[10], 10, note);
+          file.write(5, new byte[10], 10, note);
+        });
     assertEquals(List.of("done", "failed"), List.of(next(events), next(events)));
   }
 
   @Test
   void aPowerLossKeepsSyncedBytesAndLosesOthers(@TempDir Path directory) throws Exception {
     // A loop without power never runs again, so it cannot be closed like the others.
-    FaultyEnvironment env = FaultyEnvironment.start(loops.options(null, directory, Security.LOOPBACK), Conditions.HEALTHY);
+    FaultyEnvironment env =
+        FaultyEnvironment.start(
+            loops.options(null, directory, Security.LOOPBACK), Conditions.HEALTHY);
     byte[] ones = new byte[1 << 16];
     Arrays.fill(ones, (byte) 1);
-    on(env.real(), () -> {
-      DiskFile file = env.disk().open("a", Lane.LOG);
-      file.writeAndSync(0, ones, ones.length, failure -> {});
-      env.disk().syncDirectory(Lane.LOG, failure -> {});
-      file.write(ones.length, ones, ones.length, failure -> {});
-      env.disk().rename("a", "b", Lane.LOG, note);
-    });
+    on(
+        env.real(),
+        () -> {
+          DiskFile file = env.disk().open("a", Lane.LOG);
+          file.writeAndSync(0, ones, ones.length, failure -> {});
+          env.disk().syncDirectory(Lane.LOG, failure -> {});
+          file.write(ones.length, ones, ones.length, failure -> {});
+          env.disk().rename("a", "b", Lane.LOG, note);
+        });
     assertEquals("done", next(events));
     env.apply(disk(false, false, true));
-    byte[] left = Files.readAllBytes(directory.resolve(Files.exists(directory.resolve("a")) ? "a" : "b"));
+    byte[] left =
+        Files.readAllBytes(directory.resolve(Files.exists(directory.resolve("a")) ? "a" : "b"));
     assertArrayEquals(ones, Arrays.copyOf(left, ones.length));
     assertFalse(Arrays.equals(ones, Arrays.copyOfRange(left, ones.length, 2 * ones.length)));
   }
@@ -129,7 +125,10 @@ class FaultsTest {
   void aJumpMovesOnlyTheWallClock() {
     FaultyEnvironment env = loops.startFaulty(null, Conditions.HEALTHY);
     env.apply(new Conditions(0, 0, 0, List.of(), List.of(), 0, false, false, 0, -3_600_000, false));
-    assertEquals(-3_600_000.0, (double) (env.real().call(env::wallMillis).join() - System.currentTimeMillis()), 60_000);
+    assertEquals(
+        -3_600_000.0,
+        (double) (env.real().call(env::wallMillis).join() - System.currentTimeMillis()),
+        60_000);
     assertEquals(0.0, (double) (env.nanos() - System.nanoTime()), 60e9);
   }
 }

@@ -2,41 +2,21 @@ package dev.understudy.runtime;
 
 import static dev.understudy.runtime.Loops.next;
 import static dev.understudy.runtime.Loops.on;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.understudy.env.Address;
 import dev.understudy.env.Completion;
-import dev.understudy.env.Connection;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.DiskFile;
-import dev.understudy.env.Network;
-import dev.understudy.env.Receiver;
-import dev.understudy.env.Rights;
-import dev.understudy.runtime.Loops.Heard;
-import dev.understudy.runtime.faults.Conditions;
-import dev.understudy.runtime.faults.FaultyEnvironment;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,16 +28,19 @@ class LoopTest {
   @Test
   void endOfTurnTasksFollowReadyWorkInOrder() throws Exception {
     RealEnvironment env = loops.start((Address) null);
-    on(env, () -> {
-      env.atEndOfTurn(() -> {
-        events.add("first");
-        env.atEndOfTurn(() -> events.add("added"));
-      });
-      env.atEndOfTurn(() -> events.add("second"));
-      env.execute(() -> events.add("ready"));
-      env.schedule(1, () -> events.add("cancelled")).cancel();
-      env.schedule(50_000_000, () -> env.offload(() -> "worker " + env.inLoop(), events::add));
-    });
+    on(
+        env,
+        () -> {
+          env.atEndOfTurn(
+              () -> {
+                events.add("first");
+                env.atEndOfTurn(() -> events.add("added"));
+              });
+          env.atEndOfTurn(() -> events.add("second"));
+          env.execute(() -> events.add("ready"));
+          env.schedule(1, () -> events.add("cancelled")).cancel();
+          env.schedule(50_000_000, () -> env.offload(() -> "worker " + env.inLoop(), events::add));
+        });
     for (String expected : List.of("ready", "first", "second", "added", "worker false")) {
       assertEquals(expected, next(events));
     }
@@ -66,10 +49,11 @@ class LoopTest {
   @Test
   void anEscapedErrorIsFatalAndNothingRunsAfterIt() throws Exception {
     RealEnvironment env = loops.start((Address) null);
-    env.execute(() -> {
-      env.atEndOfTurn(() -> events.add("ran"));
-      throw new AssertionError("broken invariant");
-    });
+    env.execute(
+        () -> {
+          env.atEndOfTurn(() -> events.add("ran"));
+          throw new AssertionError("broken invariant");
+        });
     assertEquals("broken invariant", next(loops.fatal).getMessage());
     assertNull(events.poll(100, TimeUnit.MILLISECONDS));
   }
@@ -80,14 +64,16 @@ class LoopTest {
     RealEnvironment first = loops.start(options);
     assertThrows(SetupException.class, () -> loops.start(options));
     Completion note = failure -> events.add(failure == null ? "done" : "failed");
-    on(first, () -> {
-      DiskFile file = first.disk().open("a", Lane.LOG);
-      file.writeAndSync(2, "hello!".getBytes(UTF_8), 5, note);
-      first.disk().rename("a", "b", Lane.LOG, note);
-      first.disk().rename("absent", "c", Lane.LOG, note);
-      first.disk().syncDirectory(Lane.LOG, note);
-      file.read(3, 100, bytes -> events.add(new String(bytes, UTF_8)), note::onComplete);
-    });
+    on(
+        first,
+        () -> {
+          DiskFile file = first.disk().open("a", Lane.LOG);
+          file.writeAndSync(2, "hello!".getBytes(UTF_8), 5, note);
+          first.disk().rename("a", "b", Lane.LOG, note);
+          first.disk().rename("absent", "c", Lane.LOG, note);
+          first.disk().syncDirectory(Lane.LOG, note);
+          file.read(3, 100, bytes -> events.add(new String(bytes, UTF_8)), note::onComplete);
+        });
     for (String expected : List.of("done", "done", "failed", "done", "ello")) {
       assertEquals(expected, next(events));
     }

@@ -54,30 +54,36 @@ final class Loops implements AutoCloseable {
   }
 
   FaultyEnvironment startFaulty(@Nullable Path directory, Conditions conditions) {
-    FaultyEnvironment env = FaultyEnvironment.start(options(null, directory, Security.LOOPBACK), conditions);
+    FaultyEnvironment env =
+        FaultyEnvironment.start(options(null, directory, Security.LOOPBACK), conditions);
     started.add(env.real());
     return env;
   }
 
   static void on(RealEnvironment env, Runnable task) {
-    env.call(() -> {
-      task.run();
-      return true;
-    }).join();
+    env.call(
+            () -> {
+              task.run();
+              return true;
+            })
+        .join();
     // A bind or a close that the task asked for takes one more turn.
     env.call(() -> true).join();
   }
 
   static void echo(Environment env) {
-    env.network().listen(connection -> new Receiver() {
-      @Override
-      public void onFrame(byte[] bytes, int offset, int length) {
-        connection.send(Arrays.copyOfRange(bytes, offset, offset + length), length);
-      }
+    env.network()
+        .listen(
+            connection ->
+                new Receiver() {
+                  @Override
+                  public void onFrame(byte[] bytes, int offset, int length) {
+                    connection.send(Arrays.copyOfRange(bytes, offset, offset + length), length);
+                  }
 
-      @Override
-      public void onClosed(boolean refused, String reason) {}
-    });
+                  @Override
+                  public void onClosed(boolean refused, String reason) {}
+                });
   }
 
   static <T> T next(BlockingQueue<T> queue) throws InterruptedException {

@@ -2,41 +2,34 @@ package dev.understudy.runtime;
 
 import static dev.understudy.runtime.Loops.next;
 import static dev.understudy.runtime.Loops.on;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.understudy.env.Address;
-import dev.understudy.env.Completion;
 import dev.understudy.env.Connection;
-import dev.understudy.env.Disk.Lane;
-import dev.understudy.env.DiskFile;
 import dev.understudy.env.Network;
 import dev.understudy.env.Receiver;
 import dev.understudy.env.Rights;
 import dev.understudy.runtime.Loops.Heard;
-import dev.understudy.runtime.faults.Conditions;
-import dev.understudy.runtime.faults.FaultyEnvironment;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,11 +40,14 @@ class NetworkTest {
   private final Heard heard = new Heard();
 
   private Connection dial(RealEnvironment client, Address to, Receiver receiver, byte[]... frames) {
-    return client.call(() -> {
-      Connection connection = client.network().connect(to, receiver);
-      Arrays.stream(frames).forEach(frame -> connection.send(frame, frame.length));
-      return connection;
-    }).join();
+    return client
+        .call(
+            () -> {
+              Connection connection = client.network().connect(to, receiver);
+              Arrays.stream(frames).forEach(frame -> connection.send(frame, frame.length));
+              return connection;
+            })
+        .join();
   }
 
   private void startEcho(RuntimeOptions options) {
@@ -69,7 +65,8 @@ class NetworkTest {
     Random random = new Random(1);
     byte[][] frames = new byte[300][];
     for (int i = 0; i < frames.length; i++) {
-      frames[i] = new byte[i == 7 ? Network.MAX_FRAME_BYTES : random.nextInt(1 << random.nextInt(18))];
+      frames[i] =
+          new byte[i == 7 ? Network.MAX_FRAME_BYTES : random.nextInt(1 << random.nextInt(18))];
       random.nextBytes(frames[i]);
     }
     dial(loops.start((Address) null), new Address("localhost", address.port()), heard, frames);
@@ -88,11 +85,17 @@ class NetworkTest {
   void aPausedReceiverBuildsBacklogAndLaterHearsEverythingBeforeTheClose() throws Exception {
     RealEnvironment server = loops.start(address);
     BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
-    on(server, () -> server.network().listen(connection -> {
-      connection.setReading(false);
-      accepted.add(connection);
-      return heard;
-    }));
+    on(
+        server,
+        () ->
+            server
+                .network()
+                .listen(
+                    connection -> {
+                      connection.setReading(false);
+                      accepted.add(connection);
+                      return heard;
+                    }));
     RealEnvironment client = loops.start((Address) null);
     byte[][] frames = new byte[40][1 << 20];
     Connection sender = dial(client, address, new Heard(), frames);
@@ -139,31 +142,38 @@ class NetworkTest {
     int[] turnBytes = new int[2];
     CompletableFuture<Integer> busiestTurnBytes = new CompletableFuture<>();
     AtomicInteger left = new AtomicInteger(clients * framesEach);
-    Receiver counter = new Receiver() {
-      @Override
-      public void onFrame(byte[] bytes, int offset, int length) {
-        if (turnBytes[0] == 0) {
-          server.atEndOfTurn(() -> turnBytes[0] = 0);
-        }
-        turnBytes[0] += length;
-        turnBytes[1] = Math.max(turnBytes[1], turnBytes[0]);
-        if (left.decrementAndGet() == 0) {
-          busiestTurnBytes.complete(turnBytes[1]);
-        }
-      }
+    Receiver counter =
+        new Receiver() {
+          @Override
+          public void onFrame(byte[] bytes, int offset, int length) {
+            if (turnBytes[0] == 0) {
+              server.atEndOfTurn(() -> turnBytes[0] = 0);
+            }
+            turnBytes[0] += length;
+            turnBytes[1] = Math.max(turnBytes[1], turnBytes[0]);
+            if (left.decrementAndGet() == 0) {
+              busiestTurnBytes.complete(turnBytes[1]);
+            }
+          }
 
-      @Override
-      public void onClosed(boolean refused, String reason) {}
-    };
-    on(server, () -> server.network().listen(connection -> {
-      connection.rationReading();
-      connection.setReading(false);
-      accepted.add(connection);
-      if (accepted.size() == clients) {
-        server.execute(() -> accepted.forEach(each -> each.setReading(true)));
-      }
-      return counter;
-    }));
+          @Override
+          public void onClosed(boolean refused, String reason) {}
+        };
+    on(
+        server,
+        () ->
+            server
+                .network()
+                .listen(
+                    connection -> {
+                      connection.rationReading();
+                      connection.setReading(false);
+                      accepted.add(connection);
+                      if (accepted.size() == clients) {
+                        server.execute(() -> accepted.forEach(each -> each.setReading(true)));
+                      }
+                      return counter;
+                    }));
     RealEnvironment client = loops.start((Address) null);
     for (int i = 0; i < clients; i++) {
       dial(client, address, heard, new byte[framesEach][200]);
@@ -175,9 +185,15 @@ class NetworkTest {
   @Test
   void aTakenPortAndAnOpenAddressAreRefusedWithAdvice() {
     startEcho(loops.options(address, null, Security.LOOPBACK));
-    assertTrue(String.valueOf(assertThrows(SetupException.class, () -> loops.start(address)).getMessage()).contains("another host or port"));
+    assertTrue(
+        String.valueOf(assertThrows(SetupException.class, () -> loops.start(address)).getMessage())
+            .contains("another host or port"));
     Address open = new Address("0.0.0.0", address.port());
-    assertTrue(String.valueOf(assertThrows(SetupException.class, () -> Security.LOOPBACK.bindable(open)).getMessage()).contains("--insecure"));
+    assertTrue(
+        String.valueOf(
+                assertThrows(SetupException.class, () -> Security.LOOPBACK.bindable(open))
+                    .getMessage())
+            .contains("--insecure"));
     assertEquals(address.port(), new Security(null, true).bindable(open).getPort());
   }
 
@@ -193,12 +209,22 @@ class NetworkTest {
     Path keys = scratch.resolve("keys");
     RealEnvironment server = loops.start(loops.options(address, null, secure(keys, Rights.SERVER)));
     BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
-    on(server, () -> server.network().listen(connection -> {
-      accepted.add(connection);
-      return heard;
-    }));
+    on(
+        server,
+        () ->
+            server
+                .network()
+                .listen(
+                    connection -> {
+                      accepted.add(connection);
+                      return heard;
+                    }));
     for (Rights role : List.of(Rights.CLIENT, Rights.OPERATOR, Rights.SERVER)) {
-      dial(loops.start(loops.options(null, null, secure(keys, role))), address, new Heard(), new byte[100_000]);
+      dial(
+          loops.start(loops.options(null, null, secure(keys, role))),
+          address,
+          new Heard(),
+          new byte[100_000]);
       assertEquals(100_000, next(heard.frames).length);
       assertEquals(role, server.call(next(accepted)::rights).join());
     }
@@ -207,7 +233,8 @@ class NetworkTest {
   @Test
   void aClientWithNoKeysOrAnotherClustersIsNotHeard(@TempDir Path scratch) throws Exception {
     startEcho(loops.options(address, null, secure(scratch.resolve("ours"), Rights.SERVER)));
-    for (Security wrong : List.of(Security.LOOPBACK, secure(scratch.resolve("theirs"), Rights.SERVER))) {
+    for (Security wrong :
+        List.of(Security.LOOPBACK, secure(scratch.resolve("theirs"), Rights.SERVER))) {
       dial(loops.start(loops.options(null, null, wrong)), address, heard, new byte[100]);
       assertTrue(next(heard.endings).startsWith("BROKEN"));
     }

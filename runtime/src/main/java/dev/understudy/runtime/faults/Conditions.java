@@ -27,5 +27,6 @@ public record Conditions(
     long driftPpm,
     long wallOffsetMillis,
     boolean powerOff) {
-  public static final Conditions HEALTHY = new Conditions(0, 0, 0, List.of(), List.of(), 0, false, false, 0, 0, false);
+  public static final Conditions HEALTHY =
+      new Conditions(0, 0, 0, List.of(), List.of(), 0, false, false, 0, 0, false);
 }

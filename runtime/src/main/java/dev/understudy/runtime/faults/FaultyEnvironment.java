@@ -59,21 +59,23 @@ public final class FaultyEnvironment implements Environment {
     if (storage != null) {
       storage.apply(next);
     }
-    real.execute(() -> {
-      long now = real.nanos();
-      clock = new Clock(now, clock.at(now), next.driftPpm(), next.wallOffsetMillis());
-      network.apply(next);
-    });
+    real.execute(
+        () -> {
+          long now = real.nanos();
+          clock = new Clock(now, clock.at(now), next.driftPpm(), next.wallOffsetMillis());
+          network.apply(next);
+        });
   }
 
   private void losePower() {
     CompletableFuture<Void> frozen = new CompletableFuture<>();
-    real.execute(() -> {
-      frozen.complete(null);
-      while (true) {
-        LockSupport.park();
-      }
-    });
+    real.execute(
+        () -> {
+          frozen.complete(null);
+          while (true) {
+            LockSupport.park();
+          }
+        });
     frozen.join();
     try {
       if (storage != null) {

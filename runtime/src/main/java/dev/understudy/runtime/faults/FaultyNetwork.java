@@ -39,12 +39,14 @@ final class FaultyNetwork implements Network {
 
   @Override
   public void listen(Function<Connection, Receiver> acceptor) {
-    env.network().listen(accepted -> {
-      Link link = new Link("");
-      link.inner = accepted;
-      link.receiver = acceptor.apply(link);
-      return link;
-    });
+    env.network()
+        .listen(
+            accepted -> {
+              Link link = new Link("");
+              link.inner = accepted;
+              link.receiver = acceptor.apply(link);
+              return link;
+            });
   }
 
   @Override
@@ -67,8 +69,20 @@ final class FaultyNetwork implements Network {
     private boolean closed;
 
     Link(String listener) {
-      out = new Pipe(env, uplink, holding, () -> conditions, () -> conditions.cannotSendTo().contains(listener));
-      in = new Pipe(env, downlink, holding, () -> conditions, () -> !closed && (!reading || conditions.cannotHear().contains(listener)));
+      out =
+          new Pipe(
+              env,
+              uplink,
+              holding,
+              () -> conditions,
+              () -> conditions.cannotSendTo().contains(listener));
+      in =
+          new Pipe(
+              env,
+              downlink,
+              holding,
+              () -> conditions,
+              () -> !closed && (!reading || conditions.cannotHear().contains(listener)));
     }
 
     private Connection inner() {
@@ -132,10 +146,12 @@ final class FaultyNetwork implements Network {
         return;
       }
       byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
-      in.add(length, () -> {
-        updateWindow();
-        deliver(copy, 0, length);
-      });
+      in.add(
+          length,
+          () -> {
+            updateWindow();
+            deliver(copy, 0, length);
+          });
       updateWindow();
     }
 
@@ -148,12 +164,18 @@ final class FaultyNetwork implements Network {
     @Override
     public void onClosed(boolean refused, String reason) {
       // A refusal is an answer to a packet of ours, so it needs both directions.
-      (refused ? out : in).add(1, () -> in.add(1, () -> {
-        if (!closed) {
-          closed = true;
-          Objects.requireNonNull(receiver).onClosed(refused, reason);
-        }
-      }));
+      (refused ? out : in)
+          .add(
+              1,
+              () ->
+                  in.add(
+                      1,
+                      () -> {
+                        if (!closed) {
+                          closed = true;
+                          Objects.requireNonNull(receiver).onClosed(refused, reason);
+                        }
+                      }));
     }
   }
 }

@@ -85,10 +85,11 @@ final class FaultyStorage implements Storage {
   @Override
   public Handle open(String name) throws IOException {
     List<Handle> opened = new ArrayList<>();
-    change(() -> {
-      Unsynced.Writes writes = unsynced.beforeOpen(name);
-      opened.add(new FaultyHandle(inner().open(name), writes));
-    });
+    change(
+        () -> {
+          Unsynced.Writes writes = unsynced.beforeOpen(name);
+          opened.add(new FaultyHandle(inner().open(name), writes));
+        });
     return opened.get(0);
   }
 
@@ -127,14 +128,15 @@ final class FaultyStorage implements Storage {
 
     @Override
     public void write(long position, byte[] bytes, int length) throws IOException {
-      change(() -> {
-        byte[] old = file.read(position, length);
-        if (conditions.diskFull() && old.length < length) {
-          throw new IOException("No space left on device");
-        }
-        writes.note(position, old, length);
-        file.write(position, bytes, length);
-      });
+      change(
+          () -> {
+            byte[] old = file.read(position, length);
+            if (conditions.diskFull() && old.length < length) {
+              throw new IOException("No space left on device");
+            }
+            writes.note(position, old, length);
+            file.write(position, bytes, length);
+          });
     }
 
     @Override

@@ -28,7 +28,12 @@ final class Pipe {
   private record Parcel(long dueNanos, int bytes, Runnable deliver) {}
 
   /** The pipe is in {@code holding} while it has parcels, so that a heal can find it. */
-  Pipe(Environment env, Shaper shaper, Set<Pipe> holding, Supplier<Conditions> conditions, BooleanSupplier cut) {
+  Pipe(
+      Environment env,
+      Shaper shaper,
+      Set<Pipe> holding,
+      Supplier<Conditions> conditions,
+      BooleanSupplier cut) {
     this.env = env;
     this.shaper = shaper;
     this.holding = holding;
@@ -39,7 +44,11 @@ final class Pipe {
   /** Whether a frame may skip the pipe. */
   boolean isClear() {
     Conditions now = conditions.get();
-    return parcels.isEmpty() && now.loss() == 0 && now.delayNanos() == 0 && now.linkMbit() == 0 && !cut.getAsBoolean();
+    return parcels.isEmpty()
+        && now.loss() == 0
+        && now.delayNanos() == 0
+        && now.linkMbit() == 0
+        && !cut.getAsBoolean();
   }
 
   long heldBytes() {
@@ -49,7 +58,9 @@ final class Pipe {
   void add(int bytes, Runnable deliver) {
     Conditions now = conditions.get();
     long dueNanos = env.nanos() + now.delayNanos();
-    for (int lost = 0; now.loss() < 1 && lost < MAX_RETRANSMITS && env.random().nextDouble() < now.loss(); lost++) {
+    for (int lost = 0;
+        now.loss() < 1 && lost < MAX_RETRANSMITS && env.random().nextDouble() < now.loss();
+        lost++) {
       dueNanos += RETRANSMIT_NANOS << lost;
     }
     parcels.add(new Parcel(dueNanos, Math.max(1, bytes), deliver));

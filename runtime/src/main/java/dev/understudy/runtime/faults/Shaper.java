@@ -58,9 +58,11 @@ final class Shaper {
   private void refill() {
     double bytesPerNano = mbit.getAsLong() / 8000.0;
     long now = env.nanos();
-    creditBytes = bytesPerNano == 0
-        ? Double.POSITIVE_INFINITY
-        : Math.min(BURST_NANOS * bytesPerNano, creditBytes + (now - refilledNanos) * bytesPerNano);
+    creditBytes =
+        bytesPerNano == 0
+            ? Double.POSITIVE_INFINITY
+            : Math.min(
+                BURST_NANOS * bytesPerNano, creditBytes + (now - refilledNanos) * bytesPerNano);
     refilledNanos = now;
   }
 }

@@ -32,7 +32,12 @@ final class Unsynced {
   private long changeCount;
 
   /** The name {@code to} was made out of {@code from}. A null is a file's creation or deletion. */
-  private record NameChange(long number, @Nullable String from, @Nullable String to, @Nullable Path lostFile, @Nullable Writes lostWrites) {}
+  private record NameChange(
+      long number,
+      @Nullable String from,
+      @Nullable String to,
+      @Nullable Path lostFile,
+      @Nullable Writes lostWrites) {}
 
   private record Write(long position, byte[] old, int length) {}
 
@@ -58,7 +63,10 @@ final class Unsynced {
         for (Write write : newestFirst) {
           byte[] before = Arrays.copyOf(write.old(), write.length());
           for (int at = 0, count; at < before.length; at += count) {
-            count = (int) Math.min(before.length - at, SECTOR_BYTES - (write.position() + at) % SECTOR_BYTES);
+            count =
+                (int)
+                    Math.min(
+                        before.length - at, SECTOR_BYTES - (write.position() + at) % SECTOR_BYTES);
             if (!torn || random.nextBoolean()) {
               file.seek(write.position() + at);
               file.write(before, at, count);
@@ -110,7 +118,9 @@ final class Unsynced {
 
   private @Nullable Path keep(String name) throws IOException {
     Path file = directory.resolve(name);
-    return Files.exists(file) ? Files.createLink(attic.resolve(Long.toString(++changeCount)), file) : null;
+    return Files.exists(file)
+        ? Files.createLink(attic.resolve(Long.toString(++changeCount)), file)
+        : null;
   }
 
   private void moveWrites(String from, String to) {
