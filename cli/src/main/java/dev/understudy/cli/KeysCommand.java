@@ -1,0 +1,49 @@
+package dev.understudy.cli;
+
+import dev.understudy.runtime.Keys;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "keys",
+    description = "Makes an authority, and certificates for servers, operators and clients.")
+final class KeysCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "DIR", description = "A new directory for the keys.")
+  private Path directory = Path.of("");
+
+  @Option(
+      names = "--hosts",
+      split = ",",
+      paramLabel = "HOST",
+      description = "Names by which browsers and scrapers reach the servers, besides loopback.")
+  private List<String> hosts = new ArrayList<>();
+
+  @Option(
+      names = "--days",
+      paramLabel = "N",
+      description = "How long they are valid. Default: ${DEFAULT-VALUE}.")
+  private int days = 3650;
+
+  @Override
+  public Integer call() throws IOException {
+    if (days < 1 || days > 36_500) {
+      throw new IllegalArgumentException("--days must be from 1 to 36500");
+    }
+    List<String> names =
+        Stream.concat(Stream.of("localhost", "127.0.0.1"), hosts.stream()).distinct().toList();
+    Keys.generate(directory, names, Duration.ofDays(days));
+    System.out.println(
+        "Made keys in "
+            + directory
+            + ". Give each machine ca.pem and only its own pair: server.*, operator.* or client.*.");
+    return 0;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.understudy.cli;
+
+import dev.understudy.cli.support.Failure;
+import dev.understudy.runtime.SetupException;
+import dev.understudy.workload.scenario.ScenarioException;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.NoSuchFileException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The entry point. It exits with 0, with 1 for a broken promise or failed call, or 2 for bad input.
+ */
+@Command(
+    name = "understudy",
+    description =
+        "Runs a single-machine service as a partitioned, replicated one, and tests it under faults.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    versionProvider = Main.Version.class,
+    sortOptions = false,
+    usageHelpWidth = 100)
+public final class Main {
+  private Main() {}
+
+  private static Map<String, Class<?>> commands() {
+    Map<String, Class<?>> commands = new LinkedHashMap<>();
+    commands.put("keys", KeysCommand.class);
+    return commands;
+  }
+
+  public static void main(String[] arguments) {
+    System.setOut(
+        new PrintStream(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8));
+    CommandLine line = new CommandLine(new Main());
+    Map<String, Class<?>> commands = commands();
+    // Describing every command takes longer than running most of them.
+    if (arguments.length > 0 && commands.containsKey(arguments[0])) {
+      commands.keySet().retainAll(List.of(arguments[0]));
+    }
+    commands.forEach(line::addSubcommand);
+    line.setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(Main::onBadUsage)
+        .setExecutionExceptionHandler((failure, where, parsed) -> onFailure(failure));
+    System.exit(line.execute(arguments));
+  }
+
+  private static int onBadUsage(CommandLine.ParameterException bad, String[] arguments) {
+    CommandLine command = bad.getCommandLine();
+    System.err.println("understudy: " + bad.getMessage());
+    if (arguments.length == 0) {
+      command.usage(System.err);
+    } else {
+      CommandLine.UnmatchedArgumentException.printSuggestions(bad, System.err);
+      System.err.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    }
+    return 2;
+  }
+
+  private static int onFailure(Throwable failure) {
+    Throwable cause = failure;
+    while ((cause instanceof CompletionException
+            || cause instanceof ExecutionException
+            || cause instanceof UncheckedIOException)
+        && cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    if (cause instanceof IllegalArgumentException
+        || cause instanceof SetupException
+        || cause instanceof ScenarioException) {
+      System.err.println("understudy: " + cause.getMessage());
+      return 2;
+    }
+    if (cause instanceof IOException) {
+      System.err.println(
+          "understudy: "
+              + (cause instanceof NoSuchFileException
+                  ? "no such file or directory: " + cause.getMessage()
+                  : cause));
+      return 2;
+    }
+    if (cause instanceof Failure) {
+      System.err.println("understudy: " + cause.getMessage());
+    } else {
+      cause.printStackTrace(System.err);
+    }
+    return 1;
+  }
+
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"understudy " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

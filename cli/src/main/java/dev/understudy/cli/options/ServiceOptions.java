@@ -1,0 +1,111 @@
+package dev.understudy.cli.options;
+
+import dev.understudy.inbox.StoredInbox;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Services;
+import java.io.File;
+import java.net.MalformedURLException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that choose the hosted service. */
+public final class ServiceOptions {
+  @Option(
+      names = "--service",
+      paramLabel = "CLASS",
+      description = "The class that implements the service. Default: the inbox.")
+  private @Nullable String className;
+
+  @Option(
+      names = "--classpath",
+      paramLabel = "JAR",
+      description = "Jars or directories that hold it, separated by colons.")
+  private String classpath = "";
+
+  @Option(
+      names = "--setting",
+      paramLabel = "NAME=VALUE",
+      description = "A setting of the service, such as keep=100.")
+  private Map<String, String> settings = new TreeMap<>();
+
+  private @Nullable ClassLoader loader;
+
+  public boolean isInbox() {
+    return className == null || className.equals(StoredInbox.class.getName());
+  }
+
+  public Map<String, String> settings() {
+    return settings;
+  }
+
+  public Class<?> implementation() {
+    return className == null ? StoredInbox.class : load(className);
+  }
+
+  public BoundService bind() {
+    return Services.bind(implementation(), settings);
+  }
+
+  /** Loads a user's class, from {@code --classpath} or beside Understudy's own. */
+  public Class<?> load(String name) {
+    if (loader == null) {
+      loader =
+          new URLClassLoader(
+              entries().map(ServiceOptions::url).toArray(URL[]::new), getClass().getClassLoader());
+    }
+    try {
+      return Class.forName(name, true, loader);
+    } catch (ClassNotFoundException | LinkageError missing) {
+      throw new IllegalArgumentException(
+          "cannot load "
+              + name
+              + " ("
+              + missing
+              + "): give its full name, and its jars with --classpath",
+          missing);
+    }
+  }
+
+  /** The same options, for a process that this one starts. */
+  public List<String> arguments() {
+    List<String> arguments = new ArrayList<>();
+    if (className != null) {
+      arguments.add("--service=" + className);
+    }
+    if (!classpath.isEmpty()) {
+      arguments.add(
+          "--classpath="
+              + entries().map(Path::toString).collect(Collectors.joining(File.pathSeparator)));
+    }
+    settings.forEach((name, value) -> arguments.add("--setting=" + name + "=" + value));
+    return arguments;
+  }
+
+  private Stream<Path> entries() {
+    return Arrays.stream(classpath.split(File.pathSeparator, -1))
+        .filter(entry -> !entry.isEmpty())
+        .map(entry -> Path.of(entry).toAbsolutePath());
+  }
+
+  private static URL url(Path entry) {
+    if (!Files.exists(entry)) {
+      throw new IllegalArgumentException("--classpath names " + entry + ", which does not exist");
+    }
+    try {
+      return entry.toUri().toURL();
+    } catch (MalformedURLException bad) {
+      throw new IllegalArgumentException(entry + " is not a usable path", bad);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.understudy.cli.support;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import dev.understudy.env.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.jspecify.annotations.Nullable;
+
+/** JSON as the commands write it, with a record's components in snake case. */
+public final class Json {
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .registerModule(
+              new SimpleModule().addSerializer(Address.class, ToStringSerializer.instance));
+
+  private Json() {}
+
+  public static String line(@Nullable Object value) {
+    try {
+      return MAPPER.writeValueAsString(value);
+    } catch (JsonProcessingException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  public static <T> T read(Path file, Class<T> type) throws IOException {
+    try {
+      T value = MAPPER.readValue(Files.readAllBytes(file), type);
+      if (value == null) {
+        throw new IllegalArgumentException(file + " holds nothing");
+      }
+      return value;
+    } catch (JsonProcessingException bad) {
+      throw new IllegalArgumentException(
+          file + " cannot be read: " + bad.getOriginalMessage(), bad);
+    }
+  }
+
+  /** Replaces the file in one step, so that a reader never sees half of it. */
+  public static void write(Path file, Object value) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".new");
+    Files.writeString(
+        draft, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}

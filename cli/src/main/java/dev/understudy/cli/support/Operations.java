@@ -1,0 +1,115 @@
+package dev.understudy.cli.support;
+
+import dev.understudy.env.Address;
+import dev.understudy.manager.Operator;
+import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import dev.understudy.protocol.operations.OperatorMessage.Refused;
+import dev.understudy.protocol.operations.OperatorMessage.Reply;
+import dev.understudy.protocol.operations.OperatorMessage.Request;
+import dev.understudy.protocol.operations.OperatorMessage.Status;
+import dev.understudy.runtime.Halt;
+import dev.understudy.runtime.RealEnvironment;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.runtime.Security;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** A blocking operator's client. Any thread may use it. */
+public final class Operations implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private final RealEnvironment env;
+  private final Operator operator;
+
+  public Operations(List<Address> managers, Security security) {
+    env = RealEnvironment.start(RuntimeOptions.client("operator", security, Halt::process));
+    operator = env.call(() -> new Operator(env, managers)).join();
+  }
+
+  /** The leader's reply, or {@link Refused} if none comes in time. */
+  public CompletableFuture<Reply> send(Request request, Duration patience) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    env.execute(() -> operator.ask(request, patience.toNanos(), reply::complete));
+    return reply;
+  }
+
+  /** The reply, or a {@link Failure} that says why there is none. */
+  public <R extends Reply> R ask(Request request, Class<R> type) {
+    Reply reply = send(request, PATIENCE).join();
+    if (reply instanceof Refused refused) {
+      throw new Failure(refused.reason());
+    }
+    return type.cast(reply);
+  }
+
+  public Status status() {
+    return ask(new AskStatus(), Status.class);
+  }
+
+  /** Repeats a command until it is done. The managers carry it on if this process is stopped. */
+  public Progress complete(Request command) {
+    ProgressLine line = new ProgressLine();
+    while (true) {
+      Progress progress = ask(command, Progress.class);
+      if (progress.done()) {
+        return progress;
+      }
+      line.show(progress.text());
+      Waiting.millis(200);
+    }
+  }
+
+  /**
+   * Waits for the cluster to reach a state.
+   *
+   * @param watchdog runs between looks, and throws if waiting has become pointless
+   */
+  public Status await(String goal, Predicate<Status> reached, Duration limit, Runnable watchdog) {
+    ProgressLine line = new ProgressLine();
+    long deadline = System.nanoTime() + limit.toNanos();
+    while (true) {
+      watchdog.run();
+      Reply reply = send(new AskStatus(), Duration.ofSeconds(1)).join();
+      if (reply instanceof Status status && reached.test(status)) {
+        return status;
+      }
+      String state = reply instanceof Status status ? summary(status) : ((Refused) reply).reason();
+      if (System.nanoTime() > deadline) {
+        throw new Failure(
+            "gave up after " + limit.toSeconds() + " s of waiting until " + goal + ": " + state);
+      }
+      line.show(state);
+      // A hundred machines may be asking at once.
+      Waiting.millis(reply instanceof Status status && status.expectedNodes() > 100 ? 2000 : 100);
+    }
+  }
+
+  public static boolean isServing(Status status) {
+    return status.partitions() > 0 && status.serving() == status.partitions();
+  }
+
+  public static boolean isWhole(Status status) {
+    return isServing(status) && status.underReplicated() == 0;
+  }
+
+  public static String summary(Status status) {
+    if (status.partitions() == 0) {
+      return "%d of %d nodes have registered".formatted(status.nodes(), status.expectedNodes());
+    }
+    return "%d of %d nodes up, %d of %d partitions serving, %d under-replicated"
+        .formatted(
+            status.nodesUp(),
+            status.nodes(),
+            status.serving(),
+            status.partitions(),
+            status.underReplicated());
+  }
+
+  @Override
+  public void close() {
+    env.close();
+  }
+}
