@@ -1,0 +1,79 @@
+package dev.understudy.state;
+
+import dev.understudy.api.Rows;
+import dev.understudy.env.Completion;
+import dev.understudy.env.Environment;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ordered key-value store on disk, shared by all partitions of a loop. It has no log of its own:
+ * a crash keeps a prefix of the batches, with at least those written before the last flush.
+ *
+ * <p>{@link #open} and {@link #flush} are called on the loop. All else may block, is called on the
+ * loop's worker, and throws {@link Failure}.
+ */
+public interface DiskStore extends AutoCloseable {
+  /** Opens the store. One that is too damaged to open is set aside, and starts empty. */
+  void open(Environment env, Runnable ready);
+
+  /** Makes every batch written so far durable. One flush runs at a time. */
+  void flush(Completion done);
+
+  byte @Nullable [] get(byte[] key);
+
+  /** Visits the keys with {@code from <= key <= to}. The visitor may read this store. */
+  void scan(byte[] from, byte[] to, boolean descending, Rows.Visitor visitor);
+
+  /** Applies all of the changes, or none. */
+  void write(Consumer<Batch> changes);
+
+  /** The keys with {@code from <= key <= to} as they are now, whatever is written later. */
+  View view(byte[] from, byte[] to);
+
+  /** Sets aside a store whose writes fail as damaged, and starts empty. Close all views first. */
+  void startOver();
+
+  /**
+   * Lets go of the files, without a flush. Whoever made the store calls it, after the loop ends.
+   */
+  @Override
+  void close();
+
+  /** Changes that apply in order. The arrays are copied. */
+  interface Batch {
+    void put(byte[] key, byte[] value);
+
+    void delete(byte[] key);
+
+    /** Deletes the keys with {@code from <= key < to}. */
+    void deleteRange(byte[] from, byte[] to);
+  }
+
+  /** A frozen range of keys, which is read once. */
+  interface View {
+    long estimatedBytes();
+
+    /** Goes on after the key last visited, lowest first. Returns false once all were visited. */
+    boolean resume(Rows.Visitor visitor);
+
+    void close();
+  }
+
+  /** It is an error because a service must not catch it, or make it a write's result. */
+  final class Failure extends Error {
+    private static final long serialVersionUID = 1;
+
+    private final boolean damage;
+
+    public Failure(boolean damage, Throwable cause) {
+      super(cause.getMessage(), cause);
+      this.damage = damage;
+    }
+
+    /** Whether stored bytes are wrong. Otherwise the disk is full or failing. */
+    public boolean isDamage() {
+      return damage;
+    }
+  }
+}

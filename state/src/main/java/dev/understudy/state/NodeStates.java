@@ -1,0 +1,191 @@
+package dev.understudy.state;
+
+import dev.understudy.env.Environment;
+import dev.understudy.log.NodeLog;
+import dev.understudy.log.PartitionLog;
+import dev.understudy.protocol.CopyProgress;
+import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.service.Service;
+import dev.understudy.state.copy.Copies;
+import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.engine.Engine;
+import dev.understudy.state.engine.Host;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.memory.MemoryEngine;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Opens a node's applied state, and ties its engine to the log and to full copies. */
+public final class NodeStates implements NodeState {
+  final NodeLog log;
+  final Engine engine;
+
+  final Copies copies;
+  private final Environment env;
+  private final Map<Integer, PartitionHandle> partitions = new HashMap<>();
+  private final List<Listener> listeners = new ArrayList<>(1);
+
+  /**
+   * Finds the durable states and makes them agree with the log, without loading any.
+   *
+   * @param diskStore null keeps rows in memory. A heap service has no use for it.
+   */
+  public static void open(
+      Environment env,
+      Switchboard switchboard,
+      NodeLog log,
+      Service service,
+      StateSettings settings,
+      @Nullable DiskStore diskStore,
+      Observer observer,
+      Consumer<NodeState> ready) {
+    NodeStates states =
+        new NodeStates(env, switchboard, log, service, settings, diskStore, observer);
+    states.engine.open(
+        found -> {
+          states.reconcile(found);
+          env.atEndOfTurn(() -> ready.accept(states));
+        });
+  }
+
+  private NodeStates(
+      Environment env,
+      Switchboard switchboard,
+      NodeLog log,
+      Service service,
+      StateSettings settings,
+      @Nullable DiskStore diskStore,
+      Observer observer) {
+    this.env = env;
+    this.log = log;
+    Host host = new Host(env, service, settings, observer, new EngineEvents());
+    engine = new MemoryEngine(host);
+
+    copies =
+        new Copies(
+            env, switchboard, new Transfers(), settings.copy(), settings.ballastBytes(), observer);
+  }
+
+  private void reconcile(TreeMap<Integer, Position> found) {
+    TreeSet<Integer> all = new TreeSet<>(found.keySet());
+    all.addAll(log.partitions());
+
+    for (int partition : all) {
+      Position position = found.getOrDefault(partition, Position.EMPTY);
+      PartitionLog entries = log.partition(partition);
+      PartitionHandle handle = new PartitionHandle(this, partition, position);
+      partitions.put(partition, handle);
+      if (position.index() < entries.baseIndex()) {
+        // A stand-in or learner has such a log. Whether a member has lost its state, the node
+        // knows.
+        handle.drop();
+      } else if (position.index() > 0) {
+        if (!position.isIn(entries)) {
+          env.reached("state is ahead of its log");
+          entries.reset(position.index(), position.term());
+        }
+        handle.checkpoint();
+      }
+    }
+  }
+
+  @Override
+  public List<Integer> partitions() {
+    return partitions.entrySet().stream()
+        .filter(entry -> entry.getValue().exists())
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public PartitionHandle partition(int partition) {
+    return partitions.computeIfAbsent(partition, p -> new PartitionHandle(this, p, Position.EMPTY));
+  }
+
+  @Override
+  public void remove(int partition) {
+    copies.cancel(partition);
+    PartitionHandle handle = partitions.remove(partition);
+    if (handle != null) {
+      handle.drop();
+    }
+  }
+
+  @Override
+  public boolean isSaturated() {
+    return engine.isSaturated();
+  }
+
+  @Override
+  public long stalledNanos() {
+    return engine.stalledNanos();
+  }
+
+  @Override
+  public void observeWriteLatency(long nanos) {
+    copies.observeWriteLatency(nanos);
+  }
+
+  @Override
+  public List<CopyProgress> copies() {
+    return copies.progress();
+  }
+
+  @Override
+  public void listen(Listener listener) {
+    listeners.add(listener);
+  }
+
+  void onReady(int partition) {
+    listeners.forEach(listener -> listener.onReady(partition));
+  }
+
+  private final class EngineEvents implements Host.Events {
+    @Override
+    public void onReady(int partition) {
+      NodeStates.this.onReady(partition);
+    }
+
+    @Override
+    public void onDurable(int partition, Position position, long costBytes) {
+      partition(partition).onDurable(position, costBytes);
+    }
+
+    @Override
+    public void onDamaged(int partition, String reason) {
+      env.reached("state is damaged");
+      env.log(
+          Environment.Level.ALARM,
+          "The state of partition " + partition + " is damaged, and needs a full copy: " + reason);
+      partition(partition).drop();
+      listeners.forEach(listener -> listener.onDamaged(partition));
+    }
+  }
+
+  private final class Transfers implements Snapshots {
+    @Override
+    public void export(int partition, long minIndex, Consumer<@Nullable Export> then) {
+      PartitionHandle handle = partitions.get(partition);
+      if (handle == null) {
+        then.accept(null);
+      } else {
+        handle.export(minIndex, then);
+      }
+    }
+
+    @Override
+    public Import startImport(int partition, long index, long term) {
+      Position position = new Position(index, term);
+      return engine.startImport(
+          partition, position, built -> partition(partition).install(built, position));
+    }
+  }
+}

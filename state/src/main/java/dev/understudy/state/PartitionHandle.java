@@ -1,0 +1,135 @@
+package dev.understudy.state;
+
+import dev.understudy.env.Address;
+import dev.understudy.log.PartitionLog;
+import dev.understudy.protocol.Entry;
+import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.machine.Position;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A partition's state across its lives: it exists, is dropped, and comes back by a copy. */
+final class PartitionHandle implements PartitionState {
+  private final NodeStates node;
+  private final int partition;
+
+  /** Where the state is durable, or null if it does not exist. */
+  private @Nullable Position durable;
+
+  /** Null until the state is first used. */
+  private @Nullable LiveState live;
+
+  /** The log may raise its base to this, even after the state is gone. */
+  private long checkpointedIndex;
+
+  PartitionHandle(NodeStates node, int partition, @Nullable Position durable) {
+    this.node = node;
+    this.partition = partition;
+    this.durable = durable;
+  }
+
+  @Override
+  public boolean exists() {
+    return durable != null;
+  }
+
+  @Override
+  public long appliedIndex() {
+    return live != null ? live.appliedIndex() : durable != null ? durable.index() : 0;
+  }
+
+  @Override
+  public boolean isBusy() {
+    return durable != null && live().isBusy();
+  }
+
+  @Override
+  public void apply(Entry entry, @Nullable Answer answer) {
+    live().apply(entry, answer);
+  }
+
+  @Override
+  public void read(byte[] command, Answer answer) {
+    live().read(command, answer);
+  }
+
+  @Override
+  public void checkpoint() {
+    if (live != null) {
+      live.checkpoint();
+    } else if (durable != null) {
+      onDurable(durable, 0);
+    }
+  }
+
+  @Override
+  public void copy(long minIndex, Supplier<List<Address>> sources, boolean urgent) {
+    drop();
+    long mayBeTrimmed = Math.min(checkpointedIndex, node.log.partition(partition).lastIndex());
+    node.copies.receive(
+        partition,
+        Math.max(minIndex, mayBeTrimmed),
+        sources,
+        urgent,
+        () -> node.onReady(partition));
+  }
+
+  @Override
+  public void discard() {
+    node.copies.cancel(partition);
+    drop();
+  }
+
+  /** Ends the state, if it exists. */
+  void drop() {
+    LiveState ended = live;
+    if (durable != null) {
+      durable = null;
+      live = null;
+      if (ended != null) {
+        ended.close();
+      }
+      node.engine.erase(partition);
+    }
+  }
+
+  void export(long minIndex, Consumer<Snapshots.@Nullable Export> then) {
+    if (durable != null && appliedIndex() >= minIndex) {
+      live().export(then);
+    } else {
+      then.accept(null);
+    }
+  }
+
+  void install(LiveState copied, Position position) {
+    live = copied;
+    durable = position;
+    copied.checkpoint();
+  }
+
+  void onDurable(Position position, long costBytes) {
+    durable = position;
+    PartitionLog log = node.log.partition(partition);
+    if (costBytes > 0) {
+      log.checkpointCost(costBytes);
+    }
+    // A copy may be ahead of the log, which asks again when it wants to drop entries.
+    if (position.isIn(log)) {
+      checkpointedIndex = position.index();
+      log.checkpointed(position.index());
+    }
+  }
+
+  private LiveState live() {
+    if (live == null) {
+      if (durable == null) {
+        throw new IllegalStateException("partition " + partition + " has no state here");
+      }
+      live = node.engine.attach(partition, durable);
+    }
+    return live;
+  }
+}

@@ -1,0 +1,45 @@
+package dev.understudy.state;
+
+import dev.understudy.state.copy.CopySettings;
+
+/**
+ * How a node keeps its applied state.
+ *
+ * @param ballastBytes modelled state of each partition, for which the emulator charges copies. Like
+ *     state on disk, it is neither rewritten by a checkpoint nor read at start-up.
+ * @param idWindowMillis for how long request ids are remembered. It decides what a write does, so
+ *     it must be the same on every node, and when a log is replayed.
+ * @param writeBackBytes how much of the heap the disk store's changed rows may take
+ */
+public record StateSettings(
+    long ballastBytes, int idWindowMillis, long writeBackBytes, CopySettings copy) {
+  public static final StateSettings DEFAULTS =
+      new StateSettings(0, 300_000, 48 << 20, CopySettings.DEFAULTS);
+
+  private static final int LONGEST_WINDOW_MILLIS = 86_400_000;
+
+  public StateSettings {
+    if (ballastBytes < 0 || writeBackBytes < 1) {
+      throw new IllegalArgumentException("ballast must be at least 0, and write-back at least 1");
+    }
+    if (idWindowMillis < 1 || idWindowMillis > LONGEST_WINDOW_MILLIS) {
+      throw new IllegalArgumentException("the window of request ids must be from 1 ms to a day");
+    }
+  }
+
+  public StateSettings withBallastBytes(long bytes) {
+    return new StateSettings(bytes, idWindowMillis, writeBackBytes, copy);
+  }
+
+  public StateSettings withIdWindowMillis(int millis) {
+    return new StateSettings(ballastBytes, millis, writeBackBytes, copy);
+  }
+
+  public StateSettings withWriteBackBytes(long bytes) {
+    return new StateSettings(ballastBytes, idWindowMillis, bytes, copy);
+  }
+
+  public StateSettings withCopy(CopySettings settings) {
+    return new StateSettings(ballastBytes, idWindowMillis, writeBackBytes, settings);
+  }
+}

@@ -1,0 +1,30 @@
+package dev.understudy.state.engine;
+
+import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.machine.Position;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** One way to keep the states of all partitions of a loop. */
+public interface Engine {
+  /** Finds the durable states, without loading them. */
+  void open(Consumer<TreeMap<Integer, Position>> then);
+
+  /** The durable state that was found at a position, or else the empty one. */
+  LiveState attach(int partition, Position position);
+
+  /**
+   * Builds a state for a partition that has none. Once it is durable, it is handed over, and then
+   * the import's {@code finish} completes.
+   */
+  Snapshots.Import startImport(int partition, Position position, Consumer<LiveState> built);
+
+  /** Deletes a partition's stored state, which is not attached. A crash may bring it back. */
+  void erase(int partition);
+
+  /** As {@link NodeState#isSaturated}. */
+  boolean isSaturated();
+
+  /** As {@link NodeState#stalledNanos}. */
+  long stalledNanos();
+}

@@ -1,0 +1,38 @@
+package dev.understudy.state.engine;
+
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.Observer;
+import dev.understudy.service.Service;
+import dev.understudy.state.StateSettings;
+import dev.understudy.state.machine.Machine;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.rows.Groups;
+import dev.understudy.state.snapshot.Identity;
+import java.util.function.Supplier;
+
+/** What an engine works with, and whom it tells. */
+public record Host(
+    Environment env, Service service, StateSettings settings, Observer observer, Events events) {
+
+  /** What happens to attached states. */
+  public interface Events {
+    void onReady(int partition);
+
+    /**
+     * The state is durable at a position.
+     *
+     * @param costBytes what the next checkpoint will write at least
+     */
+    void onDurable(int partition, Position position, long costBytes);
+
+    void onDamaged(int partition, String reason);
+  }
+
+  public Identity identity(int partition, Position position) {
+    return new Identity(partition, position, service.usesStore());
+  }
+
+  public Machine machine(Supplier<? extends Groups> groups, Position position, byte[] encodedIds) {
+    return new Machine(service, settings.idWindowMillis(), groups, position, encodedIds);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.understudy.state.engine;
+
+import dev.understudy.protocol.Entry;
+import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.copy.Snapshots;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's state from when it starts to exist until it stops. The methods are those of {@link
+ * PartitionState}.
+ */
+public interface LiveState {
+  long appliedIndex();
+
+  boolean isBusy();
+
+  void apply(Entry entry, @Nullable Answer answer);
+
+  void read(byte[] command, Answer answer);
+
+  void checkpoint();
+
+  /** Freezes the state after the work given so far, or gives null if it cannot. */
+  void export(Consumer<Snapshots.@Nullable Export> then);
+
+  /** Ends this state. Work that waits is refused, and the host hears no more of it. */
+  void close();
+}

@@ -1,0 +1,194 @@
+package dev.understudy.state.ids;
+
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a partition remembers of one client, in one array: a floor, below which the client has all
+ * its outcomes, and the results not yet below it, in the order applied.
+ *
+ * <p>A fleet holds tens of millions of these, most with one result.
+ */
+final class ClientRecord {
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private static final int CLIENT = 0;
+  private static final int FLOOR = 8;
+  private static final int HIGHEST_SEQUENCE = 16;
+  private static final int LATEST_ISSUE = 24;
+  private static final int LAST_APPLIED = 32;
+  private static final int HEAD = 36;
+  private static final int TAIL = 40;
+  private static final int HEADER = 44;
+
+  private static final int SEQUENCE = 0;
+  private static final int ISSUED = 8;
+  private static final int APPLIED = 16;
+  private static final int RESULT_LENGTH = 20;
+  private static final int RESULT = 24;
+
+  private ClientRecord() {}
+
+  static byte[] create(long client, int room) {
+    byte[] record = new byte[HEADER + room];
+    LONG.set(record, CLIENT, client);
+    LONG.set(record, FLOOR, Long.MIN_VALUE);
+    LONG.set(record, HIGHEST_SEQUENCE, Long.MIN_VALUE);
+    LONG.set(record, LATEST_ISSUE, Long.MIN_VALUE);
+    INT.set(record, HEAD, HEADER);
+    INT.set(record, TAIL, HEADER);
+    return record;
+  }
+
+  static long client(byte[] record) {
+    return getLong(record, CLIENT);
+  }
+
+  static long floor(byte[] record) {
+    return getLong(record, FLOOR);
+  }
+
+  static long latestIssue(byte[] record) {
+    return getLong(record, LATEST_ISSUE);
+  }
+
+  /** The partition's elapsed time at the client's last write. */
+  static int lastApplied(byte[] record) {
+    return getInt(record, LAST_APPLIED);
+  }
+
+  /** The bytes in use, which unlike the array's length are the same on every replica. */
+  static int weight(byte[] record) {
+    return HEADER + getInt(record, TAIL) - getInt(record, HEAD);
+  }
+
+  static byte @Nullable [] result(byte[] record, long sequence) {
+    if (sequence <= getLong(record, HIGHEST_SEQUENCE)) {
+      int tail = getInt(record, TAIL);
+      for (int at = getInt(record, HEAD); at < tail; at = next(record, at)) {
+        if (getLong(record, at + SEQUENCE) == sequence) {
+          return Arrays.copyOfRange(record, at + RESULT, next(record, at));
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Raises the floor. A confirmed result behind an unconfirmed one goes when that one does. */
+  static void confirm(byte[] record, long below) {
+    long floor = Math.max(floor(record), below);
+    LONG.set(record, FLOOR, floor);
+    int head = getInt(record, HEAD);
+    int tail = getInt(record, TAIL);
+    while (head < tail && getLong(record, head + SEQUENCE) < floor) {
+      head = next(record, head);
+    }
+    INT.set(record, HEAD, head);
+  }
+
+  /** Adds a result, and returns the record, which may be a new array. */
+  static byte[] add(byte[] old, long sequence, long issued, int elapsed, byte[] result) {
+    int length = RESULT + result.length;
+    byte[] record = old.length - getInt(old, TAIL) < length ? repack(old, length) : old;
+    int at = getInt(record, TAIL);
+    LONG.set(record, at + SEQUENCE, sequence);
+    LONG.set(record, at + ISSUED, issued);
+    INT.set(record, at + APPLIED, elapsed);
+    INT.set(record, at + RESULT_LENGTH, result.length);
+    System.arraycopy(result, 0, record, at + RESULT, result.length);
+    INT.set(record, TAIL, at + length);
+    LONG.set(record, HIGHEST_SEQUENCE, Math.max(sequence, getLong(record, HIGHEST_SEQUENCE)));
+    LONG.set(record, LATEST_ISSUE, Math.max(issued, latestIssue(record)));
+    INT.set(record, LAST_APPLIED, elapsed);
+    return record;
+  }
+
+  /**
+   * Drops the results that were applied no later than one elapsed time and issued before one wall
+   * time. Returns the latest time of issue among them.
+   */
+  static long evict(byte[] record, int appliedThrough, long issuedBefore) {
+    long latestEvicted = Long.MIN_VALUE;
+    int tail = getInt(record, TAIL);
+    int kept = HEADER;
+    int at = getInt(record, HEAD);
+    while (at < tail) {
+      int end = next(record, at);
+      long issued = getLong(record, at + ISSUED);
+      if (appliedThrough - getInt(record, at + APPLIED) >= 0 && issued < issuedBefore) {
+        latestEvicted = Math.max(latestEvicted, issued);
+      } else {
+        System.arraycopy(record, at, record, kept, end - at);
+        kept += end - at;
+      }
+      at = end;
+    }
+    INT.set(record, HEAD, HEADER);
+    INT.set(record, TAIL, kept);
+    return latestEvicted;
+  }
+
+  /** The record, in a smaller array if most of its own is unused. */
+  static byte[] trim(byte[] record) {
+    return record.length > 8 * weight(record) ? repack(record, 0) : record;
+  }
+
+  static void encode(byte[] record, Encoder out) {
+    int head = getInt(record, HEAD);
+    int length = getInt(record, TAIL) - head;
+    out.putRaw(record, 0, HEAD).putVar(length).putRaw(record, head, length);
+  }
+
+  /** Reads from a decoder over those bytes. */
+  static byte[] decode(Decoder in, byte[] bytes) {
+    int header = in.skip(HEAD);
+    int length = in.getCount();
+    byte[] record = create(0, length);
+    System.arraycopy(bytes, header, record, 0, HEAD);
+    System.arraycopy(bytes, in.skip(length), record, HEADER, length);
+    INT.set(record, TAIL, record.length);
+    Decoder results = new Decoder(record, HEADER, length);
+    while (results.remaining() > 0) {
+      results.skip(RESULT_LENGTH);
+      results.skip(results.getInt());
+    }
+    return record;
+  }
+
+  /** Moves the results to the front of an array that has room for twice as many, and more. */
+  private static byte[] repack(byte[] old, int more) {
+    int head = getInt(old, HEAD);
+    int live = getInt(old, TAIL) - head;
+    int wanted = HEADER + 2 * live + more;
+    byte[] record = old;
+    if (old.length < wanted || old.length > 4 * wanted + 4096 || more == 0) {
+      // The JVM rounds an array up to eight bytes anyway.
+      record = new byte[(wanted + live + 7) & ~7];
+      System.arraycopy(old, 0, record, 0, HEADER);
+    }
+    System.arraycopy(old, head, record, HEADER, live);
+    INT.set(record, HEAD, HEADER);
+    INT.set(record, TAIL, HEADER + live);
+    return record;
+  }
+
+  private static int next(byte[] record, int at) {
+    return at + RESULT + getInt(record, at + RESULT_LENGTH);
+  }
+
+  private static long getLong(byte[] record, int at) {
+    return (long) LONG.get(record, at);
+  }
+
+  private static int getInt(byte[] record, int at) {
+    return (int) INT.get(record, at);
+  }
+}

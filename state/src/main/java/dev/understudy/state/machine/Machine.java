@@ -1,0 +1,137 @@
+package dev.understudy.state.machine;
+
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
+import dev.understudy.service.Service;
+import dev.understudy.service.StateMachine;
+import dev.understudy.state.ids.RequestIds;
+import dev.understudy.state.rows.Groups;
+import dev.understudy.state.rows.GuardedStore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one partition's entries to its service, each request id at most once. It is the same for
+ * every store, and belongs to one thread at a time.
+ *
+ * <p>Its parts are made at first use, because most partitions of a large fleet are idle.
+ */
+public final class Machine {
+  private static final byte[] NOTHING = {};
+
+  private final Service service;
+  private final int idWindowMillis;
+  private final Supplier<? extends Groups> groups;
+  private long index;
+  private long term;
+  private Status status = Status.OK;
+  private @Nullable RequestIds ids;
+  private @Nullable GuardedStore store;
+  private @Nullable StateMachine instance;
+
+  /** The state at a position, with its request ids as {@link #encodeIds} gave them. */
+  public Machine(
+      Service service,
+      int idWindowMillis,
+      Supplier<? extends Groups> groups,
+      Position position,
+      byte[] encodedIds) {
+    this.service = service;
+    this.idWindowMillis = idWindowMillis;
+    this.groups = groups;
+    index = position.index();
+    term = position.term();
+    ids = encodedIds.length == 0 ? null : RequestIds.decode(encodedIds, idWindowMillis);
+  }
+
+  /** The random seed of an entry's write: the same on every replica, and in every replay. */
+  public static long seedOf(Entry entry, Write write) {
+    long seed = mix(entry.term());
+    seed = mix(seed + entry.index());
+    seed = mix(seed + write.client());
+    return mix(seed + write.sequence());
+  }
+
+  private static long mix(long value) {
+    long mixed = (value ^ (value >>> 32)) * 0x9E3779B97F4A7C15L;
+    return (mixed ^ (mixed >>> 29)) * 0xBF58476D1CE4E5B9L;
+  }
+
+  public Position position() {
+    return new Position(index, term);
+  }
+
+  /** Applies the next entry, and returns its result. {@link #status} tells the rest. */
+  public byte[] apply(Entry entry) {
+    if (entry.index() != index + 1) {
+      throw new IllegalStateException("entry " + entry.index() + " cannot follow " + index);
+    }
+    index = entry.index();
+    term = entry.term();
+    status = Status.OK;
+    Write write = entry.write();
+    if (ids == null) {
+      if (write == null) {
+        return NOTHING;
+      }
+      ids = new RequestIds(idWindowMillis);
+    }
+    ids.advance(entry);
+    if (write == null) {
+      return NOTHING;
+    }
+    return switch (ids.check(write, entry.wallMillis())) {
+      case NEW -> {
+        byte[] result = write(entry, write);
+        ids.remember(write, result);
+        yield result;
+      }
+      case REPEATED -> ids.result(write);
+      case EXPIRED -> refuse(Status.EXPIRED);
+      case NO_ROOM -> refuse(Status.OVERLOADED);
+    };
+  }
+
+  /** The status of the entry applied last. */
+  public Status status() {
+    return status;
+  }
+
+  public byte[] read(byte[] command) {
+    return instance().read(command);
+  }
+
+  public byte[] encodeIds() {
+    return ids == null ? NOTHING : ids.encode();
+  }
+
+  /** The service's instance for this partition. */
+  public StateMachine instance() {
+    if (instance == null) {
+      instance = service.open(store());
+    }
+    return instance;
+  }
+
+  private GuardedStore store() {
+    if (store == null) {
+      store = new GuardedStore(groups.get());
+    }
+    return store;
+  }
+
+  private byte[] write(Entry entry, Write write) {
+    StateMachine target = instance();
+    GuardedStore guarded = store();
+    guarded.setWritable(true);
+    byte[] result = target.write(write.command(), entry.wallMillis(), seedOf(entry, write));
+    guarded.setWritable(false);
+    return result;
+  }
+
+  private byte[] refuse(Status reason) {
+    status = reason;
+    return NOTHING;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.understudy.state.memory;
+
+import dev.understudy.env.Disk;
+import dev.understudy.env.DiskFile;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.state.engine.Attempt;
+import dev.understudy.state.engine.Host;
+import dev.understudy.state.snapshot.Frames;
+import java.io.IOException;
+
+/** Reads one checkpoint into memory. The worker checks and decodes it, a piece at a time. */
+final class CheckpointLoad {
+  private static final int PIECE_BYTES = 480 << 10;
+  private static final int READ_TRIES = 5;
+  private static final long RETRY_NANOS = 500_000_000;
+
+  private final Environment env;
+  private final CheckpointName name;
+  private final ContentsBuilder builder;
+  private final DiskFile file;
+  private final Outcome outcome;
+  private long offset;
+  private int failedReads;
+
+  /** Hears how the load ended. */
+  interface Outcome {
+    void onLoaded(Contents contents, long fileBytes);
+
+    void onDamaged(String reason);
+  }
+
+  CheckpointLoad(Host host, CheckpointName name, Outcome outcome) {
+    this.name = name;
+    this.outcome = outcome;
+    env = host.env();
+    builder = new ContentsBuilder(host, name.partition(), name.position());
+    file = env.disk().open(name.toString(), Disk.Lane.BULK);
+  }
+
+  void start() {
+    read(env.rarely("checkpoint is read in tiny pieces") ? 64 : PIECE_BYTES);
+  }
+
+  private void read(int length) {
+    file.read(offset, length, bytes -> onRead(bytes, length), failure -> onFailed(failure, length));
+  }
+
+  private void onFailed(IOException failure, int length) {
+    if (++failedReads < READ_TRIES) {
+      env.schedule(RETRY_NANOS, () -> read(length));
+    } else {
+      file.close();
+      outcome.onDamaged(name + " cannot be read: " + failure.getMessage());
+    }
+  }
+
+  private void onRead(byte[] bytes, int asked) {
+    boolean atEnd = bytes.length < asked;
+    Attempt.offload(
+        env,
+        () -> decode(bytes, atEnd),
+        nextLength -> {
+          if (atEnd) {
+            Attempt.offload(env, builder::build, this::onBuilt, this::onRefused);
+          } else {
+            read(nextLength);
+          }
+        },
+        this::onRefused);
+  }
+
+  /** Takes the whole blocks, and returns how much to read next. */
+  private int decode(byte[] bytes, boolean atEnd) {
+    int taken = Frames.read(bytes, offset, builder::add);
+    offset += taken;
+    if (atEnd && taken < bytes.length) {
+      throw new MalformedException("it ends inside a block");
+    }
+    return taken > 0 || atEnd ? PIECE_BYTES : Frames.frameLength(bytes, 0);
+  }
+
+  private void onBuilt(Contents contents) {
+    file.close();
+    outcome.onLoaded(contents, offset);
+  }
+
+  private void onRefused(RuntimeException failure) {
+    file.close();
+    if (failure instanceof MalformedException) {
+      outcome.onDamaged(name + ": " + failure.getMessage());
+    } else {
+      // Every replica would refuse it too, so treating it as damage would destroy the partition.
+      env.halt(
+          name + " is intact, but " + failure.getMessage() + ". Start the build that wrote it.");
+    }
+  }
+}

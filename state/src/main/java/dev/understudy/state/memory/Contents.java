@@ -1,0 +1,37 @@
+package dev.understudy.state.memory;
+
+import dev.understudy.state.engine.Host;
+import dev.understudy.state.machine.Machine;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.rows.GroupTable;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Everything in one partition's state in memory. It belongs to one thread at a time. */
+final class Contents implements Supplier<GroupTable> {
+  private static final byte[] NO_IDS = {};
+
+  final Machine machine;
+  private final long tableSeed;
+  private @Nullable GroupTable table;
+
+  /** The empty state. */
+  Contents(Host host, long tableSeed) {
+    this.tableSeed = tableSeed;
+    machine = host.machine(this, Position.EMPTY, NO_IDS);
+  }
+
+  Contents(Host host, GroupTable table, Position position, byte[] ids) {
+    this.table = table;
+    tableSeed = 0;
+    machine = host.machine(this, position, ids);
+  }
+
+  @Override
+  public GroupTable get() {
+    if (table == null) {
+      table = new GroupTable(tableSeed);
+    }
+    return table;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.understudy.state.memory;
+
+import dev.understudy.state.engine.Attempt;
+import dev.understudy.state.engine.Host;
+import dev.understudy.state.machine.Machine;
+import dev.understudy.state.rows.GroupTable;
+import dev.understudy.state.snapshot.HeapImage;
+import dev.understudy.state.snapshot.Identity;
+import dev.understudy.state.snapshot.SnapshotWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+
+/** A state in memory as it was at one position, until it is released. */
+record Frozen(SnapshotWriter snapshot, long estimatedBytes, Runnable release) {
+  /**
+   * Freezes a state. Rows are frozen at once, and copied when next written. A heap service saves
+   * itself on the worker, so it must not be used until one of the callbacks has run.
+   */
+  static void of(
+      Host host,
+      int partition,
+      Contents contents,
+      Consumer<Frozen> then,
+      Consumer<IOException> failed) {
+    Machine machine = contents.machine;
+    Identity identity = host.identity(partition, machine.position());
+    byte[] ids = machine.encodeIds();
+    if (identity.usesStore()) {
+      GroupTable table = contents.get();
+      SnapshotWriter snapshot = new SnapshotWriter(identity, ids, new HeapImage(), table.freeze());
+      then.accept(new Frozen(snapshot, ids.length + table.memoryBytes(), table::thaw));
+      return;
+    }
+    Attempt.offload(
+        host.env(),
+        () -> save(machine),
+        heap -> {
+          SnapshotWriter snapshot = new SnapshotWriter(identity, ids, heap, null);
+          then.accept(new Frozen(snapshot, ids.length + heap.sizeBytes(), () -> {}));
+        },
+        failure -> failed.accept(new IOException("the service cannot save: " + failure, failure)));
+  }
+
+  private static HeapImage save(Machine machine) {
+    try {
+      return HeapImage.of(machine.instance());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.understudy.state.memory;
+
+import dev.understudy.env.Disk.Lane;
+import dev.understudy.env.Environment;
+import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.engine.Engine;
+import dev.understudy.state.engine.Host;
+import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.machine.Position;
+import java.io.IOException;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps each partition's state on the heap, applies entries on the loop, and makes the state
+ * durable as a checkpoint file. It serves the memory store, and heap services.
+ */
+public final class MemoryEngine implements Engine {
+  private static final int SAVES_AT_ONCE = 3;
+  private static final int LOADS_AT_ONCE = 4;
+
+  final Host host;
+  final CheckpointFiles files;
+  final Turns saves = new Turns(SAVES_AT_ONCE);
+  final Turns loads = new Turns(LOADS_AT_ONCE);
+  final long tableSeed;
+  private boolean failing;
+
+  public MemoryEngine(Host host) {
+    this.host = host;
+    files = new CheckpointFiles(host.env());
+    tableSeed = host.env().random().nextLong();
+  }
+
+  @Override
+  public void open(Consumer<TreeMap<Integer, Position>> then) {
+    TreeMap<Integer, Position> found = files.scan();
+    if (found.isEmpty()) {
+      then.accept(found);
+      return;
+    }
+    // A killed process may have renamed a checkpoint without syncing the directory.
+    Environment env = host.env();
+    env.disk()
+        .syncDirectory(
+            Lane.BULK,
+            failure -> {
+              if (failure == null) {
+                found.forEach(files::deleteAllBut);
+                then.accept(found);
+              } else {
+                env.halt("The data directory cannot be synced: " + failure.getMessage());
+              }
+            });
+  }
+
+  @Override
+  public LiveState attach(int partition, Position position) {
+    return new MemoryState(this, partition, position);
+  }
+
+  @Override
+  public Snapshots.Import startImport(int partition, Position position, Consumer<LiveState> built) {
+    return new MemoryImport(this, partition, position, built);
+  }
+
+  @Override
+  public void erase(int partition) {
+    files.deleteAllBut(partition, Position.EMPTY);
+  }
+
+  /** Entries are applied as they come, so none pile up here. */
+  @Override
+  public boolean isSaturated() {
+    return false;
+  }
+
+  /** A slow checkpoint holds up no write; the log speaks for the disk. */
+  @Override
+  public long stalledNanos() {
+    return 0;
+  }
+
+  /** Warns once for each spell of failing checkpoints. The log keeps asking for them. */
+  void onSaveEnded(int partition, @Nullable IOException failure) {
+    if (failure != null && !failing) {
+      host.env()
+          .log(
+              Environment.Level.WARN,
+              "A checkpoint of partition %d failed, so the log cannot shrink: %s"
+                  .formatted(partition, failure.getMessage()));
+    }
+    failing = failure != null;
+  }
+}

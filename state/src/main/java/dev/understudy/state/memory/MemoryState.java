@@ -1,0 +1,247 @@
+package dev.understudy.state.memory;
+
+import dev.understudy.env.Completion;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Entry;
+import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.machine.Position;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One partition's state on the heap. It is busy while it loads, and while a heap service saves. */
+final class MemoryState implements LiveState {
+  private static final byte[] NOTHING = {};
+
+  private final MemoryEngine engine;
+  private final int partition;
+  private long appliedIndex;
+  private Position durable;
+  private long checkpointBytes;
+  private @Nullable Contents contents;
+
+  /** Work that came while the state was busy. It is null exactly when the state is not. */
+  private @Nullable ArrayDeque<Runnable> held;
+
+  /** Whether the worker is saving the heap service. */
+  private boolean lent;
+
+  private boolean checkpointing;
+  private @Nullable CheckpointSave save;
+  private boolean closed;
+
+  /** The empty state, or that of a checkpoint, which starts to load. */
+  MemoryState(MemoryEngine engine, int partition, Position position) {
+    this(engine, partition, position, null, 0);
+    if (position.index() == 0) {
+      contents = new Contents(engine.host, engine.tableSeed);
+    } else {
+      held = new ArrayDeque<>(0);
+      engine.loads.take(this::load);
+    }
+  }
+
+  MemoryState(
+      MemoryEngine engine,
+      int partition,
+      Position position,
+      @Nullable Contents contents,
+      long checkpointBytes) {
+    this.engine = engine;
+    this.partition = partition;
+    this.contents = contents;
+    this.checkpointBytes = checkpointBytes;
+    appliedIndex = position.index();
+    durable = position;
+  }
+
+  @Override
+  public long appliedIndex() {
+    return appliedIndex;
+  }
+
+  @Override
+  public boolean isBusy() {
+    return held != null;
+  }
+
+  @Override
+  public void apply(Entry entry, @Nullable Answer answer) {
+    appliedIndex = entry.index();
+    if (held == null) {
+      applyNow(entry, answer);
+    } else {
+      held.add(() -> applyNow(entry, answer));
+    }
+  }
+
+  private void applyNow(Entry entry, @Nullable Answer answer) {
+    Status status = Status.UNCERTAIN;
+    byte[] result = NOTHING;
+    if (contents != null) {
+      result = contents.machine.apply(entry);
+      status = contents.machine.status();
+      engine.host.observer().onApplied(partition, entry, status, result);
+    }
+    if (answer != null) {
+      answer.accept(status, result);
+    }
+  }
+
+  @Override
+  public void read(byte[] command, Answer answer) {
+    if (held == null) {
+      readNow(command, answer);
+    } else {
+      held.add(() -> readNow(command, answer));
+    }
+  }
+
+  private void readNow(byte[] command, Answer answer) {
+    if (contents == null) {
+      answer.accept(Status.NOT_PRIMARY, NOTHING);
+    } else {
+      answer.accept(Status.OK, contents.machine.read(command));
+    }
+  }
+
+  @Override
+  public void checkpoint() {
+    if (appliedIndex == durable.index()) {
+      engine.host.events().onDurable(partition, durable, checkpointBytes);
+    } else if (!checkpointing) {
+      checkpointing = true;
+      engine.saves.take(() -> freeze(this::save, this::onSaveEnded));
+    }
+  }
+
+  private void save(Frozen frozen) {
+    Position position = frozen.snapshot().position();
+    Completion saved =
+        failure -> {
+          frozen.release().run();
+          if (failure == null && !closed) {
+            durable = position;
+            checkpointBytes = Objects.requireNonNull(save).fileBytes();
+            engine.files.deleteAllBut(partition, position);
+            engine.host.events().onDurable(partition, position, checkpointBytes);
+          }
+          onSaveEnded(failure);
+        };
+    save = engine.files.save(partition, frozen.snapshot(), saved);
+  }
+
+  private void onSaveEnded(@Nullable IOException failure) {
+    save = null;
+    checkpointing = false;
+    if (!closed) {
+      engine.onSaveEnded(partition, failure);
+    }
+    engine.saves.release();
+  }
+
+  @Override
+  public void export(Consumer<Snapshots.@Nullable Export> then) {
+    freeze(
+        frozen -> then.accept(new MemoryExport(engine.host.env(), frozen)),
+        failure -> then.accept(null));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    contents = null;
+    if (save != null) {
+      save.cancel();
+    }
+    resume();
+  }
+
+  /** Freezes the state after the work given so far. */
+  private void freeze(Consumer<Frozen> then, Consumer<IOException> failed) {
+    if (held == null) {
+      freezeNow(then, failed);
+    } else {
+      held.add(() -> freezeNow(then, failed));
+    }
+  }
+
+  private void freezeNow(Consumer<Frozen> then, Consumer<IOException> failed) {
+    if (contents == null) {
+      failed.accept(new IOException("the state was dropped"));
+    } else if (engine.host.service().usesStore()) {
+      Frozen.of(engine.host, partition, contents, then, failed);
+    } else {
+      if (held == null) {
+        held = new ArrayDeque<>(0);
+      }
+      lent = true;
+      Frozen.of(
+          engine.host,
+          partition,
+          contents,
+          frozen -> onReturned(() -> then.accept(frozen), failed),
+          failure -> onReturned(() -> failed.accept(failure), failed));
+    }
+  }
+
+  private void onReturned(Runnable next, Consumer<IOException> failed) {
+    lent = false;
+    if (closed) {
+      failed.accept(new IOException("the state was dropped"));
+    } else {
+      next.run();
+      resume();
+    }
+  }
+
+  /** Runs the work that was held, unless some of it makes the state busy again. */
+  private void resume() {
+    while (held != null && (closed || !lent)) {
+      Runnable next = held.poll();
+      if (next != null) {
+        next.run();
+      } else {
+        held = null;
+        if (!closed) {
+          engine.host.events().onReady(partition);
+        }
+      }
+    }
+  }
+
+  private void load() {
+    if (closed) {
+      engine.loads.release();
+      return;
+    }
+    CheckpointName name = new CheckpointName(partition, durable);
+    CheckpointLoad.Outcome outcome =
+        new CheckpointLoad.Outcome() {
+          @Override
+          public void onLoaded(Contents loaded, long fileBytes) {
+            engine.loads.release();
+            if (!closed) {
+              contents = loaded;
+              checkpointBytes = fileBytes;
+              engine.host.events().onDurable(partition, durable, fileBytes);
+              resume();
+            }
+          }
+
+          @Override
+          public void onDamaged(String reason) {
+            engine.loads.release();
+            if (!closed) {
+              engine.files.setAside(name);
+              engine.host.events().onDamaged(partition, reason);
+            }
+          }
+        };
+    new CheckpointLoad(engine.host, name, outcome).start();
+  }
+}

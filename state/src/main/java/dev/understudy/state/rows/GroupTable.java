@@ -1,0 +1,256 @@
+package dev.understudy.state.rows;
+
+import dev.understudy.api.Rows;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's rows in memory: an open hash table whose entries are the groups themselves, each
+ * a {@link Page} or a {@link PagedGroup}.
+ *
+ * <p>Freezing copies only the table. While a frozen view is open, a page from an earlier epoch is
+ * copied before it is changed.
+ */
+public final class GroupTable implements Groups {
+  private static final int FIRST_CAPACITY = 8;
+
+  private final long seed;
+  private @Nullable Object[] slots = new Object[FIRST_CAPACITY];
+  private int[] hashes = new int[FIRST_CAPACITY];
+  private int groups;
+  private long pageBytes;
+
+  /** Changes whenever a group may have moved to another slot. */
+  private int layout;
+
+  private int epoch;
+  private int frozenViews;
+
+  /** The seed keeps chosen names from colliding. Nothing observable depends on it. */
+  public GroupTable(long seed) {
+    this.seed = seed;
+  }
+
+  @Override
+  public Group rows(byte[] name) {
+    return new Group(name);
+  }
+
+  /** About the heap that the rows take. */
+  public long memoryBytes() {
+    return pageBytes + 16L * groups + 8L * slots.length;
+  }
+
+  /** The rows as they are now, until the matching {@link #thaw}. */
+  public RowSource freeze() {
+    epoch++;
+    frozenViews++;
+    return new FrozenGroups(slots.clone());
+  }
+
+  public void thaw() {
+    frozenViews--;
+  }
+
+  private int hash(byte[] name) {
+    long hash = seed;
+    for (byte next : name) {
+      hash = (hash + next + 1) * 0x9E3779B97F4A7C15L;
+      hash ^= hash >>> 29;
+    }
+    return (int) ((hash * 0xBF58476D1CE4E5B9L) >>> 32);
+  }
+
+  /** The slot of a group, or the free slot in which it belongs. */
+  private int slotOf(byte[] name, int hash) {
+    int mask = slots.length - 1;
+    for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
+      Object group = slots[slot];
+      if (group == null
+          || (hashes[slot] == hash && Page.isNamed(PagedGroup.page(group, 0), name))) {
+        return slot;
+      }
+    }
+  }
+
+  private void add(int slot, int hash, byte[] page) {
+    slots[slot] = page;
+    hashes[slot] = hash;
+    pageBytes += page.length;
+    layout++;
+    if (++groups > slots.length / 4 * 3) {
+      resize(slots.length * 2);
+    }
+  }
+
+  /** Empties a slot, and moves back the entries that had to probe past it. */
+  private void remove(int slot) {
+    int mask = slots.length - 1;
+    int free = slot;
+    for (int next = (slot + 1) & mask; slots[next] != null; next = (next + 1) & mask) {
+      if (((next - hashes[next]) & mask) >= ((next - free) & mask)) {
+        slots[free] = slots[next];
+        hashes[free] = hashes[next];
+        free = next;
+      }
+    }
+    slots[free] = null;
+    layout++;
+    if (--groups < slots.length / 8 && slots.length > FIRST_CAPACITY) {
+      resize(slots.length / 2);
+    }
+  }
+
+  private void resize(int capacity) {
+    @Nullable Object[] oldSlots = slots;
+    int[] oldHashes = hashes;
+    slots = new Object[capacity];
+    hashes = new int[capacity];
+    for (int old = 0; old < oldSlots.length; old++) {
+      if (oldSlots[old] != null) {
+        int slot = oldHashes[old] & (capacity - 1);
+        while (slots[slot] != null) {
+          slot = (slot + 1) & (capacity - 1);
+        }
+        slots[slot] = oldSlots[old];
+        hashes[slot] = oldHashes[old];
+      }
+    }
+  }
+
+  /** A handle on one group, which need not have rows. */
+  public final class Group implements Rows {
+    private final byte[] name;
+    private final int hash;
+    private int slot;
+    private int layoutSeen;
+
+    private Group(byte[] name) {
+      this.name = name;
+      hash = hash(name);
+      layoutSeen = layout - 1;
+    }
+
+    /** Makes a group without rows, which must get some next, with room for so many bytes. */
+    public void reserve(int rows, int bytes) {
+      if (group() == null) {
+        int room = Math.min(Page.SPLIT_BYTES, rows * Page.roomFor(0, 0) + bytes);
+        add(slot, hash, Page.empty(name, room, epoch));
+      }
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      Object group = group();
+      if (group == null) {
+        return null;
+      }
+      byte[] page = PagedGroup.page(group, PagedGroup.locate(group, key));
+      int found = Page.find(page, key);
+      return found < 0 ? null : Page.value(page, found);
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      reserve(1, key.length + value.length);
+      Object group = Objects.requireNonNull(group());
+      int position = PagedGroup.locate(group, key);
+      byte[] old = PagedGroup.page(group, position);
+      int found = Page.find(old, key);
+      byte[] page = Page.put(writable(old), found, key, value);
+      if (page != old) {
+        replace(position, old, page);
+      }
+      if (Page.usedRoom(page) > Page.SPLIT_BYTES && Page.count(page) > 1) {
+        pageBytes += paged().split(position, ~found == Page.count(page) - 1);
+      }
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      Object group = group();
+      if (group == null) {
+        return;
+      }
+      int position = PagedGroup.locate(group, key);
+      byte[] old = PagedGroup.page(group, position);
+      int found = Page.find(old, key);
+      if (found < 0) {
+        return;
+      }
+      if (group == old && Page.count(old) == 1) {
+        pageBytes -= old.length;
+        remove(slot);
+        return;
+      }
+      byte[] page = Page.remove(writable(old), found);
+      if (page != old) {
+        replace(position, old, page);
+      }
+      if (group != old) {
+        PagedGroup paged = paged();
+        pageBytes += paged.mergeIfSmall(position);
+        if (PagedGroup.pageCount(paged) == 1) {
+          slots[slot] = PagedGroup.page(paged, 0);
+        }
+      }
+    }
+
+    @Override
+    public void ascend(byte[] from, byte[] to, Visitor visitor) {
+      visit(cursor(from, false), to, visitor);
+    }
+
+    @Override
+    public void descend(byte[] from, byte[] to, Visitor visitor) {
+      visit(cursor(to, true), from, visitor);
+    }
+
+    public RowCursor cursor(byte[] start, boolean descending) {
+      return new RowCursor(group(), start, descending);
+    }
+
+    private void visit(RowCursor cursor, byte[] end, Visitor visitor) {
+      while (cursor.hasRow()
+          && cursor.compareTo(end) <= 0
+          && visitor.visit(cursor.key(), cursor.value())) {
+        cursor.advance();
+      }
+    }
+
+    private @Nullable Object group() {
+      if (layoutSeen != layout) {
+        slot = slotOf(name, hash);
+        layoutSeen = layout;
+      }
+      return slots[slot];
+    }
+
+    private byte[] writable(byte[] page) {
+      return frozenViews > 0 && Page.epoch(page) != epoch ? Page.copy(page, epoch) : page;
+    }
+
+    private void replace(int position, byte[] old, byte[] page) {
+      pageBytes += page.length - old.length;
+      if (slots[slot] instanceof PagedGroup) {
+        paged().set(position, page);
+      } else {
+        slots[slot] = page;
+      }
+    }
+
+    /** This group as a list of pages that may be changed. */
+    private PagedGroup paged() {
+      Object group = Objects.requireNonNull(slots[slot]);
+      PagedGroup paged =
+          group instanceof PagedGroup list ? list : new PagedGroup((byte[]) group, epoch);
+      if (frozenViews > 0 && paged.epoch != epoch) {
+        paged = paged.copy(epoch);
+      }
+      if (paged != group) {
+        slots[slot] = paged;
+      }
+      return paged;
+    }
+  }
+}

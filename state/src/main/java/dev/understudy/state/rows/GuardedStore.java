@@ -1,0 +1,119 @@
+package dev.understudy.state.rows;
+
+import dev.understudy.api.Rows;
+import dev.understudy.api.Store;
+import dev.understudy.protocol.wire.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Store} that a service sees. Its rules are here, so that all stores share them. */
+public final class GuardedStore implements Store {
+  /** The limit on a key, and on an encoded group name. */
+  public static final int MAX_KEY_BYTES = 65_535;
+
+  public static final int MAX_VALUE_BYTES = 6 << 20;
+
+  private final Groups groups;
+  private boolean writable;
+
+  public GuardedStore(Groups groups) {
+    this.groups = groups;
+  }
+
+  /** Says whether a write method is running. */
+  public void setWritable(boolean writable) {
+    this.writable = writable;
+  }
+
+  @Override
+  public Rows rows(String group) {
+    return new GuardedRows(groups.rows(encode(group)));
+  }
+
+  /** Seven bits a byte. UTF-8 would give one name to strings that differ in a lone surrogate. */
+  private static byte[] encode(String group) {
+    byte[] name = new byte[group.length()];
+    int allBits = 0;
+    for (int at = 0; at < name.length; at++) {
+      char next = group.charAt(at);
+      allBits |= next;
+      name[at] = (byte) next;
+    }
+    if (allBits >= 0x80) {
+      Encoder wide = new Encoder(3 * name.length);
+      group.chars().forEach(wide::putVar);
+      name = wide.toBytes();
+    }
+    requireAtMost(name, MAX_KEY_BYTES, "a group's name");
+    return name;
+  }
+
+  private static void requireAtMost(byte[] bytes, int limit, String what) {
+    if (bytes.length > limit) {
+      throw new IllegalArgumentException(
+          what + " may take " + limit + " bytes, but this one takes " + bytes.length);
+    }
+  }
+
+  private void requireWritable() {
+    if (!writable) {
+      throw new IllegalStateException(
+          "only a write method may change the store, and not from inside a visitor");
+    }
+  }
+
+  private final class GuardedRows implements Rows {
+    private final Rows rows;
+
+    GuardedRows(Rows rows) {
+      this.rows = rows;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      requireAtMost(key, MAX_KEY_BYTES, "a key");
+      return rows.get(key);
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      requireWritable();
+      requireAtMost(key, MAX_KEY_BYTES, "a key");
+      requireAtMost(value, MAX_VALUE_BYTES, "a value");
+      rows.put(key, value);
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      requireWritable();
+      requireAtMost(key, MAX_KEY_BYTES, "a key");
+      rows.delete(key);
+    }
+
+    @Override
+    public void ascend(byte[] from, byte[] to, Visitor visitor) {
+      visit(from, to, false, visitor);
+    }
+
+    @Override
+    public void descend(byte[] from, byte[] to, Visitor visitor) {
+      visit(from, to, true, visitor);
+    }
+
+    private void visit(byte[] from, byte[] to, boolean descending, Visitor visitor) {
+      // The bounds are copied, as a visitor that changed them would tell the stores apart.
+      byte[] low = from.clone();
+      byte[] high = to.clone();
+      boolean wasWritable = writable;
+      writable = false;
+      try {
+        if (descending) {
+          rows.descend(low, high, visitor);
+        } else {
+          rows.ascend(low, high, visitor);
+        }
+      } finally {
+        writable = wasWritable;
+      }
+    }
+  }
+}

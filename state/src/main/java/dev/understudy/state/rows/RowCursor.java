@@ -1,0 +1,62 @@
+package dev.understudy.state.rows;
+
+import org.jspecify.annotations.Nullable;
+
+/** Walks one group's rows in either direction. The group must not change meanwhile. */
+public final class RowCursor {
+  private static final byte[] NO_ROWS = Page.empty(new byte[0], 0, 0);
+
+  private final Object group;
+  private final int step;
+  private int position;
+  private byte[] page;
+  private int index;
+
+  /** Starts at a key, or at the nearest row beyond it. */
+  RowCursor(@Nullable Object group, byte[] start, boolean descending) {
+    this.group = group == null ? NO_ROWS : group;
+    step = descending ? -1 : 1;
+    position = PagedGroup.locate(this.group, start);
+    page = PagedGroup.page(this.group, position);
+    int found = Page.find(page, start);
+    index = found >= 0 ? found : descending ? ~found - 1 : ~found;
+    turnPage();
+  }
+
+  public boolean hasRow() {
+    return index >= 0 && index < Page.count(page);
+  }
+
+  /** Negative if the cursor meets its row before that key, and zero if they are the same. */
+  public int compareTo(byte[] key) {
+    return step * Integer.signum(Page.compare(page, index, key));
+  }
+
+  public byte[] key() {
+    return Page.key(page, index);
+  }
+
+  public byte[] value() {
+    return Page.value(page, index);
+  }
+
+  public void advance() {
+    index += step;
+    turnPage();
+  }
+
+  void giveTo(RowSource.Taker taker) {
+    int start = Page.keyStart(page, index);
+    int keyLength = Page.keyLength(page, index);
+    taker.row(page, start, keyLength, page, start + keyLength, Page.valueLength(page, index));
+  }
+
+  private void turnPage() {
+    int next = position + step;
+    if (!hasRow() && next >= 0 && next < PagedGroup.pageCount(group)) {
+      position = next;
+      page = PagedGroup.page(group, next);
+      index = step > 0 ? 0 : Page.count(page) - 1;
+    }
+  }
+}
