@@ -1,0 +1,224 @@
+package dev.understudy.raft;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+
+import dev.understudy.emulator.Drive;
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.SeededRandom;
+import dev.understudy.emulator.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+
+/**
+ * One seed: 40 s of random faults and membership changes under load, then a minority stays down for
+ * good and the rest must commit and catch up. One disk at a time is lost, damaged or rolled back,
+ * since a group that loses a majority of them promises nothing.
+ */
+final class FaultRun {
+  private final RandomGenerator random;
+  private final Group group;
+  private final World world;
+  private final TreeSet<Integer> wanted = new TreeSet<>();
+  private final Map<Integer, Drive.Snapshot> backups = new TreeMap<>();
+  private final Set<Integer> paused = new TreeSet<>();
+
+  /** Whether a seat may be lost or changing. Cleared once the wanted voters are all committed. */
+  private boolean unsettled;
+
+  private long lostDisk;
+  private boolean ending;
+
+  FaultRun(long seed) {
+    random = new SeededRandom(seed);
+    Limits limits =
+        new Limits(
+            256 << random.nextInt(5), 1024L << random.nextInt(8), 4096L << random.nextInt(8));
+    group = Group.running(seed, random.nextBoolean() ? 3 : 5, limits, random.nextInt(20_000));
+    world = group.world;
+    group.managers.forEach(manager -> wanted.add(manager.id));
+  }
+
+  World world() {
+    return world;
+  }
+
+  void run() {
+    offerLoad();
+    long meanGapMillis = 100L << random.nextInt(5);
+    while (world.nanos() < ofSeconds(40).toNanos()) {
+      world.runFor(ofMillis(random.nextLong(2 * meanGapMillis)));
+      inject(group.get(List.copyOf(wanted).get(random.nextInt(wanted.size()))));
+    }
+    if (unsettled) {
+      repairAll();
+      world.await(() -> !unsettled, ofSeconds(20));
+    }
+    List<Integer> survivors = new ArrayList<>(wanted);
+    while (survivors.size() > wanted.size() / 2 + 1) {
+      survivors.remove(random.nextInt(survivors.size()));
+    }
+    ending = true;
+    world.heal();
+    for (Group.Manager manager : group.managers) {
+      if (survivors.contains(manager.id)) {
+        repair(manager);
+      } else {
+        manager.machine.powerLoss();
+      }
+    }
+    group.commit();
+    group.commit();
+    group.awaitAllCaughtUp();
+  }
+
+  private void offerLoad() {
+    if (ending) {
+      return;
+    }
+    world.after(ofMillis(1 + random.nextInt(60)), this::offerLoad);
+    for (Group.Manager manager : group.managers) {
+      if (manager.leads() && !paused.contains(manager.id)) {
+        operate(manager);
+        manager.propose(random.nextInt(20) == 0 ? random.nextInt(10_000) : 8);
+      }
+    }
+  }
+
+  /** Acts as an operator who repeats a change until it shows. */
+  private void operate(Group.Manager leader) {
+    boolean settled = unsettled && leader.raft.seats().size() == wanted.size();
+    for (int id : wanted) {
+      leader.raft.add(id, group.get(id).machine.address());
+    }
+    for (Seat seat : leader.raft.seats()) {
+      if (!wanted.contains(seat.id())) {
+        leader.raft.remove(seat.id());
+      }
+      settled &= wanted.contains(seat.id()) && seat.voter() && seat.disk() != lostDisk;
+    }
+    if (settled && leader.tally.count == group.agreement.committed()) {
+      unsettled = false;
+      backups.clear();
+    }
+  }
+
+  private void inject(Group.Manager target) {
+    Group.Manager victim = group.leader() != null && random.nextBoolean() ? group.leader() : target;
+    Machine machine = victim.machine;
+    List<Machine> other = Group.machines(group.get(random.nextInt(group.managers.size())));
+    switch (random.nextInt(26)) {
+      case 0 -> stop(victim, machine::kill);
+      case 1 -> stop(victim, machine::powerLoss);
+      case 2 -> {
+        paused.add(victim.id);
+        machine.pause();
+      }
+      case 3 -> machine.isolate();
+      case 4 -> world.cut(List.of(machine), other);
+      case 5 -> world.cutOneWay(List.of(machine), other);
+      case 6 -> machine.degradeNetwork(random.nextDouble(0.3), ofMillis(random.nextInt(200)));
+      case 7 -> machine.drive().slow(ofMillis(random.nextInt(500)));
+      case 8 -> machine.drive().stall(true);
+      case 9 -> machine.drive().fill(true);
+      case 10 -> machine.drive().failSyncs(1 + random.nextInt(3));
+      case 11 -> group.managers.forEach(each -> stop(each, each.machine::powerLoss));
+      case 12 -> {
+        if (victim.leads() && !paused.contains(victim.id)) {
+          victim.raft.transferLeadership(Raft.ANY);
+        }
+      }
+      case 13, 14 -> loseDisk(victim);
+      case 15 -> changeMembership(victim);
+      case 16 -> wanted.forEach(id -> backups.put(id, group.get(id).machine.drive().snapshot()));
+      case 17 -> rollBack(victim);
+      case 18, 19 -> world.heal();
+      case 20, 21, 22 -> repair(target);
+      default -> repairAll();
+    }
+  }
+
+  private void stop(Group.Manager manager, Runnable how) {
+    how.run();
+    paused.remove(manager.id);
+    world.after(
+        ofMillis(random.nextInt(3) == 0 ? 0 : random.nextInt(3000)),
+        () -> {
+          if (!ending && !manager.machine.isRunning()) {
+            manager.start();
+          }
+        });
+  }
+
+  private boolean mayLoseDiskOf(Group.Manager victim) {
+    return !unsettled && wanted.contains(victim.id) && group.seat(victim.id) != null && isCurrent();
+  }
+
+  private boolean isCurrent() {
+    return group.leader().tally.count == group.agreement.committed();
+  }
+
+  private void loseDisk(Group.Manager victim) {
+    if (mayLoseDiskOf(victim)) {
+      unsettled = true;
+      lostDisk = group.seat(victim.id).disk();
+      Drive drive = victim.machine.drive();
+      stop(victim, victim.machine::powerLoss);
+      if (random.nextBoolean()) {
+        victim.machine.wipe();
+      } else if (drive.list().containsKey(Snapshots.FILE)) {
+        drive.flipBit(Snapshots.FILE, random.nextLong(drive.list().get(Snapshots.FILE)));
+      } else {
+        drive.flipBit(Storage.FILE, random.nextInt(30));
+      }
+    }
+  }
+
+  /** Only a witness can expose a rollback, so the others first get to hear the victim's mark. */
+  private void rollBack(Group.Manager victim) {
+    if (!unsettled && backups.containsKey(victim.id)) {
+      repairAll();
+      world.runFor(ofSeconds(5));
+      if (mayLoseDiskOf(victim)) {
+        unsettled = true;
+        lostDisk = group.seat(victim.id).disk();
+        victim.machine.rollback(backups.get(victim.id));
+        victim.start();
+        world.runFor(ofMillis(200));
+      }
+    }
+  }
+
+  private void changeMembership(Group.Manager victim) {
+    if (unsettled || group.managers.size() >= 9) {
+      return;
+    }
+    unsettled = true;
+    if (wanted.size() > 3 && random.nextBoolean()) {
+      wanted.remove(victim.id);
+    } else {
+      Group.Manager added = group.addMachine();
+      added.start();
+      wanted.add(added.id);
+    }
+  }
+
+  private void repairAll() {
+    world.heal();
+    group.managers.forEach(this::repair);
+  }
+
+  private void repair(Group.Manager manager) {
+    manager.machine.drive().heal();
+    manager.machine.resume();
+    paused.remove(manager.id);
+    if (!manager.machine.isRunning()) {
+      manager.start();
+    }
+  }
+}
