@@ -2,14 +2,38 @@ package dev.understudy.state.copy;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** The full copies that one node sends and receives. */
 public final class Copies {
+  /** What has arrived of a copy that nobody asks for any more is kept for this long. */
+  private static final long ORPHAN_NANOS = 300_000_000_000L;
+
+  final Environment env;
+  final Switchboard switchboard;
+  final Snapshots snapshots;
+  final long ballastBytes;
+  final Turnstile outbound;
+  final Turnstile inbound;
+
+  /** How many copies are being sent. */
+  int sending;
+
+  private final CopySettings settings;
+  private final Observer observer;
+  private final Pace pace;
+  private final Map<Integer, Transfer> transfers = new LinkedHashMap<>();
+  private final Map<String, Timer> orphans = new TreeMap<>();
+
   /**
    * Starts serving copies.
    *
@@ -21,7 +45,21 @@ public final class Copies {
       Snapshots snapshots,
       CopySettings settings,
       long ballastBytes,
-      Observer observer) {}
+      Observer observer) {
+    this.env = env;
+    this.switchboard = switchboard;
+    this.snapshots = snapshots;
+    this.settings = settings;
+    this.ballastBytes = ballastBytes;
+    this.observer = observer;
+    pace = new Pace(env, settings);
+    outbound = new Turnstile(env, pace, true);
+    inbound = new Turnstile(env, pace, false);
+    switchboard.accept(Hello.Purpose.COPY, CopyMessage.CODEC, () -> new Sender(this));
+    env.disk().filesAtStart().keySet().stream()
+        .filter(name -> name.startsWith(Spool.PREFIX))
+        .forEach(this::deleteLater);
+  }
 
   /**
    * Fetches a partition's state until an import has finished, and then runs {@code done}. A call
@@ -32,16 +70,67 @@ public final class Copies {
       long minIndex,
       Supplier<List<Address>> sources,
       boolean urgent,
-      Runnable done) {}
+      Runnable done) {
+    String name = Spool.PREFIX + partition;
+    Timer deletion = orphans.remove(name);
+    if (deletion != null) {
+      deletion.cancel();
+    }
+    transfers
+        .computeIfAbsent(partition, absent -> new Transfer(this, partition, new Spool(env, name)))
+        .aim(minIndex, sources, urgent, done);
+    startWaiting();
+  }
 
   /** Stops fetching a partition, if it is being fetched, and abandons its import. */
-  public void cancel(int partition) {}
+  public void cancel(int partition) {
+    Transfer transfer = transfers.remove(partition);
+    if (transfer != null) {
+      transfer.stop();
+      deleteLater(Spool.PREFIX + partition);
+      startWaiting();
+    }
+  }
 
   /** Takes the latency of a live write. It is cheap enough to call for each. */
-  public void observeWriteLatency(long nanos) {}
+  public void observeWriteLatency(long nanos) {
+    pace.observe(nanos);
+  }
 
   /** The copies that are being received, or wait for their turn. */
   public List<CopyProgress> progress() {
-    return List.of();
+    return transfers.values().stream().map(Transfer::progress).toList();
+  }
+
+  boolean hasRoom(long running, boolean urgent) {
+    return running < (urgent ? 2L : 1L) * settings.concurrency();
+  }
+
+  /** Starts the copies that there is room for: urgent ones first, then in the order asked for. */
+  void startWaiting() {
+    long running = transfers.values().stream().filter(Transfer::isRunning).count();
+    for (boolean urgent : new boolean[] {true, false}) {
+      for (Transfer transfer : transfers.values()) {
+        if (transfer.urgent == urgent && transfer.isWaiting() && hasRoom(running, urgent)) {
+          transfer.start();
+          running += transfer.isRunning() ? 1 : 0;
+        }
+      }
+    }
+  }
+
+  void onFinished(Transfer transfer) {
+    transfers.remove(transfer.partition);
+    observer.onCopied(transfer.partition, transfer.transferredBytes);
+    startWaiting();
+  }
+
+  private void deleteLater(String name) {
+    Runnable delete =
+        () -> {
+          orphans.remove(name);
+          new Spool(env, name).delete();
+        };
+    orphans.put(name, env.schedule(ORPHAN_NANOS, delete));
   }
 }

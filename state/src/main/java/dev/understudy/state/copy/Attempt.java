@@ -1,0 +1,174 @@
+package dev.understudy.state.copy;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import org.jspecify.annotations.Nullable;
+
+/** One try at fetching a partition from one source. The receiver sets the pace by giving credit. */
+final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener {
+  private static final long TICK_NANOS = 1_000_000_000;
+
+  /** The most credit that a sender may hold, which bounds what can queue in the network. */
+  private static final int WINDOW_BYTES = 8 * CopyMessage.PIECE_BYTES;
+
+  private final Copies copies;
+  private final Environment env;
+  private final Transfer transfer;
+  private final Address source;
+  private final Channel<CopyMessage> channel;
+  private Timer ticker;
+  private CopyMessage.@Nullable Offer offer;
+  private @Nullable Assembler assembler;
+  private boolean queued;
+  private boolean allArrived;
+  private boolean stopped;
+  private long credit;
+  private int silentTicks;
+
+  Attempt(Copies copies, Transfer transfer, Address source) {
+    this.copies = copies;
+    this.env = copies.env;
+    this.transfer = transfer;
+    this.source = source;
+    channel = copies.switchboard.connect(source, Hello.Purpose.COPY, CopyMessage.CODEC, this);
+    channel.send(new CopyMessage.Fetch(transfer.partition, transfer.minIndex, transfer.urgent));
+    ticker = env.schedule(TICK_NANOS, this::tick);
+  }
+
+  /** Whether the state that is on its way is known to be older than an index. */
+  boolean isBefore(long index) {
+    return offer != null && offer.index() < index;
+  }
+
+  void stop() {
+    stopped = true;
+    ticker.cancel();
+    channel.close();
+    transfer.spool.close();
+    if (assembler != null) {
+      assembler.stop();
+    }
+  }
+
+  @Override
+  public void onMessage(Channel<CopyMessage> from, CopyMessage message) {
+    silentTicks = 0;
+    if (message instanceof CopyMessage.Refused refused) {
+      onFailed(refused.reason());
+    } else if (message instanceof CopyMessage.Offer offered && offer == null) {
+      offer = offered;
+      if (isBefore(transfer.minIndex)) {
+        onFailed("its state is too old");
+      } else {
+        transfer.spool.open(() -> onSpoolOpen(offered));
+      }
+    } else if (assembler == null || (credit <= 0 && message.cost() > 0)) {
+      onFailed("it sent what was not asked for");
+    } else {
+      onData(assembler, message);
+    }
+  }
+
+  @Override
+  public void onClosed(Channel<CopyMessage> from, Channel.Ending ending, String reason) {
+    onFailed(reason);
+  }
+
+  @Override
+  public void onImported(long bytes) {
+    transfer.importedBytes += bytes;
+    requestTurn();
+  }
+
+  @Override
+  public void onFinished() {
+    transfer.onFinished();
+  }
+
+  @Override
+  public void onFailed(String reason) {
+    transfer.onAttemptFailed(source, reason);
+  }
+
+  private void onSpoolOpen(CopyMessage.Offer offered) {
+    CopyMessage.Have have = transfer.spool.have();
+    transfer.onStarted(
+        offered.stateBytes() + offered.ballastBytes(),
+        have.ballastBytes(),
+        have.digests().length > 0 || have.ballastBytes() > 0);
+    Snapshots.Import target =
+        copies.snapshots.startImport(transfer.partition, offered.index(), offered.term());
+    assembler = new Assembler(env, transfer.spool, have.ballastBytes(), target, this);
+    channel.send(have);
+    requestTurn();
+  }
+
+  private void onData(Assembler into, CopyMessage message) {
+    credit -= message.cost();
+    if (message instanceof CopyMessage.Literal || message instanceof CopyMessage.Ballast) {
+      transfer.transferredBytes += message.cost();
+    }
+    if (message instanceof CopyMessage.End) {
+      allArrived = true;
+      ticker.cancel();
+      channel.close();
+    }
+    boolean foreignBallast = message instanceof CopyMessage.Ballast && copies.ballastBytes == 0;
+    if (foreignBallast || !into.accept(message)) {
+      onFailed("it sent an invalid message");
+    } else if (!allArrived
+        && !stopped
+        && env.rarely("copy: a broken connection")
+        && env.random().nextInt(64) == 0) {
+      onFailed("the connection was dropped on purpose");
+    }
+    requestTurn();
+  }
+
+  private void requestTurn() {
+    if (!queued && wantsMore()) {
+      queued = true;
+      copies.inbound.request(transfer.urgent, this::giveCredit);
+    }
+  }
+
+  private boolean wantsMore() {
+    return !stopped
+        && !allArrived
+        && assembler != null
+        && !assembler.isBehind()
+        && credit < WINDOW_BYTES;
+  }
+
+  private int giveCredit() {
+    queued = false;
+    if (!wantsMore()) {
+      return 0;
+    }
+    credit += CopyMessage.PIECE_BYTES;
+    channel.send(new CopyMessage.Credit(CopyMessage.PIECE_BYTES));
+    requestTurn();
+    return CopyMessage.PIECE_BYTES;
+  }
+
+  private void tick() {
+    ticker = env.schedule(TICK_NANOS, this::tick);
+    transfer.onSecond();
+    channel.send(new CopyMessage.Credit(0));
+    boolean sendersMove = offer == null || credit > 0;
+    if (!sendersMove) {
+      return;
+    }
+    // A source that the node no longer lists is probably dead, and gets less patience.
+    silentTicks++;
+    if (silentTicks > 1 && (!channel.isOpen() || !transfer.sources.get().contains(source))) {
+      onFailed("it does not answer");
+    } else if (silentTicks > transfer.patienceSeconds) {
+      transfer.bePatient();
+      onFailed("it makes no progress");
+    }
+  }
+}

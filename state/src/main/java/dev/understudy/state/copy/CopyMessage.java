@@ -1,0 +1,87 @@
+package dev.understudy.state.copy;
+
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Family;
+
+/**
+ * One attempt at one copy, on a connection of its own: fetch, offer, have, and then blocks, ballast
+ * and the end, against credit.
+ */
+public sealed interface CopyMessage {
+  Codec<CopyMessage> CODEC =
+      new Family<CopyMessage>()
+          .with(Fetch.class)
+          .with(Refused.class)
+          .with(Offer.class)
+          .with(Have.class)
+          .with(Credit.class)
+          .with(Literal.class)
+          .with(Reuse.class)
+          .with(BlockEnd.class)
+          .with(Ballast.class)
+          .with(End.class);
+
+  /** The most that one message carries: a live write never waits behind more of one copy. */
+  int PIECE_BYTES = 32 << 10;
+
+  /** The credit that a message takes. */
+  default int cost() {
+    return 0;
+  }
+
+  /** Asks for a partition's state at or after an index. */
+  record Fetch(int partition, long minIndex, boolean urgent) implements CopyMessage {}
+
+  /** The sender cannot serve this copy now. */
+  record Refused(String reason) implements CopyMessage {}
+
+  /** The sender has frozen its state. The size is an estimate. */
+  record Offer(long index, long term, long stateBytes, long ballastBytes) implements CopyMessage {}
+
+  /** What earlier attempts left with the receiver: the digests of chunks, end to end. */
+  record Have(byte[] digests, long ballastBytes) implements CopyMessage {}
+
+  /** Lets the sender send more. Even a credit of nothing shows that the receiver is alive. */
+  record Credit(int bytes) implements CopyMessage {}
+
+  /** The next bytes of a block. */
+  record Literal(byte[] bytes) implements CopyMessage {
+    @Override
+    public int cost() {
+      return bytes.length;
+    }
+
+    @Override
+    public String toString() {
+      return "Literal[" + bytes.length + " bytes]";
+    }
+  }
+
+  /** The next bytes of a block are those of a chunk in {@link Have}. */
+  record Reuse(int chunk) implements CopyMessage {
+    /** Both ends read their disks for it. */
+    @Override
+    public int cost() {
+      return 2 << 10;
+    }
+  }
+
+  /** Ends a block, with the CRC-32C of all of it. */
+  record BlockEnd(int checksum) implements CopyMessage {
+    @Override
+    public int cost() {
+      return 64;
+    }
+  }
+
+  /** Modelled state, in the emulator. */
+  record Ballast(int bytes) implements CopyMessage {
+    @Override
+    public int cost() {
+      return bytes;
+    }
+  }
+
+  /** Everything has been sent. */
+  record End() implements CopyMessage {}
+}

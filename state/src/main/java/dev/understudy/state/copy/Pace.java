@@ -1,0 +1,136 @@
+package dev.understudy.state.copy;
+
+import dev.understudy.env.Environment;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rate that a node's copies may have in each direction. It rises while the tail of live write
+ * latency stays near what it is without copies, and falls when it does not.
+ */
+final class Pace {
+  private static final long WINDOW_NANOS = 100_000_000;
+
+  /** A window ends after this long even with few writes. */
+  private static final long LONGEST_WINDOW_NANOS = 500_000_000;
+
+  private static final int WINDOW_WRITES = 128;
+  private static final int FEWEST_WRITES = 8;
+
+  /** The tail is the latency that one write in this many exceeds. */
+  private static final int TAIL = 32;
+
+  private static final double TOLERANCE = 1.3;
+  private static final long TOLERANCE_NANOS = 100_000;
+  private static final double RISE = 1.1;
+  private static final double FALL = 0.8;
+
+  /** The baseline is the median of this many windows, so that one failover does not move it. */
+  private static final int QUIET_WINDOWS = 7;
+
+  /** Latencies are counted in units of 2^14 ns, in 16 buckets to a doubling. */
+  private static final int UNIT_BITS = 14;
+
+  private static final int STEP_BITS = 4;
+  private static final int BUCKETS = 14 << STEP_BITS;
+
+  private final Environment env;
+  private final CopySettings settings;
+  private final long floor;
+  private final long[] quietTails = new long[QUIET_WINDOWS];
+  private int @Nullable [] counts;
+  private int quietWindows;
+  private int writes;
+  private long windowStartNanos;
+  private long sentBytes;
+  private long receivedBytes;
+  private double rate;
+
+  /** Until a copy first hurts, the rate climbs quickly. */
+  private boolean probing = true;
+
+  Pace(Environment env, CopySettings settings) {
+    this.env = env;
+    this.settings = settings;
+    floor = Math.min(settings.floorBytesPerSecond(), settings.maxBytesPerSecond());
+    rate = settings.paced() ? floor : settings.maxBytesPerSecond();
+    windowStartNanos = env.nanos();
+  }
+
+  void observe(long nanos) {
+    if (counts == null) {
+      counts = new int[BUCKETS];
+    }
+    counts[bucketOf(nanos)]++;
+    if (++writes % WINDOW_WRITES == 0) {
+      review(env.nanos());
+    }
+  }
+
+  /** Accounts for bytes, and says how much time they take at the present rate. */
+  long charge(boolean sent, int bytes, long now) {
+    review(now);
+    if (sent) {
+      sentBytes += bytes;
+    } else {
+      receivedBytes += bytes;
+    }
+    return (long) (bytes * 1e9 / rate);
+  }
+
+  private void review(long now) {
+    long elapsed = now - windowStartNanos;
+    if (elapsed < (writes >= WINDOW_WRITES || writes == 0 ? WINDOW_NANOS : LONGEST_WINDOW_NANOS)) {
+      return;
+    }
+    if (settings.paced()) {
+      adjust(Math.max(sentBytes, receivedBytes) * 1e9 / elapsed);
+    }
+    if (counts != null) {
+      Arrays.fill(counts, 0);
+    }
+    writes = 0;
+    sentBytes = 0;
+    receivedBytes = 0;
+    windowStartNanos = now;
+  }
+
+  private void adjust(double achieved) {
+    double next = rate * 2;
+    if (writes >= FEWEST_WRITES) {
+      long tail = tailNanos();
+      // What remains at the floor is not the copies' doing, so a change of load moves the baseline.
+      if (achieved <= floor * RISE || quietWindows == 0) {
+        quietTails[quietWindows++ % QUIET_WINDOWS] = tail;
+      }
+      boolean hurts = tail > baselineNanos() * TOLERANCE + TOLERANCE_NANOS;
+      probing = achieved == 0 || (probing && !hurts);
+      next = hurts ? Math.min(rate, achieved) * FALL : rate * (probing ? RISE * RISE * RISE : RISE);
+    }
+    // A rate far above what was used has not been tried.
+    rate = Math.min(settings.maxBytesPerSecond(), Math.max(floor, Math.min(next, 2 * achieved)));
+  }
+
+  private long baselineNanos() {
+    long[] tails = Arrays.copyOf(quietTails, Math.min(quietWindows, QUIET_WINDOWS));
+    Arrays.sort(tails);
+    return tails[(tails.length - 1) / 2];
+  }
+
+  private long tailNanos() {
+    int[] histogram = Objects.requireNonNull(counts);
+    int bucket = BUCKETS - 1;
+    for (int above = histogram[bucket]; above <= writes / TAIL; above += histogram[bucket]) {
+      bucket--;
+    }
+    int doublings = Math.max(0, (bucket >> STEP_BITS) - 1);
+    return (long) (bucket + 1 - (doublings << STEP_BITS)) << doublings << UNIT_BITS;
+  }
+
+  private static int bucketOf(long nanos) {
+    long units = Math.max(0, nanos) >> UNIT_BITS;
+    int doublings = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(units) - STEP_BITS - 1);
+    return (int) Math.min(BUCKETS - 1, (doublings << STEP_BITS) + (units >> doublings));
+  }
+}

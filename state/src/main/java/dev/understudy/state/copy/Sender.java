@@ -1,0 +1,247 @@
+package dev.understudy.state.copy;
+
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Hello;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one attempt at a copy. */
+final class Sender implements Channel.Handler<CopyMessage> {
+  /** A live receiver speaks every second. */
+  private static final long SILENCE_NANOS = 5_000_000_000L;
+
+  private final Copies copies;
+  private final Environment env;
+  private final ArrayDeque<CopyMessage> outbox = new ArrayDeque<>();
+  private final Map<Chunk.Digest, Integer> receiverHas = new HashMap<>();
+  private @Nullable Channel<CopyMessage> channel;
+  private Snapshots.@Nullable Export export;
+  private @Nullable Timer watchdog;
+  private Stage stage = Stage.AWAITING_FETCH;
+  private boolean admitted;
+  private boolean urgent;
+  private boolean heard;
+  private boolean producing;
+  private boolean queued;
+  private long credit;
+  private long ballastLeft;
+
+  private enum Stage {
+    AWAITING_FETCH,
+    FREEZING,
+    AWAITING_HAVE,
+    BLOCKS,
+    BALLAST,
+    ENDING,
+    CLOSED
+  }
+
+  Sender(Copies copies) {
+    this.copies = copies;
+    this.env = copies.env;
+  }
+
+  @Override
+  public void onOpen(Channel<CopyMessage> opened, Hello hello) {
+    channel = opened;
+    watchdog = env.schedule(SILENCE_NANOS, this::watch);
+  }
+
+  @Override
+  public void onMessage(Channel<CopyMessage> from, CopyMessage message) {
+    heard = true;
+    if (message instanceof CopyMessage.Fetch fetch && stage == Stage.AWAITING_FETCH) {
+      onFetch(fetch);
+    } else if (message instanceof CopyMessage.Have have && stage == Stage.AWAITING_HAVE) {
+      onHave(have);
+    } else if (message instanceof CopyMessage.Credit more) {
+      credit += more.bytes();
+      advance();
+    } else {
+      refuse("a message came out of order");
+    }
+  }
+
+  @Override
+  public void onClosed(Channel<CopyMessage> from, Channel.Ending ending, String reason) {
+    close();
+  }
+
+  private void onFetch(CopyMessage.Fetch fetch) {
+    urgent = fetch.urgent();
+    admitted = copies.hasRoom(copies.sending, urgent);
+    if (!admitted) {
+      env.reached("copy: the sender is busy");
+      refuse("it is busy with other copies");
+      return;
+    }
+    copies.sending++;
+    stage = Stage.FREEZING;
+    copies.snapshots.export(fetch.partition(), fetch.minIndex(), this::onFrozen);
+  }
+
+  private void onFrozen(Snapshots.@Nullable Export frozen) {
+    export = frozen;
+    if (stage == Stage.CLOSED) {
+      closeExport();
+    } else if (frozen == null) {
+      refuse("it has no state that is recent enough");
+    } else {
+      stage = Stage.AWAITING_HAVE;
+      send(
+          new CopyMessage.Offer(
+              frozen.index(), frozen.term(), frozen.estimatedBytes(), copies.ballastBytes));
+    }
+  }
+
+  private void onHave(CopyMessage.Have have) {
+    Decoder in = new Decoder(have.digests());
+    for (int chunk = 0; in.remaining() >= Chunk.Digest.BYTES; chunk++) {
+      receiverHas.put(new Chunk.Digest(in.getLong(), in.getLong()), chunk);
+    }
+    ballastLeft = Math.max(0, copies.ballastBytes - Math.max(0, have.ballastBytes()));
+    stage = Stage.BLOCKS;
+    advance();
+  }
+
+  /** Keeps about one block ready, and asks for a turn when there is credit to send some of it. */
+  private void advance() {
+    if (!producing && stage == Stage.BLOCKS && outbox.size() < 16) {
+      producing = true;
+      Objects.requireNonNull(export).next(this::onBlock, () -> refuse("its state is unreadable"));
+    } else if (!producing && stage == Stage.BALLAST && outbox.size() < 2) {
+      produceBallast();
+    }
+    CopyMessage next = outbox.peek();
+    if (!queued && next != null && (credit > 0 || next.cost() == 0)) {
+      queued = true;
+      copies.outbound.request(urgent, this::takeTurn);
+    }
+  }
+
+  private void onBlock(byte @Nullable [] block) {
+    if (stage == Stage.CLOSED) {
+      return;
+    }
+    if (block == null) {
+      closeExport();
+      stage = Stage.BALLAST;
+      onProduced();
+    } else if (receiverHas.isEmpty()) {
+      addLiteral(block, 0, block.length);
+      endBlock(block);
+    } else {
+      env.offload(() -> Chunk.cut(block, 0), chunks -> addChunks(block, chunks));
+    }
+  }
+
+  private void addChunks(byte[] block, List<Chunk> chunks) {
+    for (Chunk chunk : chunks) {
+      Integer number = receiverHas.get(chunk.digest());
+      if (number == null) {
+        addLiteral(block, (int) chunk.offset(), (int) chunk.offset() + chunk.length());
+      } else {
+        outbox.add(new CopyMessage.Reuse(number));
+      }
+    }
+    endBlock(block);
+  }
+
+  private void addLiteral(byte[] block, int from, int to) {
+    for (int at = from; at < to; at += CopyMessage.PIECE_BYTES) {
+      int end = Math.min(to, at + CopyMessage.PIECE_BYTES);
+      outbox.add(new CopyMessage.Literal(Arrays.copyOfRange(block, at, end)));
+    }
+  }
+
+  private void endBlock(byte[] block) {
+    outbox.add(new CopyMessage.BlockEnd(Chunk.checksum(block)));
+    onProduced();
+  }
+
+  private void produceBallast() {
+    int bytes = (int) Math.min(ballastLeft, CopyMessage.PIECE_BYTES);
+    if (bytes == 0) {
+      outbox.add(new CopyMessage.End());
+      stage = Stage.ENDING;
+      return;
+    }
+    producing = true;
+    ballastLeft -= bytes;
+    env.disk()
+        .moveBallast(
+            bytes,
+            failure -> {
+              outbox.add(new CopyMessage.Ballast(bytes));
+              onProduced();
+            });
+  }
+
+  private void onProduced() {
+    producing = false;
+    if (stage != Stage.CLOSED) {
+      advance();
+    }
+  }
+
+  private int takeTurn() {
+    queued = false;
+    if (stage == Stage.CLOSED) {
+      return 0;
+    }
+    CopyMessage message = outbox.remove();
+    if (message instanceof CopyMessage.Ballast ballast) {
+      Objects.requireNonNull(channel).sendBallast(ballast.bytes());
+    }
+    send(message);
+    credit -= message.cost();
+    advance();
+    return message.cost();
+  }
+
+  private void watch() {
+    if (heard) {
+      heard = false;
+      watchdog = env.schedule(SILENCE_NANOS, this::watch);
+    } else {
+      close();
+    }
+  }
+
+  private void refuse(String reason) {
+    send(new CopyMessage.Refused(reason));
+    close();
+  }
+
+  private void send(CopyMessage message) {
+    Objects.requireNonNull(channel).send(message);
+  }
+
+  private void close() {
+    stage = Stage.CLOSED;
+    outbox.clear();
+    closeExport();
+    Objects.requireNonNull(channel).close();
+    Objects.requireNonNull(watchdog).cancel();
+    if (admitted) {
+      admitted = false;
+      copies.sending--;
+    }
+  }
+
+  private void closeExport() {
+    Snapshots.Export open = export;
+    export = null;
+    if (open != null) {
+      open.close();
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package dev.understudy.state.copy;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.protocol.CopyProgress;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One partition that this node is fetching, through as many attempts as it takes. */
+final class Transfer {
+  private static final long FIRST_DELAY_NANOS = 20_000_000;
+  private static final long LONGEST_DELAY_NANOS = 1_000_000_000;
+  private static final int LONGEST_PATIENCE_SECONDS = 120;
+  private static final int FAILURES_TO_WARN = 120;
+
+  final int partition;
+  final Spool spool;
+  long minIndex;
+  Supplier<List<Address>> sources = List::of;
+  boolean urgent;
+
+  /** How long a source may take to produce something. Freezing a large state is slow. */
+  int patienceSeconds = 4;
+
+  /** The bytes that crossed the network, in all attempts. */
+  long transferredBytes;
+
+  /** How far this attempt has come in the state. */
+  long importedBytes;
+
+  private final Copies copies;
+  private final Environment env;
+  private Runnable done = () -> {};
+  private @Nullable Attempt attempt;
+  private @Nullable Timer pause;
+  private @Nullable Address lastFailed;
+  private int failures;
+  private long totalBytes;
+  private long importedAtTick;
+  private long bytesPerSecond;
+
+  Transfer(Copies copies, int partition, Spool spool) {
+    this.copies = copies;
+    this.env = copies.env;
+    this.partition = partition;
+    this.spool = spool;
+  }
+
+  void aim(long index, Supplier<List<Address>> from, boolean isUrgent, Runnable then) {
+    minIndex = index;
+    sources = from;
+    urgent = isUrgent;
+    done = then;
+    if (attempt != null && attempt.isBefore(index)) {
+      stop();
+    }
+  }
+
+  boolean isRunning() {
+    return attempt != null;
+  }
+
+  boolean isWaiting() {
+    return attempt == null && pause == null;
+  }
+
+  /** Tries the source after the one that failed last, or else the best. */
+  void start() {
+    List<Address> candidates = sources.get();
+    if (candidates.isEmpty()) {
+      pauseAfterFailure();
+      return;
+    }
+    int next = lastFailed == null ? 0 : (candidates.indexOf(lastFailed) + 1) % candidates.size();
+    attempt = new Attempt(copies, this, candidates.get(next));
+  }
+
+  void stop() {
+    Attempt running = attempt;
+    attempt = null;
+    bytesPerSecond = 0;
+    if (running != null) {
+      running.stop();
+    }
+    if (pause != null) {
+      pause.cancel();
+      pause = null;
+    }
+  }
+
+  CopyProgress progress() {
+    return new CopyProgress(
+        partition, importedBytes, Math.max(importedBytes, totalBytes), bytesPerSecond);
+  }
+
+  void onStarted(long total, long alreadyBytes, boolean resumed) {
+    totalBytes = total;
+    importedBytes = alreadyBytes;
+    importedAtTick = alreadyBytes;
+    if (resumed) {
+      env.reached("copy: resumed");
+      env.trace(partition, "resuming the copy");
+    }
+  }
+
+  void onSecond() {
+    long moved = importedBytes - importedAtTick;
+    importedAtTick = importedBytes;
+    bytesPerSecond = bytesPerSecond == 0 ? moved : (3 * bytesPerSecond + moved) / 4;
+  }
+
+  void bePatient() {
+    patienceSeconds = Math.min(LONGEST_PATIENCE_SECONDS, patienceSeconds * 3 / 2);
+  }
+
+  void onAttemptFailed(Address source, String reason) {
+    stop();
+    lastFailed = source;
+    String event = "the copy of partition " + partition + " from " + source + " stopped: " + reason;
+    env.trace(partition, event);
+    if (failures % FAILURES_TO_WARN == FAILURES_TO_WARN - 1) {
+      env.log(Environment.Level.WARN, event + "; it keeps trying");
+    }
+    pauseAfterFailure();
+    copies.startWaiting();
+  }
+
+  void onFinished() {
+    stop();
+    spool.delete();
+    copies.onFinished(this);
+    done.run();
+  }
+
+  /** Gives up its place meanwhile, so that a busy source holds up no other copy. */
+  private void pauseAfterFailure() {
+    long delay = Math.min(LONGEST_DELAY_NANOS, FIRST_DELAY_NANOS << Math.min(failures++, 8));
+    pause =
+        env.schedule(
+            delay / 2 + env.random().nextLong(delay / 2),
+            () -> {
+              pause = null;
+              copies.startWaiting();
+            });
+  }
+}
