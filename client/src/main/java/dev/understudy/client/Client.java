@@ -2,48 +2,182 @@ package dev.understudy.client;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.routes.RouteMessage;
+import dev.understudy.protocol.routes.RoutePage;
+import dev.understudy.protocol.wire.Switchboard;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Calls a cluster, in bytes. Signatures only so far. */
+/**
+ * Calls a cluster, in bytes. It retries each call until it is answered or its time is up, and a
+ * write takes effect at most once. Calls that are open together may take effect in any order.
+ *
+ * <p>Use it only on its environment's loop, and make calls only once it is ready.
+ */
 public final class Client {
+  private final Environment env;
+  private final ClientSettings settings;
+  private final Routes routes = new Routes();
+  private final ClusterClock clock = new ClusterClock();
+  private final Directory directory;
+  private final Dispatcher dispatcher;
+  private final long identity;
+
+  /** Ids that are handed out have an identity of their own, which never confirms anything. */
+  private final long explicitIdentity;
+
+  private long nextSerial = 1;
+  private byte[] schema = new byte[0];
+  private @Nullable Runnable whenReady;
+
+  /**
+   * Starts a client, which keeps trying the managers until one answers.
+   *
+   * @param ready runs once calls can be made
+   */
   public static Client start(
       Environment env, List<Address> managers, ClientSettings settings, Runnable ready) {
-    throw new UnsupportedOperationException();
+    if (managers.isEmpty()) {
+      throw new IllegalArgumentException("a client needs the address of at least one manager");
+    }
+    Client client = new Client(env, managers, settings, ready);
+    client.refreshSchema();
+    return client;
+  }
+
+  private Client(Environment env, List<Address> managers, ClientSettings settings, Runnable ready) {
+    this.env = env;
+    this.settings = settings;
+    whenReady = ready;
+    identity = env.random().nextLong();
+    explicitIdentity = env.random().nextLong();
+    Switchboard switchboard = new Switchboard(env, 0, Member.NOBODY);
+    directory = new Directory(env, switchboard, managers, routes, new News());
+    dispatcher = new Dispatcher(env, switchboard, settings, routes, directory, clock);
   }
 
   public boolean isReady() {
-    throw new UnsupportedOperationException();
+    return whenReady == null;
   }
 
+  /** What last went wrong in reaching the managers. */
   public String whyNotReady() {
-    throw new UnsupportedOperationException();
+    return directory.problem();
   }
 
   public int partitions() {
-    throw new UnsupportedOperationException();
+    return routes.partitions();
   }
 
+  /** The enabled schema as last heard. The array is replaced when it changes: do not modify it. */
   public byte[] schema() {
-    throw new UnsupportedOperationException();
+    return schema;
   }
 
+  /** Asks for the schema again, which grows when a new version has reached every node. */
+  public void refreshSchema() {
+    directory.wantOverview();
+  }
+
+  /** An id that can be written down, and retried from any process until it expires. */
   public RequestId newId() {
-    throw new UnsupportedOperationException();
+    checkReady();
+    return new RequestId(explicitIdentity, nextSerial++, clock.millis(env.nanos()));
   }
 
+  /**
+   * Writes under a new id, which is returned for the record. The partition may forget its result
+   * once the callback has run, so a caller that wants to retry by itself uses {@link #newId}.
+   */
   public RequestId write(String key, byte[] command, Callback callback) {
-    throw new UnsupportedOperationException();
+    long now = env.nanos();
+    RequestId id = new RequestId(identity, nextSerial, clock.millis(now));
+    submit(id, false, key, command, callback, now);
+    return id;
   }
 
+  /**
+   * Writes under a given id. If that id has been applied, the answer is its first result. A refusal
+   * speaks only of this call's attempts.
+   */
   public void write(RequestId id, String key, byte[] command, Callback callback) {
-    throw new UnsupportedOperationException();
+    submit(id, true, key, command, callback, env.nanos());
   }
 
   public void read(String key, byte[] command, Callback callback) {
-    throw new UnsupportedOperationException();
+    submit(null, false, key, command, callback, env.nanos());
   }
 
+  /** Ends the open calls, whose callbacks run before this returns, and closes the connections. */
   public void close() {
-    throw new UnsupportedOperationException();
+    directory.close();
+    dispatcher.close();
+  }
+
+  private void submit(
+      @Nullable RequestId id,
+      boolean explicit,
+      String key,
+      byte[] command,
+      Callback callback,
+      long now) {
+    checkReady();
+    long serial = nextSerial++;
+    String objection = dispatcher.objection(command.length);
+    if (objection != null) {
+      byte[] reason = objection.getBytes(StandardCharsets.UTF_8);
+      env.schedule(0, () -> callback.onDone(Outcome.REFUSED, reason));
+      return;
+    }
+    Lane lane = dispatcher.lane(Partitioning.partitionOf(key, routes.partitions()));
+    Call call = new Call(serial, lane, command, callback, now);
+    call.id = id;
+    call.explicit = explicit;
+    dispatcher.start(call);
+  }
+
+  private void checkReady() {
+    if (!isReady()) {
+      throw new IllegalStateException("the client is not ready: " + whyNotReady());
+    }
+  }
+
+  private final class News implements Directory.Listener {
+    @Override
+    public void onOverview(RouteMessage.Overview overview) {
+      clock.onManagerTime(overview.wallMillis(), env.nanos());
+      if (!Arrays.equals(schema, overview.schema())) {
+        schema = overview.schema();
+      }
+      if (routes.partitions() == 0) {
+        routes.setPartitions(overview.partitions());
+        if (settings.loadAllRoutes()) {
+          for (int page = 0; page < RoutePage.count(overview.partitions()); page++) {
+            directory.wantPage(page);
+          }
+        } else {
+          onPagesLoaded();
+        }
+      }
+    }
+
+    @Override
+    public void onPagesLoaded() {
+      Runnable ready = whenReady;
+      whenReady = null;
+      if (ready != null) {
+        ready.run();
+      }
+    }
+
+    @Override
+    public boolean onFound(CallMessage.Located answer) {
+      return dispatcher.onLocated(answer, true);
+    }
   }
 }

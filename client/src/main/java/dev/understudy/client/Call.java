@@ -1,0 +1,70 @@
+package dev.understudy.client;
+
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Write;
+import org.jspecify.annotations.Nullable;
+
+/** One read or write, from its start until its outcome is known. */
+final class Call {
+  private static final int ATTEMPT_BITS = 8;
+
+  /** Counts this client's calls. It is also the sequence of an id that the client chose. */
+  final long serial;
+
+  final Lane lane;
+  final byte[] command;
+  final Callback callback;
+  final long startedNanos;
+
+  /** Null for a read. */
+  @Nullable RequestId id;
+
+  /** Whether the caller gave the id, and so may have used it before, or use it again. */
+  boolean explicit;
+
+  /** Where the latest attempt awaits its answer, or null while the call waits to be sent. */
+  @Nullable Link link;
+
+  long sentNanos;
+  int attempts;
+
+  /** How many attempts are not known to have had no effect. */
+  int doubts;
+
+  int reissues;
+  boolean finished;
+  @Nullable Call older;
+  @Nullable Call newer;
+
+  Call(long serial, Lane lane, byte[] command, Callback callback, long startedNanos) {
+    this.serial = serial;
+    this.lane = lane;
+    this.command = command;
+    this.callback = callback;
+    this.startedNanos = startedNanos;
+  }
+
+  /** Names the latest attempt, so that the refusal of an earlier one causes no further attempt. */
+  long tag() {
+    return serial << ATTEMPT_BITS | (attempts & ((1 << ATTEMPT_BITS) - 1));
+  }
+
+  static long serialOf(long tag) {
+    return tag >>> ATTEMPT_BITS;
+  }
+
+  CallMessage.Request request(boolean relay) {
+    if (id == null) {
+      return new CallMessage.ReadRequest(tag(), lane.partition, relay, command);
+    }
+    // A partition keeps its own floor for each client, so only its own open calls hold that down.
+    long confirmedBelow = explicit ? 0 : lane.oldest().serial;
+    Write write = new Write(id.client(), id.sequence(), id.issuedMillis(), confirmedBelow, command);
+    return new CallMessage.WriteRequest(tag(), lane.partition, relay, write);
+  }
+
+  /** The outcome if the client stops trying now. */
+  Outcome outcomeWithoutAnswer() {
+    return id == null || doubts == 0 ? Outcome.REFUSED : Outcome.UNKNOWN;
+  }
+}

@@ -1,0 +1,53 @@
+package dev.understudy.client;
+
+import java.util.Arrays;
+
+/**
+ * The cluster's wall time, carried forward by the monotonic clock. The client's own wall clock is
+ * never read, so it can be wrong without harm.
+ */
+final class ClusterClock {
+  private static final long SAMPLE_EVERY_NANOS = 10_000_000_000L;
+
+  private final long[] offsets = new long[5];
+  private int samples;
+  private int requests;
+  private long offsetMillis;
+  private long nextSampleNanos;
+
+  long millis(long now) {
+    return now / 1_000_000 + offsetMillis;
+  }
+
+  /** A manager speaks only for its own clock, so it counts until a node has spoken. */
+  void onManagerTime(long wallMillis, long now) {
+    if (samples == 0) {
+      offsetMillis = wallMillis - now / 1_000_000;
+    }
+  }
+
+  void onNodeTime(long wallMillis, long now) {
+    offsets[samples % offsets.length] = wallMillis - now / 1_000_000;
+    samples = samples == 2 * offsets.length - 1 ? offsets.length : samples + 1;
+    long[] sorted = Arrays.copyOf(offsets, Math.min(samples, offsets.length));
+    Arrays.sort(sorted);
+    // Of two middle values the later is safer: an id from the future is only kept for longer.
+    offsetMillis = sorted[sorted.length / 2];
+  }
+
+  /** Whether to ask a node for the time now: with the first few calls, and then seldom. */
+  boolean takeTurnToSample(long now) {
+    if (requests >= offsets.length && now < nextSampleNanos) {
+      return false;
+    }
+    requests = Math.min(requests + 1, offsets.length);
+    nextSampleNanos = now + SAMPLE_EVERY_NANOS;
+    return true;
+  }
+
+  /** Starts afresh, since a partition found a new id too old. */
+  void distrust() {
+    samples = 0;
+    requests = 0;
+  }
+}

@@ -1,0 +1,214 @@
+package dev.understudy.client;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.routes.RouteMessage;
+import dev.understudy.protocol.routes.RoutePage;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.protocol.wire.Switchboard;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's conversation with the managers. It talks to one at a time, and turns to the next when
+ * that one is silent or has no news. With nothing to ask it has no timer.
+ */
+final class Directory implements Channel.Handler<RouteMessage> {
+  private static final long FIRST_PATIENCE_NANOS = 400_000_000;
+  private static final long LONGEST_PATIENCE_NANOS = 6_400_000_000L;
+  private static final long PAUSE_NANOS = 50_000_000;
+  private static final int PAGES_AT_ONCE = 4;
+
+  /** Hears what the managers say. */
+  interface Listener {
+    void onOverview(RouteMessage.Overview overview);
+
+    void onPagesLoaded();
+
+    /** Returns whether the answer was news. */
+    boolean onFound(CallMessage.Located answer);
+  }
+
+  private final Environment env;
+  private final Switchboard switchboard;
+  private final List<Address> managers;
+  private final Routes routes;
+  private final Listener listener;
+  private final TreeSet<Integer> wantedPages = new TreeSet<>();
+  private final Set<Integer> wantedPartitions = new LinkedHashSet<>();
+  private boolean wantsOverview;
+  private @Nullable Channel<RouteMessage> channel;
+  private @Nullable Timer timer;
+  private int unanswered;
+  private int manager;
+  private int failures;
+  private long cluster;
+  private String problem = "no manager has answered";
+  private boolean closed;
+
+  Directory(
+      Environment env,
+      Switchboard switchboard,
+      List<Address> managers,
+      Routes routes,
+      Listener listener) {
+    this.env = env;
+    this.switchboard = switchboard;
+    this.managers = List.copyOf(managers);
+    this.routes = routes;
+    this.listener = listener;
+    manager = (env.random().nextInt() >>> 1) % managers.size();
+  }
+
+  void wantOverview() {
+    wantsOverview = true;
+    askSoon();
+  }
+
+  void wantPage(int page) {
+    wantedPages.add(page);
+    askSoon();
+  }
+
+  void wantRoute(int partition) {
+    wantedPartitions.add(partition);
+    askSoon();
+  }
+
+  /** What last went wrong. */
+  String problem() {
+    return problem;
+  }
+
+  void close() {
+    closed = true;
+    hangUp();
+  }
+
+  private void askSoon() {
+    if (timer == null && !closed) {
+      timer = env.schedule(0, this::ask);
+    }
+  }
+
+  private void ask() {
+    timer = null;
+    List<RouteMessage> questions = new ArrayList<>();
+    if (wantsOverview) {
+      questions.add(new RouteMessage.AskOverview());
+    }
+    if (!wantedPartitions.isEmpty()) {
+      questions.add(
+          new RouteMessage.Lookup(
+              wantedPartitions.stream().limit(RouteMessage.MAX_LOOKUPS).toList()));
+    }
+    wantedPages.stream()
+        .limit(PAGES_AT_ONCE)
+        .forEach(page -> questions.add(new RouteMessage.AskPage(page)));
+    if (questions.isEmpty()) {
+      return;
+    }
+    if (channel == null) {
+      Address address = managers.get(manager);
+      channel = switchboard.connect(address, Hello.Purpose.ROUTES, RouteMessage.CODEC, this);
+    }
+    questions.forEach(channel::send);
+    unanswered = questions.size();
+    long patience = FIRST_PATIENCE_NANOS << Math.min(8, failures / managers.size());
+    timer = env.schedule(Math.min(LONGEST_PATIENCE_NANOS, patience), () -> fail("no answer"));
+  }
+
+  @Override
+  public void onOpen(Channel<RouteMessage> from, Hello hello) {
+    cluster = hello.cluster();
+  }
+
+  @Override
+  public void onMessage(Channel<RouteMessage> from, RouteMessage message) {
+    boolean helpful = true;
+    if (message instanceof RouteMessage.Overview overview) {
+      if (overview.partitions() <= 0) {
+        fail("the cluster has no partitions yet");
+        return;
+      }
+      wantsOverview = false;
+      switchboard.identify(cluster, Member.NOBODY);
+      listener.onOverview(overview);
+    } else if (message instanceof RouteMessage.Page page) {
+      try {
+        onPage(page);
+      } catch (MalformedException bad) {
+        fail(String.valueOf(bad.getMessage()));
+        return;
+      }
+    } else if (message instanceof RouteMessage.Found found) {
+      helpful = false;
+      for (CallMessage.Located answer : found.routes()) {
+        wantedPartitions.remove(answer.partition());
+        helpful |= listener.onFound(answer);
+      }
+    }
+    failures = 0;
+    if (!helpful) {
+      // This manager may be cut off from the others.
+      turnToNext(0);
+    } else if (--unanswered == 0) {
+      cancelTimer();
+      askSoon();
+    }
+  }
+
+  private void onPage(RouteMessage.Page page) {
+    if (wantedPages.contains(page.page())) {
+      routes.load(page.page(), new RoutePage(page.bytes()));
+      wantedPages.remove(page.page());
+      if (wantedPages.isEmpty()) {
+        listener.onPagesLoaded();
+      }
+    }
+  }
+
+  @Override
+  public void onClosed(Channel<RouteMessage> from, Channel.Ending ending, String reason) {
+    fail(reason);
+  }
+
+  private void fail(String reason) {
+    problem = "manager " + managers.get(manager) + ": " + reason;
+    failures++;
+    int rounds = failures / managers.size();
+    turnToNext(failures % managers.size() == 0 ? PAUSE_NANOS * Math.min(rounds, 10) : 0);
+  }
+
+  private void turnToNext(long pauseNanos) {
+    hangUp();
+    manager = (manager + 1) % managers.size();
+    if (!closed) {
+      timer = env.schedule(pauseNanos, this::ask);
+    }
+  }
+
+  private void hangUp() {
+    cancelTimer();
+    if (channel != null) {
+      channel.close();
+      channel = null;
+    }
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+}

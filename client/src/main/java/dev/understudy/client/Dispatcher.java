@@ -1,0 +1,277 @@
+package dev.understudy.client;
+
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Write;
+import dev.understudy.protocol.routes.RoutePage;
+import dev.understudy.protocol.wire.Switchboard;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries open calls to their outcome: it sends them, takes the answers, and tries again. One timer
+ * serves all of them, and runs only while there are any.
+ */
+final class Dispatcher implements Link.Listener {
+  private static final long TICK_NANOS = 10_000_000;
+
+  /** Asking is cheap and moves no call, so it can start long before a failure is certain. */
+  private static final long SEEK_AFTER_NANOS = 200_000_000;
+
+  /** A connection loses nothing, but a relay may. */
+  private static final long RESEND_AFTER_NANOS = 3_000_000_000L;
+
+  private static final int MAX_REISSUES = 3;
+
+  private final Environment env;
+  private final ClientSettings settings;
+  private final Routes routes;
+  private final Directory directory;
+  private final ClusterClock clock;
+  private final Links links;
+  private final Navigator navigator;
+  private final Map<Long, Call> calls = new HashMap<>();
+  private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
+  private long openBytes;
+  private boolean ticking;
+  private boolean closed;
+
+  Dispatcher(
+      Environment env,
+      Switchboard switchboard,
+      ClientSettings settings,
+      Routes routes,
+      Directory directory,
+      ClusterClock clock) {
+    this.env = env;
+    this.settings = settings;
+    this.routes = routes;
+    this.directory = directory;
+    this.clock = clock;
+    links = new Links(env, switchboard, routes, settings.maxConnections(), this);
+    navigator = new Navigator(routes, links, directory);
+  }
+
+  /** Why a call of that size cannot start, or null if it can. */
+  @Nullable String objection(int commandBytes) {
+    if (closed) {
+      return "the client is closed";
+    } else if (commandBytes > Write.MAX_COMMAND_BYTES) {
+      return "the call is longer than " + Write.MAX_COMMAND_BYTES + " bytes";
+    } else if (calls.size() >= settings.maxOpenCalls() || openBytes >= settings.maxOpenBytes()) {
+      return "the client has too many open calls";
+    }
+    return null;
+  }
+
+  Lane lane(int partition) {
+    return lanes.computeIfAbsent(partition, Lane::new);
+  }
+
+  void start(Call call) {
+    long now = call.startedNanos;
+    Lane lane = call.lane;
+    links.recentNanos = now;
+    calls.put(call.serial, call);
+    openBytes += call.command.length;
+    lane.add(call);
+    Link link = navigator.aim(lane, now);
+    if (link != null && clock.takeTurnToSample(now)) {
+      link.send(new CallMessage.Ping());
+    }
+    if (link != null && !lane.hasUnsent() && lane.maySend(now)) {
+      lane.send(call, link, now);
+    } else {
+      lane.hold(call);
+    }
+    if (lane.doubtsRoute && lane.nextLocateNanos == 0) {
+      navigator.seek(lane, now);
+    }
+    if (!ticking) {
+      ticking = true;
+      env.schedule(TICK_NANOS, this::onTick);
+    }
+  }
+
+  private void onTick() {
+    long now = env.nanos();
+    links.recentNanos = now;
+    long lateNanos = Math.min(SEEK_AFTER_NANOS, settings.timeoutNanos());
+    List<Lane> troubled = new ArrayList<>();
+    for (Lane lane : lanes.values()) {
+      if (lane.doubtsRoute || lane.hasUnsent() || now - lane.oldest().startedNanos >= lateNanos) {
+        troubled.add(lane);
+      }
+    }
+    for (Lane lane : troubled) {
+      while (!lane.isEmpty() && now - lane.oldest().startedNanos >= settings.timeoutNanos()) {
+        String cause = routes.route(lane.partition) == null ? directory.problem() : lane.trouble;
+        giveUp(lane.oldest(), "timed out at partition " + lane.partition + ": " + cause);
+      }
+      if (!lane.isEmpty()) {
+        resendIfForgotten(lane, now);
+        advance(lane, now);
+      }
+    }
+    ticking = !lanes.isEmpty();
+    if (ticking) {
+      env.schedule(TICK_NANOS, this::onTick);
+    }
+  }
+
+  private void resendIfForgotten(Lane lane, long now) {
+    Call oldest = lane.oldest();
+    Link link = oldest.link;
+    if (link != null && now - oldest.sentNanos >= RESEND_AFTER_NANOS && link.isDrained()) {
+      env.reached("client resends an unanswered call");
+      lane.relayChoice++;
+      lane.recall(false);
+    }
+  }
+
+  /** Sends what can be sent, and looks for a better route if there is reason to. */
+  private void advance(Lane lane, long now) {
+    Link link = navigator.aim(lane, now);
+    if (link != null) {
+      lane.sendUnsent(link, now);
+    }
+    if (lane.doubtsRoute || now - lane.oldest().startedNanos >= SEEK_AFTER_NANOS) {
+      navigator.seek(lane, now);
+    }
+  }
+
+  @Override
+  public void onMessage(Link link, CallMessage message) {
+    if (message instanceof CallMessage.Response response) {
+      onResponse(link, response);
+    } else if (message instanceof CallMessage.Located answer) {
+      onLocated(answer, false);
+    } else if (message instanceof CallMessage.Pong pong) {
+      clock.onNodeTime(pong.clusterWallMillis(), env.nanos());
+    }
+  }
+
+  private void onResponse(Link link, CallMessage.Response response) {
+    Call call = calls.get(Call.serialOf(response.tag()));
+    if (call == null) {
+      return;
+    }
+    Lane lane = call.lane;
+    if (response.status() == CallMessage.Status.OK) {
+      lane.onSuccess();
+      finish(call, Outcome.OK, response.body());
+      if (lane.hasUnsent()) {
+        advance(lane, env.nanos());
+      }
+      return;
+    }
+    if (response.status() != CallMessage.Status.UNCERTAIN) {
+      call.doubts--;
+    }
+    if (call.link == link && call.tag() == response.tag()) {
+      onFailure(call, link, response);
+    }
+  }
+
+  private void onFailure(Call call, Link link, CallMessage.Response response) {
+    Lane lane = call.lane;
+    switch (response.status()) {
+      case INVALID -> giveUp(call, new String(response.body(), StandardCharsets.UTF_8));
+      case EXPIRED -> onExpired(call, link);
+      case OVERLOADED -> retry(call, "it is overloaded");
+      default -> {
+        lane.doubtsRoute = true;
+        lane.relayChoice++;
+        retry(call, "it has no serving primary");
+      }
+    }
+  }
+
+  private void retry(Call call, String trouble) {
+    Lane lane = call.lane;
+    long now = env.nanos();
+    lane.trouble = trouble;
+    lane.backOff(now, env.random());
+    lane.hold(call);
+    if (lane.doubtsRoute && now >= lane.nextLocateNanos) {
+      navigator.seek(lane, now);
+    }
+  }
+
+  /** A write that is known never to have been applied can safely take a later time of issue. */
+  private void onExpired(Call call, Link link) {
+    if (call.explicit || call.doubts > 0 || call.reissues == MAX_REISSUES) {
+      call.doubts += call.explicit ? 1 : 0;
+      giveUp(call, "the request id has expired");
+      return;
+    }
+    env.reached("client reissues an expired id");
+    RequestId old = Objects.requireNonNull(call.id);
+    if (call.reissues++ == 0) {
+      clock.distrust();
+    }
+    call.id = new RequestId(old.client(), old.sequence(), clock.millis(env.nanos()));
+    link.send(new CallMessage.Ping());
+    retry(call, "the request id has expired");
+  }
+
+  /** Returns whether the answer was news. */
+  boolean onLocated(CallMessage.Located answer, boolean fromManager) {
+    boolean news = routes.learn(answer, fromManager);
+    if (news && routes.wantsReload(answer.partition())) {
+      directory.wantPage(RoutePage.pageOf(answer.partition()));
+    }
+    Lane lane = lanes.get(answer.partition());
+    if (lane != null && news) {
+      lane.doubtsRoute = false;
+      lane.nextLocateNanos = 0;
+      advance(lane, env.nanos());
+    } else if (lane != null && answer.route() == null && !fromManager) {
+      lane.cluelessReplicas++;
+    }
+    return news;
+  }
+
+  @Override
+  public void onLost(Link link, boolean undelivered, String reason) {
+    if (link.openCalls == 0) {
+      return;
+    }
+    List<Lane> affected = lanes.values().stream().filter(lane -> lane.target == link).toList();
+    for (Lane lane : affected) {
+      lane.recall(undelivered);
+      lane.trouble = reason;
+      lane.doubtsRoute = true;
+    }
+    long now = env.nanos();
+    affected.forEach(lane -> navigator.seek(lane, now));
+  }
+
+  private void giveUp(Call call, String reason) {
+    finish(call, call.outcomeWithoutAnswer(), reason.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private void finish(Call call, Outcome outcome, byte[] body) {
+    calls.remove(call.serial);
+    openBytes -= call.command.length;
+    call.lane.remove(call);
+    if (call.lane.isEmpty()) {
+      lanes.remove(call.lane.partition);
+    }
+    call.callback.onDone(outcome, body);
+  }
+
+  void close() {
+    closed = true;
+    links.close();
+    while (!lanes.isEmpty()) {
+      giveUp(lanes.values().iterator().next().oldest(), "the client was closed");
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.understudy.client;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Switchboard;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A client's links to nodes, of which there is a limited number. */
+final class Links {
+  final Environment env;
+  final Link.Listener listener;
+
+  /** The time of the latest call or tick, which saves reading the clock for each answer. */
+  long recentNanos;
+
+  private final Switchboard switchboard;
+  private final Routes routes;
+  private final int limit;
+  private final Map<Integer, Link> leastRecentFirst = new LinkedHashMap<>(16, 0.75f, true);
+
+  Links(
+      Environment env, Switchboard switchboard, Routes routes, int limit, Link.Listener listener) {
+    this.env = env;
+    this.switchboard = switchboard;
+    this.routes = routes;
+    this.limit = limit;
+    this.listener = listener;
+  }
+
+  /** The link to a node, or null if there is no such node or every allowed link is busy. */
+  @Nullable Link to(int node) {
+    Link link = leastRecentFirst.get(node);
+    if (link == null && node != NodeIds.NONE && (leastRecentFirst.size() < limit || evict())) {
+      link = new Link(this, node);
+      leastRecentFirst.put(node, link);
+    }
+    return link;
+  }
+
+  private boolean evict() {
+    for (Iterator<Link> links = leastRecentFirst.values().iterator(); links.hasNext(); ) {
+      Link link = links.next();
+      if (link.openCalls == 0) {
+        link.close();
+        links.remove();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Null if the node's address is not known. */
+  @Nullable Channel<CallMessage> dial(Link link) {
+    Address address = routes.address(link.node);
+    return address == null
+        ? null
+        : switchboard.connect(address, Hello.Purpose.CALLS, CallMessage.CODEC, link);
+  }
+
+  void close() {
+    leastRecentFirst.values().forEach(Link::close);
+  }
+}

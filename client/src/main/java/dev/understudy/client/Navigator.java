@@ -1,0 +1,106 @@
+package dev.understudy.client;
+
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Route;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decides where a lane's calls go, and whom to ask when that is in doubt. */
+final class Navigator {
+  /** Long enough that a failover, which makes relaying pointless, has usually come first. */
+  private static final long RELAY_AFTER_NANOS = 1_000_000_000;
+
+  /** A replica holds a question for a second, so this leaves no gap. */
+  private static final long LOCATE_EVERY_NANOS = 900_000_000;
+
+  private static final long LOOKUP_EVERY_NANOS = 250_000_000;
+
+  /** Replicas can be reachable and still know nothing new, if they are cut off from the rest. */
+  private static final long LOOKUP_ANYWAY_NANOS = 2_000_000_000;
+
+  private final Routes routes;
+  private final Links links;
+  private final Directory directory;
+
+  Navigator(Routes routes, Links links, Directory directory) {
+    this.routes = routes;
+    this.links = links;
+    this.directory = directory;
+  }
+
+  /**
+   * Chooses the lane's target, and takes back the calls that wait elsewhere. Returns the target if
+   * it takes calls now.
+   */
+  @Nullable Link aim(Lane lane, long now) {
+    Link primary = links.to(routes.primary(lane.partition));
+    long unreachable = primary == null ? 0 : primary.unreachableNanos(now);
+    Link chosen = primary;
+    if (primary == null || !primary.connect(now) || unreachable > 0) {
+      lane.doubtsRoute = true;
+    }
+    if (unreachable >= RELAY_AFTER_NANOS) {
+      chosen = relay(lane, now);
+      // Looking at the backups may have evicted the primary's link.
+      chosen = chosen == null ? links.to(routes.primary(lane.partition)) : chosen;
+    }
+    if (chosen != lane.target) {
+      lane.recall(false);
+      lane.resume();
+      lane.target = chosen;
+    }
+    lane.relayed = chosen != null && chosen.node != routes.primary(lane.partition);
+    return chosen != null && chosen.takesCalls(now) ? chosen : null;
+  }
+
+  private @Nullable Link relay(Lane lane, long now) {
+    List<Integer> backups = Objects.requireNonNull(routes.route(lane.partition)).backups();
+    for (int i = 0; i < backups.size(); i++) {
+      Link link = links.to(backups.get(Math.floorMod(lane.relayChoice + i, backups.size())));
+      if (link != null && link.takesCalls(now) && link.unreachableNanos(now) == 0) {
+        return link;
+      }
+    }
+    return null;
+  }
+
+  /** Asks the partition's replicas, or failing them a manager, as far as that is due. */
+  void seek(Lane lane, long now) {
+    Route route = routes.route(lane.partition);
+    int helpers = route == null ? 0 : askReplicas(lane, route, now) - lane.cluelessReplicas;
+    long waited = now - lane.oldest().startedNanos;
+    long sinceLookup = lane.lastLookupNanos == 0 ? Long.MAX_VALUE : now - lane.lastLookupNanos;
+    boolean due =
+        helpers <= 0
+            ? sinceLookup >= Math.min(LOOKUP_ANYWAY_NANOS, LOOKUP_EVERY_NANOS + waited / 8)
+            : Math.min(waited, sinceLookup) >= LOOKUP_ANYWAY_NANOS;
+    if (due) {
+      lane.lastLookupNanos = now;
+      directory.wantRoute(lane.partition);
+    }
+  }
+
+  /** Returns how many of them seem able to answer. */
+  private int askReplicas(Lane lane, Route route, long now) {
+    Link primary = links.to(route.primary());
+    if (primary != null) {
+      primary.probe(now);
+    }
+    boolean due = now >= lane.nextLocateNanos;
+    int reachable = 0;
+    for (int backup : route.backups()) {
+      Link link = links.to(backup);
+      if (link != null && link.connect(now)) {
+        if (due) {
+          link.send(new CallMessage.Locate(lane.partition, route.version()));
+          lane.nextLocateNanos = now + LOCATE_EVERY_NANOS;
+          lane.cluelessReplicas = 0;
+        }
+        link.probe(now);
+        reachable += link.unreachableNanos(now) == 0 ? 1 : 0;
+      }
+    }
+    return reachable;
+  }
+}
