@@ -1,0 +1,84 @@
+package dev.understudy.gateway;
+
+import dev.understudy.client.RequestId;
+import dev.understudy.remote.Cluster;
+import dev.understudy.service.Schema;
+import dev.understudy.service.Shape;
+import dev.understudy.service.Signature;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Turns commands such as {@code INBOX.APPEND alice hi} into calls to the hosted service. */
+final class Catalog {
+  private static final long REFRESH_EVERY_NANOS = 1_000_000_000;
+
+  /** A call that is ready to be made. */
+  record Invocation(Signature method, String key, byte[] command, @Nullable RequestId id) {}
+
+  private final Cluster cluster;
+  private final Map<String, Signature> methods = new LinkedHashMap<>();
+  private long nextRefreshNanos;
+
+  Catalog(Cluster cluster) {
+    this.cluster = cluster;
+    load();
+  }
+
+  private void load() {
+    Schema schema = cluster.schema();
+    for (Signature method : schema.methods()) {
+      methods.put((schema.name() + "." + method.name()).toUpperCase(Locale.ROOT), method);
+    }
+  }
+
+  /** A line for each method. */
+  List<String> help() {
+    List<String> lines = new ArrayList<>();
+    methods.forEach((name, method) -> lines.add(name + ": " + method));
+    return lines;
+  }
+
+  /** Throws {@link IllegalArgumentException} if the command is not a valid call. */
+  Invocation parse(String name, Command command) {
+    try {
+      return parseAsKnown(name, command);
+    } catch (IllegalArgumentException bad) {
+      // The command may belong to a version of the service that has been rolled out meanwhile.
+      long now = cluster.environment().nanos();
+      if (now >= nextRefreshNanos) {
+        nextRefreshNanos = now + REFRESH_EVERY_NANOS;
+        cluster.refreshSchema();
+      }
+      load();
+      return parseAsKnown(name, command);
+    }
+  }
+
+  private Invocation parseAsKnown(String name, Command command) {
+    Signature method = methods.get(name);
+    if (method == null) {
+      throw new IllegalArgumentException(
+          "unknown command '%.60s'; the service has %s"
+              .formatted(name, String.join(", ", methods.keySet())));
+    }
+    int count = command.size() - 1;
+    RequestId id = null;
+    if (count - 2 >= method.requiredArguments() && command.keyword(count - 1).equals("ID")) {
+      id = RequestId.parse(command.text(count));
+      count -= 2;
+    }
+    method.checkCount(count);
+    List<@Nullable Object> arguments = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      boolean raw = method.parameters().get(i).shape().required().kind() == Shape.Kind.BYTES;
+      arguments.add(
+          raw ? command.words().get(i + 1) : method.plainArgument(i, command.text(i + 1)));
+    }
+    byte[] encoded = method.encodePlain(arguments);
+    return new Invocation(method, method.key(encoded), encoded, id);
+  }
+}

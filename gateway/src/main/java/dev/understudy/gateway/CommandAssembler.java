@@ -1,0 +1,118 @@
+package dev.understudy.gateway;
+
+import dev.understudy.protocol.Write;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.redis.ArrayHeaderRedisMessage;
+import io.netty.handler.codec.redis.BulkStringHeaderRedisMessage;
+import io.netty.handler.codec.redis.BulkStringRedisContent;
+import io.netty.handler.codec.redis.FullBulkStringRedisMessage;
+import io.netty.handler.codec.redis.InlineCommandRedisMessage;
+import io.netty.handler.codec.redis.LastBulkStringRedisContent;
+import io.netty.handler.codec.redis.RedisMessage;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Gathers the decoder's pieces into commands. Netty's aggregators would take 512 MB for a word;
+ * this refuses a command at the header that shows it to be too large.
+ */
+final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
+  /** A method has at most 255 parameters, and its name and an id make three more words. */
+  static final int MAX_WORDS = 258;
+
+  private static final int OVERHEAD_BYTES = 64;
+
+  private final Budget budget;
+  private List<byte[]> words = new ArrayList<>();
+  private int wordsLeft;
+  private int filled;
+  private int bytes;
+  private boolean broken;
+
+  CommandAssembler(Budget budget) {
+    this.budget = budget;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, RedisMessage piece) {
+    if (broken) {
+      return;
+    }
+    // Until the piece has been taken: after a bad one, the rest of the stream means nothing.
+    broken = true;
+    if (wordsLeft == 0) {
+      begin(context, piece);
+    } else if (piece instanceof BulkStringHeaderRedisMessage header) {
+      addWord(header.bulkStringLength());
+    } else if (piece instanceof BulkStringRedisContent content) {
+      int length = content.content().readableBytes();
+      if (piece instanceof FullBulkStringRedisMessage full) {
+        addWord(full.isNull() ? -1 : length);
+      }
+      content.content().readBytes(words.get(words.size() - 1), filled, length);
+      filled += length;
+      if (piece instanceof LastBulkStringRedisContent && --wordsLeft == 0) {
+        emit(context);
+      }
+    } else {
+      throw new DecoderException("a command must be an array of bulk strings");
+    }
+    broken = false;
+  }
+
+  private void begin(ChannelHandlerContext context, RedisMessage piece) {
+    if (piece instanceof ArrayHeaderRedisMessage header) {
+      wordsLeft = checkCount(Math.max(0, header.length()));
+    } else if (piece instanceof InlineCommandRedisMessage line) {
+      List<byte[]> typed = InlineWords.split(line.content());
+      checkCount(typed.size());
+      for (byte[] word : typed) {
+        System.arraycopy(word, 0, addWord(word.length), 0, word.length);
+      }
+      if (!words.isEmpty()) {
+        emit(context);
+      }
+    } else {
+      throw new DecoderException("a command must be an array of bulk strings");
+    }
+  }
+
+  private static int checkCount(long count) {
+    if (count > MAX_WORDS) {
+      throw new DecoderException("a command may have at most " + MAX_WORDS + " words");
+    }
+    return (int) count;
+  }
+
+  private byte[] addWord(int length) {
+    if (length < 0) {
+      throw new DecoderException("a command may not hold a null");
+    } else if ((long) bytes + length > Write.MAX_COMMAND_BYTES) {
+      throw new DecoderException(
+          "a command may take at most " + Write.MAX_COMMAND_BYTES + " bytes");
+    } else if (!budget.take(length + OVERHEAD_BYTES)) {
+      throw new DecoderException("the gateway holds too many bytes of commands");
+    }
+    bytes += length + OVERHEAD_BYTES;
+    filled = 0;
+    byte[] word = new byte[length];
+    words.add(word);
+    return word;
+  }
+
+  private void emit(ChannelHandlerContext context) {
+    Command command = new Command(words, bytes);
+    words = new ArrayList<>();
+    bytes = 0;
+    context.fireChannelRead(command);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    budget.giveBack(bytes);
+    bytes = 0;
+    context.fireChannelInactive();
+  }
+}

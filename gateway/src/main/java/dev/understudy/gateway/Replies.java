@@ -1,0 +1,78 @@
+package dev.understudy.gateway;
+
+import dev.understudy.service.Shape;
+import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes replies. Netty's encoder knows only RESP2, and newer clients ask for RESP3, which differs
+ * here in its null and its maps.
+ */
+final class Replies {
+  /** A reply of one word, such as OK. */
+  record Status(String word) {}
+
+  /** An error, whose code is its first word. */
+  record Failure(String code, String text) {
+    static Failure usage(@Nullable String text) {
+      return new Failure("ERR", String.valueOf(text));
+    }
+  }
+
+  /** A service's result as a plain value, with the shape that tells bytes from text. */
+  record Result(Shape shape, @Nullable Object value) {}
+
+  static final Status OK = new Status("OK");
+
+  private Replies() {}
+
+  /** Writes one of the records above, a plain value or bytes. */
+  static void write(@Nullable Object reply, boolean resp3, ByteBuf out) {
+    if (reply == null) {
+      line(resp3 ? '_' : '$', resp3 ? "" : "-1", out);
+    } else if (reply instanceof Result result) {
+      write(withBytes(result.shape(), result.value()), resp3, out);
+    } else if (reply instanceof Long number) {
+      line(':', number.toString(), out);
+    } else if (reply instanceof Boolean truth) {
+      line(':', truth ? "1" : "0", out);
+    } else if (reply instanceof Status status) {
+      line('+', status.word(), out);
+    } else if (reply instanceof Failure failure) {
+      line('-', failure.code() + " " + failure.text().replaceAll("[\r\n]", " "), out);
+    } else if (reply instanceof List<?> items) {
+      line('*', Integer.toString(items.size()), out);
+      items.forEach(item -> write(item, resp3, out));
+    } else if (reply instanceof Map<?, ?> fields) {
+      line(resp3 ? '%' : '*', Integer.toString(fields.size() * (resp3 ? 1 : 2)), out);
+      fields.forEach(
+          (name, value) -> {
+            write(name, resp3, out);
+            write(value, resp3, out);
+          });
+    } else {
+      byte[] bytes =
+          reply instanceof byte[] raw ? raw : reply.toString().getBytes(StandardCharsets.UTF_8);
+      line('$', Integer.toString(bytes.length), out);
+      out.writeBytes(bytes).writeByte('\r').writeByte('\n');
+    }
+  }
+
+  /** The protocol carries bytes as they are, so a result that is only bytes needs no Base64. */
+  private static @Nullable Object withBytes(Shape shape, @Nullable Object value) {
+    return switch (shape.required().kind()) {
+      case VOID -> OK;
+      case BYTES -> value == null ? null : Base64.getDecoder().decode((String) value);
+      default -> value;
+    };
+  }
+
+  private static void line(char type, String text, ByteBuf out) {
+    out.writeByte(type).writeCharSequence(text, StandardCharsets.UTF_8);
+    out.writeByte('\r').writeByte('\n');
+  }
+}

@@ -1,0 +1,219 @@
+package dev.understudy.remote;
+
+import dev.understudy.client.Client;
+import dev.understudy.client.ClientSettings;
+import dev.understudy.client.Outcome;
+import dev.understudy.client.RequestId;
+import dev.understudy.env.Address;
+import dev.understudy.runtime.RealEnvironment;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.runtime.Security;
+import dev.understudy.service.Schema;
+import dev.understudy.service.Signature;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a running cluster, for any number of threads. It has one thread of its own, on
+ * which futures complete: code that is chained to them must not block.
+ */
+public final class Cluster implements AutoCloseable {
+  private static final long CONNECT_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** Answers must get their turn on the loop however fast calls come. */
+  private static final int CALLS_PER_TURN = 1024;
+
+  private final ClientSettings settings;
+  private final RealEnvironment env;
+  private final Client client;
+  private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
+  private final CompletableFuture<String> stopped = new CompletableFuture<>();
+  private final Queue<Submission<?>> submitted = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger waiting = new AtomicInteger();
+  private byte[] schemaBytes = new byte[0];
+  private @Nullable Schema schema;
+
+  /**
+   * Connects without TLS, and with the default settings.
+   *
+   * @param managers {@code HOST:PORT,HOST:PORT,...}
+   */
+  public static Cluster connect(String managers) {
+    return connect(Address.parseAll(managers), Security.LOOPBACK, ClientSettings.DEFAULTS);
+  }
+
+  /**
+   * Connects, and waits up to 15 seconds, or a call's time-out if that is less, for a manager.
+   *
+   * @throws CallFailedException if none answers
+   */
+  public static Cluster connect(
+      List<Address> managers, Security security, ClientSettings settings) {
+    if (managers.isEmpty()) {
+      throw new IllegalArgumentException("a client needs the address of at least one manager");
+    }
+    Cluster cluster = new Cluster(managers, security, settings);
+    long patience = Math.min(CONNECT_NANOS, settings.timeoutNanos());
+    if (!cluster.ready.completeOnTimeout(false, patience, TimeUnit.NANOSECONDS).join()) {
+      String why = cluster.onLoop(cluster.client::whyNotReady);
+      cluster.close();
+      throw new CallFailedException(Outcome.REFUSED, "cannot reach the cluster: " + why);
+    }
+    return cluster;
+  }
+
+  private Cluster(List<Address> managers, Security security, ClientSettings settings) {
+    this.settings = settings;
+    env = RealEnvironment.start(RuntimeOptions.client("client", security, this::onFatal));
+    client =
+        env.call(() -> Client.start(env, managers, settings, () -> ready.complete(true))).join();
+  }
+
+  /**
+   * The typed client of the hosted service.
+   *
+   * @throws IllegalArgumentException if the cluster hosts another service, or an incompatible
+   *     version of it
+   */
+  public <S> Remote<S> service(Class<S> type) {
+    return new Remote<>(this, type);
+  }
+
+  /** What every node can run, as last heard. */
+  public Schema schema() {
+    return onLoop(this::decodedSchema);
+  }
+
+  private Schema decodedSchema() {
+    if (schema == null || !Arrays.equals(schemaBytes, client.schema())) {
+      schemaBytes = client.schema();
+      schema = Schema.decode(schemaBytes);
+    }
+    return schema;
+  }
+
+  /** Asks for the schema again, without waiting for it. */
+  public void refreshSchema() {
+    env.execute(client::refreshSchema);
+  }
+
+  /** An id that can be written down, and retried from any process until it expires. */
+  public RequestId newId() {
+    return onLoop(client::newId);
+  }
+
+  /**
+   * Calls a method of {@link #schema} with an encoded command. The future gives the encoded result,
+   * or fails with {@link CallFailedException}.
+   *
+   * @param id for a write that may be retried by other means; a read ignores it
+   */
+  public CompletableFuture<byte[]> call(Signature method, byte[] command, @Nullable RequestId id) {
+    return submit(method.write(), id, method.key(command), command, Function.identity());
+  }
+
+  /** The client's loop, for servers that share its thread. */
+  public RealEnvironment environment() {
+    return env;
+  }
+
+  /** Completes, with the reason, once the client has been closed or has failed. */
+  public CompletableFuture<String> stopped() {
+    return stopped.copy();
+  }
+
+  <R> CompletableFuture<R> submit(
+      boolean write,
+      @Nullable RequestId id,
+      String key,
+      byte[] command,
+      Function<byte[], R> decoder) {
+    Submission<R> call =
+        new Submission<>(write, id, key, command, decoder, new CompletableFuture<>());
+    if (env.inLoop() && !stopped.isDone()) {
+      call.startOn(client);
+    } else if (waiting.get() >= settings.maxOpenCalls()) {
+      call.refuse("the client has too many open calls");
+    } else {
+      submitted.add(call);
+      if (waiting.getAndIncrement() == 0) {
+        env.execute(this::startSubmitted);
+      }
+      if (stopped.isDone()) {
+        refuseSubmitted();
+      }
+    }
+    return call.future();
+  }
+
+  private void startSubmitted() {
+    int count = Math.min(waiting.get(), CALLS_PER_TURN);
+    for (int i = 0; i < count; i++) {
+      Submission<?> call = submitted.poll();
+      if (call != null) {
+        call.startOn(client);
+      }
+    }
+    if (waiting.addAndGet(-count) > 0) {
+      env.schedule(0, this::startSubmitted);
+    }
+  }
+
+  private void refuseSubmitted() {
+    for (Submission<?> call = submitted.poll(); call != null; call = submitted.poll()) {
+      call.refuse(stopped.join());
+    }
+  }
+
+  void checkMayBlock() {
+    if (env.inLoop()) {
+      throw new IllegalStateException(
+          "a blocking call on the client's own thread would never end: use an asynchronous call,"
+              + " or chain with an Async method such as thenApplyAsync");
+    }
+  }
+
+  private <T> T onLoop(Supplier<T> task) {
+    if (env.inLoop()) {
+      return task.get();
+    }
+    CompletableFuture<T> result = env.call(task);
+    CompletableFuture.anyOf(result, stopped).join();
+    if (!result.isDone()) {
+      throw new CallFailedException(Outcome.REFUSED, stopped.join());
+    }
+    return result.join();
+  }
+
+  private void onFatal(Throwable failure) {
+    ready.complete(false);
+    stop("the client failed: " + failure);
+  }
+
+  private boolean stop(String reason) {
+    try {
+      client.close();
+    } finally {
+      stopped.complete(reason);
+      refuseSubmitted();
+    }
+    return true;
+  }
+
+  /** Ends the open calls with {@link CallFailedException}, and stops the thread. */
+  @Override
+  public void close() {
+    checkMayBlock();
+    CompletableFuture.anyOf(env.call(() -> stop("the client is closed")), stopped).join();
+    env.close();
+  }
+}

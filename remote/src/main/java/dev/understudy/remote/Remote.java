@@ -1,0 +1,189 @@
+package dev.understudy.remote;
+
+import dev.understudy.client.Outcome;
+import dev.understudy.client.RequestId;
+import dev.understudy.service.Contract;
+import dev.understudy.service.Schema;
+import dev.understudy.service.Signature;
+import dev.understudy.service.TypedMethod;
+import java.lang.reflect.Array;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The typed client of a service, for any number of threads.
+ *
+ * <pre>{@code
+ * Remote<Inbox> inbox = cluster.service(Inbox.class);
+ * long id = inbox.blocking().append("alice", "hi");
+ * CompletableFuture<Integer> unread = inbox.async(each -> each.unread("alice"));
+ * }</pre>
+ *
+ * <p>A call fails with {@link ServiceException} if the method threw, and with {@link
+ * CallFailedException} if no answer came. Calls that are open together may take effect in any
+ * order.
+ */
+public final class Remote<S> {
+  private final Cluster cluster;
+  private final Class<S> type;
+  private final Map<Method, Stub> stubs = new HashMap<>();
+  private final S blocking;
+
+  /** A method, and the value that stands for its result while a call is recorded. */
+  private record Stub(
+      TypedMethod method,
+      Function<byte[], @Nullable Object> decoder,
+      @Nullable Object placeholder) {}
+
+  Remote(Cluster cluster, Class<S> type) {
+    this.cluster = cluster;
+    this.type = type;
+    Contract contract = Contract.of(type);
+    Schema hosted = cluster.schema();
+    if (!hosted.name().equals(type.getSimpleName())) {
+      throw new IllegalArgumentException(
+          "the cluster hosts " + hosted.name() + ", not " + type.getSimpleName());
+    }
+    for (TypedMethod method : contract.methods()) {
+      Signature theirs = hosted.counterpart(method.signature());
+      if (theirs != null && theirs.common(method.signature()) == null) {
+        throw new IllegalArgumentException(
+            "the cluster has '%s', which is incompatible with '%s'"
+                .formatted(theirs, method.signature()));
+      }
+      Class<?> result = method.javaMethod().getReturnType();
+      Object zero = result == void.class ? null : Array.get(Array.newInstance(result, 1), 0);
+      stubs.put(method.javaMethod(), new Stub(method, method::decode, zero));
+    }
+    blocking = proxy(new Blocking(null));
+  }
+
+  /** The service, with methods that wait for their answer. */
+  public S blocking() {
+    return blocking;
+  }
+
+  /** The service, for making one write under that id, or for retrying it. */
+  public S blocking(RequestId id) {
+    return proxy(new Blocking(id));
+  }
+
+  /**
+   * Starts a call.
+   *
+   * @param call calls one method of the service, and returns its result untouched
+   */
+  public <R> CompletableFuture<R> async(Function<S, R> call) {
+    return async(null, call);
+  }
+
+  /** Starts a write under that id, or a retry of it. */
+  @SuppressWarnings("unchecked")
+  public <R> CompletableFuture<R> async(@Nullable RequestId id, Function<S, R> call) {
+    Recorder recorder = new Recorder();
+    Object returned = call.apply(proxy(recorder));
+    if (!Objects.equals(returned, recorder.stub().placeholder())) {
+      throw misuse();
+    }
+    return (CompletableFuture<R>) start(recorder.stub(), id, recorder.arguments);
+  }
+
+  /** Starts a call to a method whose result is void, or of no interest. */
+  public CompletableFuture<?> asyncVoid(Consumer<S> call) {
+    return asyncVoid(null, call);
+  }
+
+  /** Starts such a write under that id, or a retry of it. */
+  public CompletableFuture<?> asyncVoid(@Nullable RequestId id, Consumer<S> call) {
+    Recorder recorder = new Recorder();
+    call.accept(proxy(recorder));
+    return start(recorder.stub(), id, recorder.arguments);
+  }
+
+  private CompletableFuture<?> start(Stub stub, @Nullable RequestId id, Object[] arguments) {
+    TypedMethod method = stub.method();
+    byte[] command = method.encode(arguments);
+    return cluster.submit(
+        method.signature().write(), id, method.key(arguments), command, stub.decoder());
+  }
+
+  private S proxy(InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  private static IllegalArgumentException misuse() {
+    return new IllegalArgumentException(
+        "the function must call exactly one method of the service, and return its result untouched");
+  }
+
+  private final class Recorder implements InvocationHandler {
+    private @Nullable Stub stub;
+    private Object[] arguments = {};
+
+    @Override
+    public @Nullable Object invoke(Object proxy, Method method, Object[] given) {
+      if (stub != null) {
+        throw misuse();
+      }
+      stub = stubs.get(method);
+      arguments = given;
+      return stub().placeholder();
+    }
+
+    Stub stub() {
+      if (stub == null) {
+        throw misuse();
+      }
+      return stub;
+    }
+  }
+
+  private final class Blocking implements InvocationHandler {
+    private final @Nullable RequestId id;
+
+    Blocking(@Nullable RequestId id) {
+      this.id = id;
+    }
+
+    @Override
+    public @Nullable Object invoke(Object proxy, Method method, Object[] arguments)
+        throws Throwable {
+      Stub stub = stubs.get(method);
+      if (stub == null) {
+        return invokeLocally(proxy, method, arguments);
+      }
+      cluster.checkMayBlock();
+      try {
+        return start(stub, id, arguments).get();
+      } catch (ExecutionException failed) {
+        // The loop's stack would tell the caller nothing.
+        throw Objects.requireNonNull(failed.getCause()).fillInStackTrace();
+      } catch (InterruptedException interrupted) {
+        Thread.currentThread().interrupt();
+        Outcome outcome = stub.method().signature().write() ? Outcome.UNKNOWN : Outcome.REFUSED;
+        throw new CallFailedException(outcome, "the wait was interrupted");
+      }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A proxy has no state to compare.
+    private Object invokeLocally(Object proxy, Method method, Object[] arguments) throws Throwable {
+      if (method.isDefault()) {
+        return InvocationHandler.invokeDefault(proxy, method, arguments);
+      }
+      return switch (method.getName()) {
+        case "equals" -> proxy == arguments[0];
+        case "hashCode" -> System.identityHashCode(proxy);
+        default -> "remote " + type.getName();
+      };
+    }
+  }
+}
