@@ -1,9 +1,8 @@
 package dev.understudy.raft;
 
 /** One entry of the managers' log. */
-@SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
 record LogEntry(long term, Kind kind, byte[] bytes) {
-  private static final int OVERHEAD_BYTES = 64;
+  private static final long OVERHEAD_BYTES = 64;
 
   enum Kind {
     /** A leader's first entry. It voids the parts of any command left unfinished before it. */

@@ -17,7 +17,6 @@ record SnapshotBlock(Snapshot snapshot, List<Piece> pieces, boolean last) {
   private static final int MAX_FRAME_BYTES = Limits.MAX_PIECE_BYTES + (8 << 10);
 
   /** All or part of one of the state's chunks. */
-  @SuppressWarnings("ArrayRecordComponent") // Pieces are never compared.
   record Piece(byte[] bytes, boolean endsChunk) {}
 
   /** Reads the block at a position, or gives null if it is damaged or unreadable. */
