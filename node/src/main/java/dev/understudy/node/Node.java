@@ -1,0 +1,226 @@
+package dev.understudy.node;
+
+import dev.understudy.env.Environment;
+import dev.understudy.log.NodeLog;
+import dev.understudy.log.SharedLog;
+import dev.understudy.node.calls.Calls;
+import dev.understudy.node.link.NodeClock;
+import dev.understudy.node.link.NodeParts;
+import dev.understudy.node.link.PeerMessage.Health;
+import dev.understudy.node.replica.Replicas;
+import dev.understudy.node.session.Managers;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.service.Service;
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.NodeState;
+import dev.understudy.state.NodeStates;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One loop's node: recovers its disk, registers with the managers, and then runs its replicas. */
+public final class Node {
+  /** A store may stall for a compaction, so it gets longer than the log does. */
+  private static final int STORE_PATIENCE_STALLS = 2;
+
+  private final Environment env;
+  private final NodeOptions options;
+  private final Service service;
+  private final Observer observer;
+  private final long bootNanos;
+  private @Nullable Running running;
+
+  private Node(Environment env, NodeOptions options, Service service, Observer observer) {
+    this.env = env;
+    this.options = options;
+    this.service = service;
+    this.observer = observer;
+    this.bootNanos = env.nanos();
+  }
+
+  /** Starts a node. Without a disk store, state is kept in memory and checkpointed to files. */
+  public static Node start(
+      Environment env,
+      NodeOptions options,
+      Service service,
+      @Nullable DiskStore diskStore,
+      Observer observer) {
+    Node node = new Node(env, options, service, observer);
+    SharedLog.open(
+        env,
+        options.node(),
+        options.log(),
+        observer,
+        log -> {
+          Switchboard switchboard = new Switchboard(env, log.cluster(), log.self());
+          NodeStates.open(
+              env,
+              switchboard,
+              log,
+              service,
+              options.state(),
+              diskStore,
+              observer,
+              state -> node.running = node.new Running(switchboard, log, state));
+        });
+    return node;
+  }
+
+  /** Has the node's roles handed over, and calls back once it can stop without delaying a write. */
+  public void leave(Runnable mayStop) {
+    if (running != null && isRegistered()) {
+      running.parts.managers().leave(mayStop);
+    } else {
+      env.schedule(0, mayStop);
+    }
+  }
+
+  /** Whether the managers have accepted this boot. */
+  public boolean isRegistered() {
+    return running != null && running.replicas != null;
+  }
+
+  public NodeStats stats() {
+    return running == null || running.replicas == null ? NodeStats.NONE : running.replicas.stats();
+  }
+
+  private static Managers pendingSession(Object... arguments) {
+    throw new UnsupportedOperationException("the session with the managers is not written yet");
+  }
+
+  /** The node once its disk is open. */
+  private final class Running implements Managers.Listener, NodeLog.Listener, NodeState.Listener {
+    private final NodeLog log;
+    private final NodeState state;
+    private final NodeParts parts;
+    private final Runnable tick = this::onTick;
+    private byte[] schema = service.schema();
+    private int partitions;
+    private @Nullable Replicas replicas;
+    private @Nullable Calls calls;
+
+    Running(Switchboard switchboard, NodeLog log, NodeState state) {
+      this.log = log;
+      this.state = state;
+      log.listen(this);
+      state.listen(this);
+      Managers managers =
+          pendingSession(
+              env,
+              switchboard,
+              log,
+              state,
+              service.schema(),
+              options.rack(),
+              options.address(),
+              options.managers(),
+              this);
+      parts =
+          new NodeParts(
+              env,
+              options.timing(),
+              new NodeClock(env),
+              switchboard,
+              log,
+              state,
+              managers,
+              observer);
+    }
+
+    @Override
+    public List<Integer> heldPartitions() {
+      Set<Integer> held = new TreeSet<>(log.partitions());
+      held.addAll(state.partitions());
+      return List.copyOf(held);
+    }
+
+    @Override
+    public List<Integer> damagedPartitions() {
+      return log.partitions().stream().filter(each -> log.partition(each).isDamaged()).toList();
+    }
+
+    @Override
+    public void onSchema(byte[] enabledSchema) {
+      schema = enabledSchema;
+      if (calls != null) {
+        calls.setGate(service.gate(schema, partitions));
+      }
+    }
+
+    @Override
+    public void onRegistered(long version, int partitionCount, List<Config> configs) {
+      partitions = partitionCount;
+      parts.clock().onTick(options.timing().tickNanos());
+      replicas = new Replicas(parts, bootNanos, version, this::onRouteChanged);
+      calls = new Calls(parts, replicas, service.gate(schema, partitions));
+      replicas.assign(configs);
+      // Nodes that start together should not all beat together.
+      env.schedule(env.random().nextLong(options.timing().tickNanos()), tick);
+    }
+
+    private void onRouteChanged(int partition) {
+      Objects.requireNonNull(calls).onRouteChanged(partition);
+    }
+
+    @Override
+    public void onConfigs(List<Config> configs) {
+      configs.forEach(Objects.requireNonNull(replicas)::onPushed);
+    }
+
+    @Override
+    public Managers.Vitals vitals() {
+      boolean diskStopped = health() == Health.DISK_STOPPED;
+      return replicas == null
+          ? new Managers.Vitals(diskStopped, List.of(), 0, List.of(), List.of())
+          : replicas.vitals(diskStopped);
+    }
+
+    private void onTick() {
+      env.schedule(options.timing().tickNanos(), tick);
+      parts.clock().onTick(options.timing().tickNanos());
+      Objects.requireNonNull(replicas).onTick(health());
+      Objects.requireNonNull(calls).onTick();
+    }
+
+    /** A wait that began before this node's own pause says nothing about its disk. */
+    private Health health() {
+      long limit = options.timing().diskStallNanos();
+      boolean stopped =
+          log.stalledNanos() > limit || state.stalledNanos() > STORE_PATIENCE_STALLS * limit;
+      if (stopped && !parts.clock().justWoke()) {
+        return Health.DISK_STOPPED;
+      }
+      return state.isSaturated() ? Health.SATURATED : Health.WELL;
+    }
+
+    @Override
+    public void onDurable(int partition) {
+      if (replicas != null) {
+        replicas.onDurable(partition);
+      }
+    }
+
+    @Override
+    public void onCheckpointWanted(int partition) {
+      state.partition(partition).checkpoint();
+    }
+
+    @Override
+    public void onReady(int partition) {
+      if (replicas != null) {
+        replicas.onReady(partition);
+      }
+    }
+
+    @Override
+    public void onDamaged(int partition) {
+      if (replicas != null) {
+        replicas.onDamaged(partition);
+      }
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.understudy.node;
+
+import dev.understudy.env.Address;
+import dev.understudy.log.LogSettings;
+import dev.understudy.state.StateSettings;
+import java.util.List;
+
+/**
+ * How one node runs.
+ *
+ * @param node its id, from {@link NodeIds#of}
+ * @param address where others reach it
+ */
+public record NodeOptions(
+    int node,
+    int rack,
+    Address address,
+    List<Address> managers,
+    Timing timing,
+    LogSettings log,
+    StateSettings state) {}

@@ -1,0 +1,151 @@
+package dev.understudy.node.calls;
+
+import dev.understudy.node.link.NodeParts;
+import dev.understudy.node.replica.Caller;
+import dev.understudy.node.replica.Replicas;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.CallMessage.Request;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Write;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.service.Service;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Takes clients' connections, checks their requests, and passes them to the right replica. */
+public final class Calls {
+  /** A client that does not read its answers is not read from either. */
+  private static final long MAX_BACKLOG_BYTES = 8 << 20;
+
+  private static final int BACKLOG_CHECK_BYTES = 64 << 10;
+  private static final byte[] EMPTY = {};
+
+  private final NodeParts parts;
+  private final Replicas replicas;
+  private final Locator locator;
+  private final Relay relay;
+  private final List<ClientConnection> muted = new ArrayList<>();
+  private Service.Gate gate;
+
+  public Calls(NodeParts parts, Replicas replicas, Service.Gate gate) {
+    this.parts = parts;
+    this.replicas = replicas;
+    this.gate = gate;
+    locator = new Locator(parts.clock(), replicas);
+    relay = new Relay(parts);
+    parts.switchboard().accept(Hello.Purpose.CALLS, CallMessage.CODEC, ClientConnection::new);
+  }
+
+  public void setGate(Service.Gate newGate) {
+    gate = newGate;
+  }
+
+  public void onRouteChanged(int partition) {
+    locator.onRouteChanged(partition);
+  }
+
+  public void onTick() {
+    locator.onTick();
+    relay.onTick();
+    muted.removeIf(ClientConnection::tryUnmute);
+  }
+
+  private void onRequest(Caller caller, Request request) {
+    String objection = objectionTo(request);
+    if (objection != null) {
+      caller.answer(request.tag(), Status.INVALID, objection.getBytes(StandardCharsets.UTF_8));
+    } else if (!replicas.offer(caller, request)) {
+      Config config = replicas.configOf(request.partition());
+      if (config == null || !request.relay() || !relay.pass(caller, request, config.primary())) {
+        caller.redirect(request.tag(), request.partition(), Status.NOT_PRIMARY);
+      }
+    }
+  }
+
+  private @Nullable String objectionTo(Request request) {
+    boolean isWrite = request instanceof CallMessage.WriteRequest;
+    byte[] command =
+        request instanceof CallMessage.WriteRequest write
+            ? write.write().command()
+            : ((CallMessage.ReadRequest) request).command();
+    return command.length > Write.MAX_COMMAND_BYTES
+        ? "a request may have at most " + Write.MAX_COMMAND_BYTES + " bytes"
+        : gate.objection(command, isWrite, request.partition());
+  }
+
+  private final class ClientConnection implements Channel.Handler<CallMessage>, Caller {
+    private @Nullable Channel<CallMessage> channel;
+    private @Nullable Config lastTold;
+    private int uncheckedBytes;
+    private boolean isMuted;
+
+    @Override
+    public void onOpen(Channel<CallMessage> opened, Hello hello) {
+      channel = opened;
+    }
+
+    @Override
+    public void onMessage(Channel<CallMessage> from, CallMessage message) {
+      if (message instanceof Request request) {
+        onRequest(this, request);
+      } else if (message instanceof CallMessage.Locate locate) {
+        locator.locate(locate, this::send);
+      } else if (message instanceof CallMessage.Ping) {
+        send(new CallMessage.Pong(parts.clock().wallMillis()));
+      } else {
+        from.close();
+      }
+    }
+
+    @Override
+    public void onClosed(Channel<CallMessage> closed, Channel.Ending ending, String reason) {}
+
+    @Override
+    public void answer(long tag, Status status, byte[] body) {
+      uncheckedBytes += body.length;
+      send(new CallMessage.Response(tag, status, body));
+    }
+
+    @Override
+    public void redirect(long tag, int partition, Status status) {
+      Config config = replicas.configOf(partition);
+      if (config != null && !config.equals(lastTold)) {
+        lastTold = config;
+        send(locator.located(partition));
+      }
+      answer(tag, status, EMPTY);
+    }
+
+    private void send(CallMessage message) {
+      Channel<CallMessage> to = Objects.requireNonNull(channel);
+      to.send(message);
+      uncheckedBytes += 32;
+      if (uncheckedBytes >= BACKLOG_CHECK_BYTES) {
+        uncheckedBytes = 0;
+        long backlogBytes = to.backlogBytes();
+        if (backlogBytes > 8 * MAX_BACKLOG_BYTES) {
+          // Requests already taken can have large answers. The client will ask again.
+          to.close();
+        } else if (backlogBytes > MAX_BACKLOG_BYTES && !isMuted) {
+          isMuted = true;
+          to.setReading(false);
+          muted.add(this);
+        }
+      }
+    }
+
+    boolean tryUnmute() {
+      Channel<CallMessage> to = Objects.requireNonNull(channel);
+      isMuted = to.backlogBytes() > MAX_BACKLOG_BYTES / 2;
+      if (!isMuted) {
+        to.setReading(true);
+      }
+      return !isMuted;
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.understudy.node.calls;
+
+import dev.understudy.env.Address;
+import dev.understudy.node.link.NodeParts;
+import dev.understudy.node.replica.Caller;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.CallMessage.ReadRequest;
+import dev.understudy.protocol.CallMessage.Request;
+import dev.understudy.protocol.CallMessage.WriteRequest;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Passes requests on for clients that cannot reach a primary, as an ordinary client of it. */
+final class Relay {
+  private static final int MAX_OPEN_REQUESTS = 16_384;
+  private static final long MAX_BACKLOG_BYTES = 8 << 20;
+  private static final long PATIENCE_NANOS = 1_500_000_000L;
+
+  private final NodeParts parts;
+  private final Map<Integer, Hop> byPrimary = new TreeMap<>();
+
+  private record Passed(Caller caller, long tag, int partition) {}
+
+  Relay(NodeParts parts) {
+    this.parts = parts;
+  }
+
+  /** Returns false if there is no other node to pass the request to. */
+  boolean pass(Caller caller, Request request, Member primary) {
+    int node = primary.node();
+    Address address = parts.managers().addressOf(node);
+    if (address == null || node == parts.log().self().node()) {
+      return false;
+    }
+    parts.env().reached("request relayed");
+    byPrimary.computeIfAbsent(node, unused -> new Hop(node, address)).pass(caller, request);
+    return true;
+  }
+
+  void onTick() {
+    if (!byPrimary.isEmpty()) {
+      for (Hop hop : List.copyOf(byPrimary.values())) {
+        if (parts.clock().awakeNanos() - hop.activeAt > PATIENCE_NANOS) {
+          hop.end();
+        }
+      }
+    }
+  }
+
+  private final class Hop implements Channel.Handler<CallMessage> {
+    private final int node;
+    private final Channel<CallMessage> channel;
+    private final Map<Long, Passed> open = new LinkedHashMap<>();
+    private long lastTag;
+    private long activeAt;
+
+    Hop(int node, Address address) {
+      this.node = node;
+      channel = parts.switchboard().connect(address, Hello.Purpose.CALLS, CallMessage.CODEC, this);
+    }
+
+    void pass(Caller caller, Request request) {
+      if (open.size() >= MAX_OPEN_REQUESTS || channel.backlogBytes() > MAX_BACKLOG_BYTES) {
+        caller.refuseForNow(request.tag());
+        return;
+      }
+      if (open.isEmpty()) {
+        activeAt = parts.clock().awakeNanos();
+      }
+      int partition = request.partition();
+      open.put(++lastTag, new Passed(caller, request.tag(), partition));
+      channel.send(
+          request instanceof WriteRequest write
+              ? new WriteRequest(lastTag, partition, false, write.write())
+              : new ReadRequest(lastTag, partition, false, ((ReadRequest) request).command()));
+    }
+
+    @Override
+    public void onMessage(Channel<CallMessage> from, CallMessage message) {
+      if (message instanceof CallMessage.Response response) {
+        activeAt = parts.clock().awakeNanos();
+        Passed passed = open.remove(response.tag());
+        if (passed != null) {
+          passed.caller().answer(passed.tag(), response.status(), response.body());
+        }
+      }
+    }
+
+    @Override
+    public void onClosed(Channel<CallMessage> closed, Channel.Ending ending, String reason) {
+      end();
+    }
+
+    void end() {
+      channel.close();
+      byPrimary.remove(node);
+      for (Passed passed : open.values()) {
+        passed.caller().redirect(passed.tag(), passed.partition(), CallMessage.Status.UNCERTAIN);
+      }
+    }
+  }
+}

@@ -1,0 +1,313 @@
+package dev.understudy.node.link;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.node.Timing;
+import dev.understudy.node.link.PeerMessage.Health;
+import dev.understudy.node.link.PeerMessage.Heartbeat;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** This node's tie to one peer, over one connection at a time, for all partitions they share. */
+public final class Link implements Channel.Handler<PeerMessage> {
+  private static final int ECHO_PATIENCE_SUSPICIONS = 3;
+
+  private final Links links;
+  private final Environment env;
+  private final int peer;
+  private final List<Runnable> beforeHeartbeat = new ArrayList<>();
+  private List<Runnable> afterHeartbeat = new ArrayList<>();
+  private @Nullable Channel<PeerMessage> channel;
+  private Member remote = Member.NOBODY;
+  private Leases leases = new Leases();
+  private Health health = Health.WELL;
+  private int users;
+  private boolean up;
+  private boolean dialled;
+  private boolean refused;
+  private boolean spoke;
+  private boolean heartbeatMayRide;
+  private boolean roundDue;
+  private long heartbeatSentNanos;
+  private long wallOffsetMillis;
+
+  // These are on the awake clock.
+  private long heardAt;
+  private long answeredAt;
+  private long connectedAt;
+  private long dialAt;
+  private long usedAt;
+
+  Link(Links links, int peer) {
+    this.links = links;
+    this.env = links.env;
+    this.peer = peer;
+    heardAt = links.clock.awakeNanos();
+    usedAt = heardAt;
+  }
+
+  public int peer() {
+    return peer;
+  }
+
+  /** The life of the peer at the other end, while the link is up. */
+  public Member remote() {
+    return remote;
+  }
+
+  public boolean isUp() {
+    return up;
+  }
+
+  public boolean isSaturated() {
+    return health == Health.SATURATED;
+  }
+
+  public long backlogBytes() {
+    return channel == null ? 0 : channel.backlogBytes();
+  }
+
+  /** Sends, if the link is up. A heartbeat that is nearly due shares the frame. */
+  public void send(PeerMessage message) {
+    if (up && channel != null) {
+      channel.send(message);
+      if (heartbeatMayRide) {
+        sendHeartbeat(false);
+      }
+    }
+  }
+
+  /** Runs a task once, just before the next heartbeat, so that what it sends costs no frame. */
+  public void withNextHeartbeat(Runnable task) {
+    beforeHeartbeat.add(task);
+  }
+
+  public boolean holdsLease(long nanos, long wallMillis) {
+    return leases.heldAt(nanos, wallMillis);
+  }
+
+  /** Whether the peer has answered a heartbeat that was sent at or after that time. */
+  public boolean answeredSince(long nanos) {
+    return leases.answeredNanos() >= nanos;
+  }
+
+  /** Asks the peer for a prompt grant. */
+  public void requestRound() {
+    if (!roundDue) {
+      roundDue = true;
+      env.atEndOfTurn(
+          () -> {
+            roundDue = false;
+            sendHeartbeat(true);
+          });
+    }
+  }
+
+  /** Runs a task once, when the next heartbeat comes or the link goes down. */
+  public void afterNextHeartbeat(Runnable task) {
+    afterHeartbeat.add(task);
+  }
+
+  /** When every lease granted so far on this connection is surely over. */
+  public long graceEndNanos() {
+    return leases.grantedNanos() + links.timing.graceNanos();
+  }
+
+  /** Counts a partition that needs this link. */
+  public void retain() {
+    if (users++ == 0 && !up) {
+      heardAt = links.clock.awakeNanos();
+      refused = false;
+      if (channel == null) {
+        dial();
+      }
+    }
+  }
+
+  public void release() {
+    users--;
+    usedAt = links.clock.awakeNanos();
+  }
+
+  /** Takes a connection that the peer dialled. When both dial at once, the lower id's wins. */
+  void offer(Channel<PeerMessage> incoming, Hello hello) {
+    boolean crossed =
+        channel != null
+            && dialled
+            && links.clock.awakeNanos() - connectedAt < 2 * links.timing.heartbeatNanos()
+            && (!up || remote.equals(hello.sender()));
+    if (crossed && links.log.self().node() < peer) {
+      incoming.close();
+      return;
+    }
+    disconnect();
+    channel = incoming;
+    dialled = false;
+    connectedAt = links.clock.awakeNanos();
+    onOpen(incoming, hello);
+  }
+
+  @Override
+  public void onOpen(Channel<PeerMessage> opened, Hello hello) {
+    if (hello.sender().node() != peer) {
+      disconnect();
+      return;
+    }
+    remote = hello.sender();
+    up = true;
+    refused = false;
+    health = Health.WELL;
+    answeredAt = links.clock.awakeNanos();
+    links.witness.onGreeting(remote);
+    sendHeartbeat(true);
+    links.listener.onUp(this);
+  }
+
+  @Override
+  public void onMessage(Channel<PeerMessage> from, PeerMessage message) {
+    spoke = true;
+    if (message instanceof Heartbeat beat) {
+      onHeartbeat(beat);
+    } else {
+      links.listener.onMessage(this, (PeerMessage.ToReplica) message);
+    }
+  }
+
+  @Override
+  public void onClosed(Channel<PeerMessage> closed, Channel.Ending ending, String reason) {
+    refused = ending == Channel.Ending.REFUSED;
+    disconnect();
+  }
+
+  /** Keeps the connection alive. Returns false once nothing has needed it for a long time. */
+  boolean onTick(long nowNanos) {
+    Timing timing = links.timing;
+    long awake = links.clock.awakeNanos();
+    if (spoke) {
+      spoke = false;
+      heardAt = awake;
+    }
+    if (users == 0 && awake - usedAt > 8 * timing.suspicionNanos()) {
+      disconnect();
+      return false;
+    }
+    // TCP backs off on a silent connection, so a fresh one finds a healed network sooner.
+    long patience = up ? 2 * timing.suspicionNanos() : timing.suspicionNanos();
+    if (channel != null && awake - Math.max(heardAt, connectedAt) > patience) {
+      refused = false;
+      disconnect();
+    }
+    if (channel == null && users > 0 && awake >= dialAt) {
+      dial();
+    } else if (nowNanos - heartbeatSentNanos >= timing.heartbeatNanos() * 3 / 4) {
+      sendHeartbeat(false);
+    } else {
+      heartbeatMayRide = true;
+    }
+    return true;
+  }
+
+  /** What is wrong with the peer, if anything. */
+  Suspicion.@Nullable Reason complaint() {
+    long awake = links.clock.awakeNanos();
+    long limit = links.timing.suspicionNanos();
+    if (users == 0) {
+      return null;
+    } else if (refused && awake - heardAt >= limit * 3 / 7) {
+      // Waiting costs little, as a successor owes the grace anyway, and it keeps the survivors of
+      // a moment from shrinking their partitions while a whole cluster is being killed.
+      return Suspicion.Reason.DEAD;
+    } else if (awake - heardAt >= limit) {
+      return Suspicion.Reason.SILENT;
+    } else if (up && health == Health.DISK_STOPPED) {
+      return Suspicion.Reason.DISK_STOPPED;
+    } else if (up && awake - answeredAt >= ECHO_PATIENCE_SUSPICIONS * limit) {
+      return Suspicion.Reason.STALLED;
+    }
+    return null;
+  }
+
+  /** Whether {@link #wallOffsetMillis} is recent. */
+  boolean tellsTime() {
+    return up && leases.grantedNanos() != 0;
+  }
+
+  long wallOffsetMillis() {
+    return wallOffsetMillis;
+  }
+
+  private void onHeartbeat(Heartbeat beat) {
+    long now = env.nanos();
+    if (beat.echoNanos() != leases.answeredNanos()) {
+      answeredAt = links.clock.awakeNanos();
+      links.observer.onLease(peer, beat.echoNanos() + beat.leaseNanos());
+    }
+    leases.onHeartbeat(beat, now);
+    health = beat.health();
+    wallOffsetMillis = NodeClock.offsetOf(beat.sentWallMillis(), now);
+    links.witness.onMark(remote, beat.markPosition());
+    if (beat.urgent()) {
+      sendHeartbeat(false);
+    }
+    wakeWaiters();
+  }
+
+  private void sendHeartbeat(boolean urgent) {
+    heartbeatMayRide = false;
+    if (!up || channel == null) {
+      return;
+    }
+    for (int i = 0; i < beforeHeartbeat.size(); i++) {
+      beforeHeartbeat.get(i).run();
+    }
+    beforeHeartbeat.clear();
+    heartbeatSentNanos = env.nanos();
+    channel.send(
+        leases.next(
+            heartbeatSentNanos,
+            env.wallMillis(),
+            links.timing.leaseNanos(),
+            links.log.mark().position(),
+            links.health,
+            urgent));
+  }
+
+  private void wakeWaiters() {
+    if (!afterHeartbeat.isEmpty()) {
+      List<Runnable> waiting = afterHeartbeat;
+      afterHeartbeat = new ArrayList<>();
+      waiting.forEach(Runnable::run);
+    }
+  }
+
+  private void dial() {
+    Address address = links.managers.addressOf(peer);
+    if (address != null) {
+      dialled = true;
+      connectedAt = links.clock.awakeNanos();
+      channel =
+          links.switchboard.connect(address, Hello.Purpose.REPLICATION, PeerMessage.CODEC, this);
+    }
+  }
+
+  private void disconnect() {
+    if (channel != null) {
+      channel.close();
+      channel = null;
+    }
+    dialAt = links.clock.awakeNanos() + env.random().nextLong(2 * links.timing.heartbeatNanos());
+    if (up) {
+      up = false;
+      // Followers read the grace that they owe before the leases are forgotten.
+      links.listener.onDown(this);
+      leases = new Leases();
+      beforeHeartbeat.clear();
+      wakeWaiters();
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package dev.understudy.node.link;
+
+import dev.understudy.env.Environment;
+import dev.understudy.log.NodeLog;
+import dev.understudy.node.Timing;
+import dev.understudy.node.session.Managers;
+import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Switchboard;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** All of a node's links. Its steady work follows their number, not the number of partitions. */
+public final class Links {
+  final Environment env;
+  final Switchboard switchboard;
+  final Timing timing;
+  final NodeClock clock;
+  final NodeLog log;
+  final Managers managers;
+  final Observer observer;
+  final Listener listener;
+  final Witness witness;
+  PeerMessage.Health health = PeerMessage.Health.WELL;
+
+  private final Map<Integer, Link> byPeer = new LinkedHashMap<>();
+  private List<Suspicion> reported = List.of();
+  private long[] wallOffsets = new long[1];
+
+  /** Hears what happens on every link. */
+  public interface Listener {
+    void onUp(Link link);
+
+    /** The connection is gone, with all attachments and leases that it carried. */
+    void onDown(Link link);
+
+    void onMessage(Link link, PeerMessage.ToReplica message);
+  }
+
+  public Links(NodeParts parts, Listener listener) {
+    this.env = parts.env();
+    this.switchboard = parts.switchboard();
+    this.timing = parts.timing();
+    this.clock = parts.clock();
+    this.log = parts.log();
+    this.managers = parts.managers();
+    this.observer = parts.observer();
+    this.listener = listener;
+    this.witness = new Witness(log, managers);
+    switchboard.accept(Hello.Purpose.REPLICATION, PeerMessage.CODEC, Accepted::new);
+  }
+
+  /** The link to a peer. It is dialled while some partition retains it. */
+  public Link to(int peer) {
+    return byPeer.computeIfAbsent(peer, unused -> new Link(this, peer));
+  }
+
+  /** Sends to a peer only if a link to it happens to be up. */
+  public void tell(int peer, PeerMessage message) {
+    Link link = byPeer.get(peer);
+    if (link != null) {
+      link.send(message);
+    }
+  }
+
+  public int size() {
+    return byPeer.size();
+  }
+
+  /** Sends heartbeats, dials, and tells the managers when the complaints change. */
+  public void onTick(PeerMessage.Health ownHealth) {
+    health = ownHealth;
+    long now = env.nanos();
+    if (wallOffsets.length <= byPeer.size()) {
+      wallOffsets = new long[byPeer.size() + 1];
+    }
+    int clocks = 0;
+    List<Suspicion> suspicions = new ArrayList<>();
+    for (Link link : List.copyOf(byPeer.values())) {
+      if (!link.onTick(now)) {
+        byPeer.remove(link.peer());
+      }
+      Suspicion.Reason reason = link.complaint();
+      if (reason != null) {
+        suspicions.add(new Suspicion(link.peer(), reason, witness.markOf(link.peer())));
+      } else if (link.tellsTime()) {
+        wallOffsets[clocks++] = link.wallOffsetMillis();
+      }
+    }
+    clock.agree(wallOffsets, clocks);
+    witness.onTick(now);
+    if (!suspicions.equals(reported)) {
+      reported = suspicions;
+      managers.suspect(suspicions);
+    }
+  }
+
+  /** Hands an accepted connection to the link of the peer that greeted. */
+  private final class Accepted implements Channel.Handler<PeerMessage> {
+    private @Nullable Link link;
+
+    @Override
+    public void onOpen(Channel<PeerMessage> channel, Hello hello) {
+      int peer = hello.sender().node();
+      if (hello.cluster() == 0 || peer < 0 || peer == log.self().node()) {
+        channel.close();
+      } else {
+        link = to(peer);
+        link.offer(channel, hello);
+      }
+    }
+
+    @Override
+    public void onMessage(Channel<PeerMessage> channel, PeerMessage message) {
+      Objects.requireNonNull(link).onMessage(channel, message);
+    }
+
+    @Override
+    public void onClosed(Channel<PeerMessage> channel, Channel.Ending ending, String reason) {
+      Objects.requireNonNull(link).onClosed(channel, ending, reason);
+    }
+  }
+}

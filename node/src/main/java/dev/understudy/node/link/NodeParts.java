@@ -1,0 +1,20 @@
+package dev.understudy.node.link;
+
+import dev.understudy.env.Environment;
+import dev.understudy.log.NodeLog;
+import dev.understudy.node.Timing;
+import dev.understudy.node.session.Managers;
+import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.NodeState;
+
+/** What every part of a running node works with. */
+public record NodeParts(
+    Environment env,
+    Timing timing,
+    NodeClock clock,
+    Switchboard switchboard,
+    NodeLog log,
+    NodeState state,
+    Managers managers,
+    Observer observer) {}

@@ -1,0 +1,157 @@
+package dev.understudy.node.link;
+
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.LogSummary;
+import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.wire.AboutPartition;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.Family;
+import dev.understudy.protocol.wire.Records;
+import java.util.List;
+
+/**
+ * What nodes say to each other. A primary's messages about a partition belong to an attachment,
+ * which {@link Open} starts and which ends with {@link Withdraw} or with the connection. Answers
+ * carry the attachment's ticket.
+ */
+public sealed interface PeerMessage {
+  /**
+   * Asks for a lease, and grants one by echoing the times of the last heartbeat received.
+   *
+   * @param leaseNanos the length of the grant, counted from the echoed time
+   * @param markPosition how far the sender's log is synced
+   * @param urgent whether to answer at once
+   */
+  record Heartbeat(
+      long sentNanos,
+      long sentWallMillis,
+      long echoNanos,
+      long echoWallMillis,
+      long leaseNanos,
+      long markPosition,
+      Health health,
+      boolean urgent)
+      implements PeerMessage {}
+
+  /** What a node says of its own storage. */
+  enum Health {
+    WELL,
+    /** It is behind with applying, so primaries should refuse new writes for a moment. */
+    SATURATED,
+    DISK_STOPPED;
+
+    private static final Health[] ALL = values();
+  }
+
+  /** A message for one replica. */
+  sealed interface ToReplica extends PeerMessage, AboutPartition {}
+
+  /** Passes on a configuration that the receiver may not have heard from the managers. */
+  record Configure(Config config, List<NodeAddress> addresses) implements ToReplica {
+    @Override
+    public int partition() {
+      return config.partition();
+    }
+  }
+
+  /** Fences the receiver with the configuration's term, and asks it to follow. */
+  record Open(Configure news, long ticket) implements ToReplica {
+    @Override
+    public int partition() {
+      return news.partition();
+    }
+  }
+
+  /** Says where the follower's log goes on from. Prepares follow. */
+  record Align(int partition, Alignment how, long index, long term, long primaryLastIndex)
+      implements ToReplica {}
+
+  /** How a follower's log relates to the primary's. */
+  enum Alignment {
+    /** They agree through the index. */
+    CONTINUE,
+    /** The follower starts again from that base, and needs a full copy. */
+    RESET,
+    /** The follower has committed entries that the primary lacks. It keeps them. */
+    CONFLICT
+  }
+
+  record Prepare(int partition, long commitIndex, Entry entry) implements ToReplica {}
+
+  record Commit(int partition, long commitIndex) implements ToReplica {}
+
+  /** Asks a fenced replica with a better log for its entries. */
+  record Fetch(int partition, long fromIndex) implements ToReplica {}
+
+  /** A follower's message to its primary. */
+  sealed interface ToPrimary extends ToReplica {
+    long ticket();
+  }
+
+  /**
+   * From here on the link's grants cover the partition.
+   *
+   * @param graceNanos for how much longer an earlier primary may hold a lease from the sender
+   */
+  record Opened(int partition, long ticket, LogSummary log, long commitIndex, long graceNanos)
+      implements ToPrimary {}
+
+  /**
+   * The follower has synced the primary's log through an index.
+   *
+   * @param fit whether it also has the state, so that it could be a member
+   */
+  record Ack(int partition, long ticket, long index, boolean fit) implements ToPrimary {}
+
+  /** No entries means that the sender no longer has them. */
+  record Fetched(int partition, long ticket, List<Entry> entries) implements ToPrimary {}
+
+  /** The sender does not follow. Grants after this on the link do not cover the partition. */
+  record Withdraw(int partition, long ticket) implements ToPrimary {}
+
+  Codec<PeerMessage> CODEC =
+      new Family<PeerMessage>()
+          .with(
+              Prepare.class,
+              (m, out) -> m.entry.encode(out.putVar(m.partition).putVar(m.commitIndex)),
+              in -> new Prepare(in.getVarInt(), in.getVar(), Entry.decode(in)))
+          .with(
+              Ack.class,
+              (m, out) ->
+                  out.putVar(m.partition).putVar(m.ticket).putVar(m.index).putBoolean(m.fit),
+              in -> new Ack(in.getVarInt(), in.getVar(), in.getVar(), in.getBoolean()))
+          .with(
+              Commit.class,
+              (m, out) -> out.putVar(m.partition).putVar(m.commitIndex),
+              in -> new Commit(in.getVarInt(), in.getVar()))
+          .with(Heartbeat.class, PeerMessage::encodeHeartbeat, PeerMessage::decodeHeartbeat)
+          .with(Configure.class)
+          .with(Open.class)
+          .with(Opened.class)
+          .with(Align.class)
+          .with(Fetch.class)
+          .with(Fetched.class)
+          .with(Withdraw.class);
+
+  private static void encodeHeartbeat(Heartbeat beat, Encoder out) {
+    out.putLong(beat.sentNanos).putLong(beat.sentWallMillis);
+    out.putLong(beat.echoNanos).putLong(beat.echoWallMillis);
+    out.putVar(beat.leaseNanos).putVar(beat.markPosition);
+    out.putByte(beat.health.ordinal()).putBoolean(beat.urgent);
+  }
+
+  private static Heartbeat decodeHeartbeat(Decoder in) {
+    return new Heartbeat(
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.getVar(),
+        in.getVar(),
+        Records.choose(Health.ALL, in.getByte()),
+        in.getBoolean());
+  }
+}

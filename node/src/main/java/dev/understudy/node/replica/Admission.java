@@ -1,0 +1,43 @@
+package dev.understudy.node.replica;
+
+/** Bounds the requests that a node holds, so that overload gets refusals and not a full heap. */
+final class Admission {
+  private static final long NODE_BYTES = 16 << 20;
+  private static final long PARTITION_BYTES = 6 << 20;
+
+  /** Stuck partitions may use up the node's share, so each other one keeps this much. */
+  private static final long RESERVED_BYTES = 16 << 10;
+
+  /** What holding a request costs beyond its command. */
+  private static final int OVERHEAD_BYTES = 256;
+
+  private long heldBytes;
+
+  /** One partition's part of the total. */
+  final class Share {
+    private long bytes;
+
+    boolean tryTake(int weight) {
+      boolean withinShare = bytes + weight <= PARTITION_BYTES && heldBytes + weight <= NODE_BYTES;
+      boolean withinReserve = bytes < RESERVED_BYTES && heldBytes + weight <= 2 * NODE_BYTES;
+      if (withinShare || withinReserve) {
+        bytes += weight;
+        heldBytes += weight;
+      }
+      return withinShare || withinReserve;
+    }
+
+    void giveBack(int weight) {
+      bytes -= weight;
+      heldBytes -= weight;
+    }
+  }
+
+  static int weightOf(byte[] command) {
+    return OVERHEAD_BYTES + command.length;
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+}

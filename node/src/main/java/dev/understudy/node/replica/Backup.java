@@ -1,0 +1,117 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.env.Environment;
+import dev.understudy.log.PartitionLog;
+import dev.understudy.node.link.Link;
+import dev.understudy.node.link.PeerMessage;
+import dev.understudy.node.link.PeerMessage.Align;
+import dev.understudy.node.link.PeerMessage.Prepare;
+import dev.understudy.protocol.Entry;
+import java.util.List;
+
+/** A replica's side of one attachment to a primary, as a member, stand-in or learner. */
+final class Backup {
+  private static final int FETCH_BYTES = 512 << 10;
+
+  /** A replica further behind with applying would be slow to take over. */
+  private static final long FIT_LAG_ENTRIES = 2_000;
+
+  final Link link;
+  private final Replica replica;
+  private final PartitionLog log;
+  private final long ticket;
+  private boolean aligned;
+  private long wholeAtIndex;
+  private long ackedIndex = -1;
+  private boolean ackedFit;
+
+  Backup(Replica replica, Link link, long ticket) {
+    this.replica = replica;
+    this.log = replica.log;
+    this.link = link;
+    this.ticket = ticket;
+  }
+
+  void onMessage(PeerMessage.ToReplica message) {
+    if (message instanceof Prepare prepare) {
+      onPrepare(prepare);
+    } else if (message instanceof PeerMessage.Commit commit && aligned) {
+      replica.commit(Math.min(commit.commitIndex(), log.lastIndex()));
+      acknowledge();
+    } else if (message instanceof Align align) {
+      onAlign(align);
+    } else if (message instanceof PeerMessage.Fetch fetch) {
+      onFetch(fetch.fromIndex());
+    }
+  }
+
+  private void onPrepare(Prepare prepare) {
+    if (!aligned) {
+      return;
+    }
+    Entry entry = prepare.entry();
+    if (entry.index() != log.lastIndex() + 1) {
+      replica.node.parts.env().log(Environment.Level.ALARM, "a gap before " + prepare);
+      replica.stopFollowing();
+      return;
+    }
+    log.append(entry);
+    replica.commit(Math.min(prepare.commitIndex(), entry.index()));
+  }
+
+  private void onAlign(Align align) {
+    if (align.how() == PeerMessage.Alignment.CONFLICT) {
+      replica.node.onDiverged(replica.partition, true);
+      return;
+    }
+    replica.node.onDiverged(replica.partition, false);
+    if (align.how() == PeerMessage.Alignment.RESET) {
+      replica.resetTo(align.index(), align.term());
+    } else if (align.index() < log.baseIndex() || align.index() > log.lastIndex()) {
+      // The log has been trimmed since the primary saw its summary.
+      replica.stopFollowing();
+      return;
+    } else if (align.index() < log.lastIndex()) {
+      replica.node.parts.env().reached("backup truncates an uncommitted tail");
+      log.truncateAfter(align.index());
+    }
+    aligned = true;
+    wholeAtIndex = align.primaryLastIndex();
+    replica.ensureState();
+    acknowledge();
+  }
+
+  private void onFetch(long fromIndex) {
+    if (fromIndex <= log.baseIndex() || fromIndex > log.lastIndex()) {
+      link.send(new PeerMessage.Fetched(replica.partition, ticket, List.of()));
+      return;
+    }
+    log.read(
+        fromIndex,
+        FETCH_BYTES,
+        entries -> link.send(new PeerMessage.Fetched(replica.partition, ticket, entries)));
+  }
+
+  /** Tells the primary what is durable, if that has changed. */
+  void acknowledge() {
+    long durableIndex = log.durableIndex();
+    if (!aligned || durableIndex < 0) {
+      return;
+    }
+    if (log.isDamaged() && durableIndex >= wholeAtIndex) {
+      log.setDamaged(false);
+    }
+    boolean fit =
+        replica.isIntact()
+            && (ackedFit || replica.commitIndex() - replica.state.appliedIndex() < FIT_LAG_ENTRIES);
+    if (durableIndex > ackedIndex || fit != ackedFit) {
+      ackedIndex = durableIndex;
+      ackedFit = fit;
+      link.send(new PeerMessage.Ack(replica.partition, ticket, durableIndex, fit));
+    }
+  }
+
+  void withdraw() {
+    link.send(new PeerMessage.Withdraw(replica.partition, ticket));
+  }
+}

@@ -1,0 +1,330 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.log.PartitionLog;
+import dev.understudy.node.link.Link;
+import dev.understudy.node.link.PeerMessage;
+import dev.understudy.node.link.PeerMessage.Alignment;
+import dev.understudy.node.link.PeerMessage.Opened;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A primary's side of its attachment to one other replica: how far it is, and what to send it. */
+final class Follower {
+  private static final int BATCH_BYTES = 256 << 10;
+
+  /** A learner that falls this far behind is fed in batches, so that it holds up nobody. */
+  private static final long MAX_UNACKED_ENTRIES = 16_384;
+
+  private static final long MAX_BACKLOG_BYTES = 8 << 20;
+
+  /** A tail that writers can wait for while a later stand-in logs it. */
+  private static final long MAX_STAND_IN_TAIL_ENTRIES = 20_000;
+
+  /** What the configuration makes of the replica. */
+  enum Role {
+    MEMBER,
+    STAND_IN,
+    LEARNER
+  }
+
+  private enum Stage {
+    DETACHED,
+    OPENING,
+    /** It is fenced and grants leases, but gets no entries. */
+    OPENED,
+    /** Its log cannot be made to follow this one, in its present role. */
+    UNUSABLE,
+    CATCHING_UP,
+    LIVE
+  }
+
+  final Link link;
+  Member member;
+  Role role;
+
+  /** Whether a learner is being proposed, so that its acks and lease are needed (R3). */
+  boolean candidate;
+
+  private final Primary primary;
+  private final Replica replica;
+  private final PartitionLog log;
+  private Stage stage = Stage.DETACHED;
+  private long ticket;
+  private @Nullable Opened opened;
+  private long nextIndex;
+  private long ackedIndex = -1;
+  private boolean fit;
+  private long liveAtIndex;
+  private long sentCommitIndex;
+  private boolean commitNoticeDue;
+  private long cacheAfterIndex = Long.MAX_VALUE;
+  private boolean reading;
+  private boolean queued;
+  private long progressAt;
+
+  Follower(Primary primary, Member member, Role role) {
+    this.primary = primary;
+    this.replica = primary.replica;
+    this.log = replica.log;
+    this.link = replica.node.links.to(member.node());
+    this.member = member;
+    this.role = role;
+    noteProgress();
+  }
+
+  /** Whether commits need its acks, and reads its lease. */
+  boolean isRequired() {
+    return role != Role.LEARNER || candidate;
+  }
+
+  /** Whether the link's grants cover the partition (L3). */
+  boolean isFenced() {
+    return stage != Stage.DETACHED && stage != Stage.OPENING;
+  }
+
+  boolean isUnusable() {
+    return stage == Stage.UNUSABLE;
+  }
+
+  boolean isLive() {
+    return stage == Stage.LIVE;
+  }
+
+  /** Whether it keeps up with new writes and has the state. */
+  boolean couldBeMember() {
+    return stage == Stage.LIVE && fit && ackedIndex >= liveAtIndex;
+  }
+
+  /** How far it has synced this primary's log, or -1. */
+  long ackedIndex() {
+    return ackedIndex;
+  }
+
+  long cacheAfterIndex() {
+    return cacheAfterIndex;
+  }
+
+  /** What it said when it was fenced. */
+  Opened opened() {
+    return Objects.requireNonNull(opened);
+  }
+
+  /** For how long it has owed an answer, on the awake clock. */
+  long overdueNanos() {
+    boolean owes = !isFenced() || (primary.isLeading() && ackedIndex < log.lastIndex() && !queued);
+    if (!owes) {
+      noteProgress();
+    }
+    return replica.node.parts.clock().awakeNanos() - progressAt;
+  }
+
+  boolean holds(long answeredTicket) {
+    return stage != Stage.DETACHED && ticket == answeredTicket;
+  }
+
+  /** Asks the replica to follow, if it is not attached and the right disk can be reached. */
+  void open() {
+    if (stage == Stage.DETACHED && link.isUp() && link.remote().sameDisk(member)) {
+      stage = Stage.OPENING;
+      ticket = replica.node.nextTicket();
+      link.send(new PeerMessage.Open(replica.news(), ticket));
+    }
+  }
+
+  void detach() {
+    if (ackedIndex >= log.lastIndex()) {
+      noteProgress();
+    }
+    stage = Stage.DETACHED;
+    opened = null;
+    ackedIndex = -1;
+    fit = false;
+    commitNoticeDue = false;
+    cacheAfterIndex = Long.MAX_VALUE;
+    reading = false;
+    queued = false;
+    replica.node.catchUps.leave(this);
+  }
+
+  void onOpened(Opened answer) {
+    if (stage == Stage.OPENING) {
+      stage = Stage.OPENED;
+      opened = answer;
+      noteProgress();
+    }
+  }
+
+  /** Tells a fenced replica where its log goes on from, once this log is known to be complete. */
+  void align() {
+    if (stage != Stage.OPENED) {
+      return;
+    }
+    Opened theirs = opened();
+    opened = null;
+    Config config = replica.config();
+    long common = log.summary().commonIndex(theirs.log());
+    boolean conflicts =
+        theirs.commitIndex() > Math.max(common, 0) && theirs.commitIndex() >= log.baseIndex();
+    if (conflicts && config.forcedAt() <= theirs.log().lastTerm()) {
+      stage = Stage.UNUSABLE;
+      sendAlign(Alignment.CONFLICT, log.baseIndex());
+    } else if (!conflicts && common >= 0 && (theirs.log().lastIndex() > 0 || hasBeenMember())) {
+      sendAlign(Alignment.CONTINUE, common);
+      startAfter(common);
+    } else if (role == Role.MEMBER) {
+      // A member must never be without state, so it is dropped first and returns as a learner.
+      stage = Stage.UNUSABLE;
+    } else {
+      long base = newBase();
+      sendAlign(Alignment.RESET, base);
+      startAfter(base);
+    }
+  }
+
+  private boolean hasBeenMember() {
+    return role == Role.MEMBER || replica.config().formers().stream().anyMatch(member::sameDisk);
+  }
+
+  /** A stand-in's log starts where the dropped members' logs are known to reach (R7). */
+  private long newBase() {
+    long commitIndex = replica.commitIndex();
+    long dropped = replica.lastMemberSinceIndex();
+    boolean reachesBack =
+        role == Role.STAND_IN
+            && dropped >= log.baseIndex()
+            && commitIndex - dropped <= MAX_STAND_IN_TAIL_ENTRIES;
+    return reachesBack ? dropped : commitIndex;
+  }
+
+  private void sendAlign(Alignment how, long index) {
+    link.send(
+        new PeerMessage.Align(replica.partition, how, index, log.termAt(index), log.lastIndex()));
+  }
+
+  private void startAfter(long index) {
+    stage = Stage.CATCHING_UP;
+    nextIndex = index + 1;
+    sentCommitIndex = -1;
+    noteProgress();
+    if (!sendCachedTail()) {
+      joinQueue();
+    }
+  }
+
+  /** Sends a new entry to a follower that has all the earlier ones. */
+  void onAppended(Entry entry) {
+    if (stage != Stage.LIVE) {
+      return;
+    }
+    if (ackedIndex == nextIndex - 1) {
+      noteProgress();
+    } else if (!isRequired()
+        && (nextIndex - ackedIndex > MAX_UNACKED_ENTRIES
+            || link.backlogBytes() > MAX_BACKLOG_BYTES)) {
+      replica.node.parts.env().reached("learner falls behind");
+      stage = Stage.CATCHING_UP;
+      return;
+    }
+    send(entry);
+  }
+
+  void onAck(PeerMessage.Ack ack) {
+    if (stage != Stage.LIVE && stage != Stage.CATCHING_UP) {
+      return;
+    }
+    noteProgress();
+    ackedIndex = Math.min(ack.index(), nextIndex - 1);
+    fit = ack.fit();
+    if (stage == Stage.CATCHING_UP && ackedIndex == nextIndex - 1 && !reading && !queued) {
+      replica.node.catchUps.leave(this);
+      joinQueue();
+    }
+  }
+
+  private void joinQueue() {
+    queued = true;
+    replica.node.catchUps.join(this);
+  }
+
+  /** Sends the next batch of missed entries, when it is this follower's turn on the link. */
+  void sendBatch() {
+    queued = false;
+    noteProgress();
+    if (nextIndex <= log.baseIndex()) {
+      replica.node.parts.env().reached("log trimmed during catch-up");
+      primary.onDetached(this);
+    } else if (!sendCachedTail()) {
+      // What is appended during the read stays in memory, or a busy log could never be overtaken.
+      cacheAfterIndex = log.lastIndex();
+      reading = true;
+      long readFor = ticket;
+      int bytes = replica.node.parts.env().rarely("tiny catch-up batch") ? 1 : BATCH_BYTES;
+      log.read(nextIndex, bytes, entries -> onRead(readFor, entries));
+    }
+  }
+
+  private void onRead(long readFor, List<Entry> entries) {
+    if (!holds(readFor)) {
+      return;
+    }
+    reading = false;
+    if (entries.isEmpty()) {
+      primary.onDetached(this);
+      return;
+    }
+    entries.forEach(this::send);
+    sendCachedTail();
+    cacheAfterIndex = Long.MAX_VALUE;
+  }
+
+  /** Goes live if all that the follower lacks is in memory. */
+  private boolean sendCachedTail() {
+    List<Entry> tail = new ArrayList<>();
+    long bytes = 0;
+    for (long index = nextIndex; index <= log.lastIndex(); index++) {
+      Entry entry = log.cached(index);
+      if (entry == null || bytes > MAX_BACKLOG_BYTES) {
+        return false;
+      }
+      tail.add(entry);
+      bytes += entry.weightBytes();
+    }
+    tail.forEach(this::send);
+    stage = Stage.LIVE;
+    liveAtIndex = log.lastIndex();
+    replica.node.catchUps.leave(this);
+    onCommitted();
+    return true;
+  }
+
+  private void send(Entry entry) {
+    sentCommitIndex = replica.commitIndex();
+    nextIndex = entry.index() + 1;
+    link.send(new PeerMessage.Prepare(replica.partition, sentCommitIndex, entry));
+  }
+
+  /** The commit point rides on the next prepare or, failing that, on the next heartbeat. */
+  void onCommitted() {
+    if (!commitNoticeDue && stage == Stage.LIVE) {
+      commitNoticeDue = true;
+      link.withNextHeartbeat(this::sendCommitNotice);
+    }
+  }
+
+  private void sendCommitNotice() {
+    commitNoticeDue = false;
+    if (stage == Stage.LIVE && sentCommitIndex < replica.commitIndex()) {
+      sentCommitIndex = replica.commitIndex();
+      link.send(new PeerMessage.Commit(replica.partition, sentCommitIndex));
+    }
+  }
+
+  void noteProgress() {
+    progressAt = replica.node.parts.clock().awakeNanos();
+  }
+}

@@ -1,0 +1,135 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.node.link.Link;
+import dev.understudy.node.link.PeerMessage;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Member;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas that a primary feeds, kept in step with the configuration. */
+final class Followers implements Iterable<Follower> {
+  private final Primary primary;
+  private Follower[] all = {};
+
+  Followers(Primary primary) {
+    this.primary = primary;
+  }
+
+  @Override
+  public Iterator<Follower> iterator() {
+    return Arrays.asList(all).iterator();
+  }
+
+  @Nullable Follower on(Link link) {
+    for (Follower follower : all) {
+      if (follower.link.peer() == link.peer()) {
+        return follower;
+      }
+    }
+    return null;
+  }
+
+  /** Adds and drops followers. Any proposal has now been settled, so no learner is a candidate. */
+  void configure(Config config) {
+    Map<Integer, Follower> next = new LinkedHashMap<>();
+    // An heir cannot hear from the last member: that is why it was appointed.
+    if (!primary.isHeir()) {
+      config.members().forEach(member -> keep(next, member, Follower.Role.MEMBER));
+    }
+    if (config.standIn() != null) {
+      keep(next, config.standIn().member(), Follower.Role.STAND_IN);
+    }
+    for (Config.Learner learner : config.learners()) {
+      keep(next, new Member(learner.node(), learner.disk(), Member.LOST), Follower.Role.LEARNER);
+    }
+    PeerMessage.Configure news = all.length == 0 ? null : primary.replica.news();
+    for (Follower follower : all) {
+      follower.link.send(Objects.requireNonNull(news));
+      if (!next.containsValue(follower)) {
+        follower.detach();
+      }
+    }
+    all = next.values().toArray(new Follower[0]);
+    for (Follower follower : all) {
+      follower.open();
+    }
+  }
+
+  private void keep(Map<Integer, Follower> next, Member member, Follower.Role role) {
+    if (member.node() == primary.replica.node.self.node() || next.containsKey(member.node())) {
+      return;
+    }
+    for (Follower known : all) {
+      if (known.member.sameDisk(member) && (known.role == role || !known.isUnusable())) {
+        if (!known.isRequired()) {
+          known.noteProgress();
+        }
+        known.member = member;
+        known.role = role;
+        known.candidate = false;
+        next.put(member.node(), known);
+        return;
+      }
+    }
+    next.put(member.node(), new Follower(primary, member, role));
+  }
+
+  void onAppended(Entry entry) {
+    for (Follower follower : all) {
+      follower.onAppended(entry);
+    }
+  }
+
+  void onCommitted() {
+    for (Follower follower : all) {
+      follower.onCommitted();
+    }
+  }
+
+  /** The highest index that every required follower has synced. */
+  long ackedByAll() {
+    long lowest = Long.MAX_VALUE;
+    for (Follower follower : all) {
+      if (follower.isRequired()) {
+        lowest = Math.min(lowest, follower.ackedIndex());
+      }
+    }
+    return lowest;
+  }
+
+  /** The index after which entries should stay in memory for a follower that is catching up. */
+  long neededAfter() {
+    long lowest = Long.MAX_VALUE;
+    for (Follower follower : all) {
+      lowest = Math.min(lowest, follower.cacheAfterIndex());
+    }
+    return lowest;
+  }
+
+  boolean anySaturated() {
+    for (Follower follower : all) {
+      if (follower.link.isSaturated() && follower.isRequired()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether every follower is a member in its verified boot that gets each entry as it comes. */
+  boolean areSettled() {
+    for (Follower follower : all) {
+      if (follower.role != Follower.Role.MEMBER
+          || !follower.isLive()
+          || follower.member.boot() != follower.link.remote().boot()) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.env.Environment;
+import dev.understudy.node.link.Link;
+import dev.understudy.protocol.CallMessage.ReadRequest;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.state.PartitionState;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A primary's reads. One is let through only if no successor can have answered a write before it
+ * came: every required follower has either a lease running now, or has answered since (L2).
+ */
+final class Reads {
+  private static final long PATIENCE_NANOS = 3_000_000_000L;
+
+  private final Primary primary;
+  private final Replica replica;
+  private final ArrayDeque<Taken> waiting = new ArrayDeque<>(0);
+  private @Nullable Link awaited;
+
+  Reads(Primary primary) {
+    this.primary = primary;
+    this.replica = primary.replica;
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  void take(Caller caller, ReadRequest request) {
+    int weight = Admission.weightOf(request.command());
+    if (!primary.share.tryTake(weight)) {
+      replica.node.refused++;
+      caller.refuseForNow(request.tag());
+      return;
+    }
+    Environment env = replica.node.parts.env();
+    Taken read = new Taken(caller, request, weight, env.nanos(), replica.commitIndex());
+    if (waiting.isEmpty() && tryServe(read, read.takenNanos)) {
+      return;
+    }
+    waiting.add(read);
+    for (Follower follower : primary.followers) {
+      if (follower.isRequired() && !follower.link.holdsLease(read.takenNanos, env.wallMillis())) {
+        follower.link.requestRound();
+      }
+    }
+  }
+
+  /** Lets through the waiting reads that have become safe. */
+  void serve() {
+    while (!waiting.isEmpty() && tryServe(waiting.element(), replica.node.parts.env().nanos())) {
+      waiting.remove();
+    }
+  }
+
+  private boolean tryServe(Taken read, long nowNanos) {
+    PartitionState state = replica.state;
+    if (!primary.isServing()
+        || !state.exists()
+        || state.isBusy()
+        || state.appliedIndex() < Math.max(read.commitIndex, primary.firstIndex())) {
+      return false;
+    }
+    long wallMillis = replica.node.parts.env().wallMillis();
+    boolean leased = true;
+    for (Follower follower : primary.followers) {
+      if (!follower.isRequired()) {
+        continue;
+      }
+      if (!follower.isFenced()) {
+        return false;
+      }
+      if (!follower.link.holdsLease(nowNanos, wallMillis)) {
+        leased = false;
+        if (!follower.link.answeredSince(read.takenNanos)) {
+          await(follower.link);
+          return false;
+        }
+      }
+    }
+    replica
+        .node
+        .parts
+        .observer()
+        .onRead(replica.partition, primary.term, state.appliedIndex(), leased);
+    state.read(read.request.command(), read);
+    return true;
+  }
+
+  private void await(Link link) {
+    if (awaited != link) {
+      awaited = link;
+      link.afterNextHeartbeat(
+          () -> {
+            awaited = null;
+            serve();
+          });
+    }
+  }
+
+  /** Refuses reads that have waited too long, so that a stuck partition frees its share. */
+  void expire(long nowNanos) {
+    while (!waiting.isEmpty() && nowNanos - waiting.element().takenNanos > PATIENCE_NANOS) {
+      Taken read = waiting.remove();
+      primary.share.giveBack(read.weight);
+      read.caller.refuseForNow(read.request.tag());
+    }
+  }
+
+  void abandon() {
+    for (Taken read = waiting.poll(); read != null; read = waiting.poll()) {
+      primary.share.giveBack(read.weight);
+      read.caller.redirect(read.request.tag(), replica.partition, Status.NOT_PRIMARY);
+    }
+  }
+
+  private final class Taken implements PartitionState.Answer {
+    private final Caller caller;
+    private final ReadRequest request;
+    private final int weight;
+    private final long takenNanos;
+    private final long commitIndex;
+
+    Taken(Caller caller, ReadRequest request, int weight, long takenNanos, long commitIndex) {
+      this.caller = caller;
+      this.request = request;
+      this.weight = weight;
+      this.takenNanos = takenNanos;
+      this.commitIndex = commitIndex;
+    }
+
+    @Override
+    public void accept(Status status, byte[] result) {
+      primary.share.giveBack(weight);
+      replica.node.reads++;
+      caller.answer(request.tag(), status, result);
+    }
+  }
+}

@@ -1,0 +1,367 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.node.NodeStats;
+import dev.understudy.node.link.Link;
+import dev.understudy.node.link.Links;
+import dev.understudy.node.link.NodeParts;
+import dev.understudy.node.link.PeerMessage;
+import dev.understudy.node.link.PeerMessage.Configure;
+import dev.understudy.node.session.Managers;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.state.PartitionState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All of a registered node's replicas. It decides which configurations count, and routes events.
+ */
+public final class Replicas implements Links.Listener {
+  private static final int BUSIEST_REPORTED = 8;
+
+  final NodeParts parts;
+  final Member self;
+  final long bootNanos;
+  final Links links;
+  final Admission admission = new Admission();
+  final CatchUps catchUps;
+  boolean saturated;
+  long writes;
+  long reads;
+  long refused;
+
+  private final Int2ObjectHashMap<Replica> byPartition = new Int2ObjectHashMap<>();
+
+  /** The last word on partitions that have left, which keeps a stale primary from reviving them. */
+  private final Map<Integer, Config> departed = new HashMap<>();
+
+  private final Set<Integer> diverged = new TreeSet<>();
+  private final List<Primary> recentlyCalled = new ArrayList<>();
+  private final long registeredVersion;
+  private final IntConsumer onRouteChanged;
+  private List<Primary> watched = new ArrayList<>();
+  private long lastTicket;
+  private long loadSinceNanos;
+
+  /**
+   * Starts with no replicas.
+   *
+   * @param registeredVersion the version through which the managers have told this boot everything
+   */
+  public Replicas(
+      NodeParts parts, long bootNanos, long registeredVersion, IntConsumer onRouteChanged) {
+    this.parts = parts;
+    this.self = parts.log().self();
+    this.bootNanos = bootNanos;
+    this.registeredVersion = registeredVersion;
+    this.onRouteChanged = onRouteChanged;
+    this.catchUps = new CatchUps(parts.env());
+    this.links = new Links(parts, this);
+    this.loadSinceNanos = parts.env().nanos();
+  }
+
+  /** The latest configuration known here. */
+  public @Nullable Config configOf(int partition) {
+    Replica replica = byPartition.get(partition);
+    return replica == null ? departed.get(partition) : replica.config();
+  }
+
+  /** Takes the configurations that came with the registration. */
+  public void assign(List<Config> configs) {
+    configs.forEach(this::adopt);
+  }
+
+  /** Takes a configuration from the managers, and passes it to a primary that may not hear them. */
+  public void onPushed(Config config) {
+    if (isNews(config)) {
+      adopt(config);
+      Replica replica = byPartition.get(config.partition());
+      if (replica != null && replica.primary() == null) {
+        links.tell(config.primary().node(), replica.news());
+      }
+    } else {
+      Config held = configOf(config.partition());
+      if (held != null && held.version() > config.version()) {
+        parts.managers().reportNewer(held);
+      }
+    }
+  }
+
+  private boolean isNews(Config config) {
+    Config known = configOf(config.partition());
+    return config.version() > (known == null ? registeredVersion : known.version());
+  }
+
+  private void adopt(Config config) {
+    int partition = config.partition();
+    Replica replica = byPartition.get(partition);
+    boolean named = config.nodes().contains(self.node());
+    if (replica != null && named && !mustStartAfresh(config)) {
+      replica.configure(config);
+    } else {
+      departed.put(partition, config);
+      if (replica != null) {
+        byPartition.remove(partition);
+        replica.remove(config);
+      }
+      if (named) {
+        departed.remove(partition);
+        create(config);
+      } else {
+        delete(config);
+      }
+    }
+    onRouteChanged.accept(partition);
+  }
+
+  /** An operator who accepts a loss may put a damaged or empty replica in charge. */
+  private boolean mustStartAfresh(Config config) {
+    Replica replica = byPartition.get(config.partition());
+    return config.forcedAt() == config.term()
+        && config.primary().equals(self)
+        && (replica == null || (replica.config().term() < config.term() && !replica.isIntact()));
+  }
+
+  private void create(Config config) {
+    int partition = config.partition();
+    if (mustStartAfresh(config)) {
+      PartitionState state = parts.state().partition(partition);
+      if (!state.exists() || state.appliedIndex() > parts.log().partition(partition).lastIndex()) {
+        parts.state().remove(partition);
+        parts.log().remove(partition);
+      }
+      parts.log().partition(partition).setDamaged(false);
+    }
+    Replica replica = new Replica(this, config);
+    byPartition.put(partition, replica);
+    replica.start();
+  }
+
+  private void delete(Config config) {
+    int partition = config.partition();
+    if (parts.log().partition(partition).summary().lastTerm() > config.term()) {
+      alarm(partition, "is kept, because its log is newer than what the managers know");
+    } else {
+      diverged.remove(partition);
+      parts.state().remove(partition);
+      parts.log().remove(partition);
+    }
+  }
+
+  /** Gives a request to its partition's primary. Returns false if that is not here. */
+  public boolean offer(Caller caller, CallMessage.Request request) {
+    Replica replica = byPartition.get(request.partition());
+    Primary primary = replica == null ? null : replica.primary();
+    if (primary == null) {
+      return false;
+    }
+    if (primary.recentRequests++ == 0) {
+      recentlyCalled.add(primary);
+    }
+    primary.onRequest(caller, request);
+    return true;
+  }
+
+  @Override
+  public void onMessage(Link link, PeerMessage.ToReplica message) {
+    if (message instanceof PeerMessage.Open open) {
+      onOpen(link, open);
+      return;
+    } else if (message instanceof Configure news) {
+      onRelayed(news);
+      return;
+    }
+    Replica replica = byPartition.get(message.partition());
+    if (replica == null) {
+      return;
+    }
+    Primary primary = replica.primary();
+    Backup backup = replica.backup();
+    if (backup != null && backup.link == link) {
+      backup.onMessage(message);
+    } else if (primary != null && message instanceof PeerMessage.ToPrimary answer) {
+      primary.onMessage(link, answer);
+    }
+  }
+
+  private void onOpen(Link link, PeerMessage.Open open) {
+    onRelayed(open.news());
+    Replica replica = byPartition.get(open.partition());
+    if (replica != null) {
+      replica.onOpen(link, open);
+      return;
+    }
+    Config last = departed.get(open.partition());
+    if (last != null) {
+      link.send(new Configure(last, addressesOf(last.nodes())));
+    }
+    link.send(new PeerMessage.Withdraw(open.partition(), open.ticket()));
+  }
+
+  private void onRelayed(Configure news) {
+    if (isNews(news.config())) {
+      news.addresses().forEach(parts.managers()::learnAddress);
+      adopt(news.config());
+    }
+  }
+
+  @Override
+  public void onUp(Link link) {
+    for (Replica replica : byPartition.values()) {
+      Primary primary = replica.primary();
+      Follower follower = primary == null ? null : primary.followers.on(link);
+      if (follower != null) {
+        follower.open();
+      }
+    }
+  }
+
+  @Override
+  public void onDown(Link link) {
+    for (Replica replica : byPartition.values()) {
+      Primary primary = replica.primary();
+      Follower follower = primary == null ? null : primary.followers.on(link);
+      Backup backup = replica.backup();
+      if (primary != null && follower != null) {
+        primary.onDetached(follower);
+      } else if (backup != null && backup.link == link) {
+        replica.stopFollowing();
+      }
+    }
+  }
+
+  public void onDurable(int partition) {
+    with(partition, Replica::onDurable);
+  }
+
+  public void onReady(int partition) {
+    with(partition, Replica::onReady);
+  }
+
+  public void onDamaged(int partition) {
+    with(partition, Replica::onDamaged);
+  }
+
+  private void with(int partition, Consumer<Replica> action) {
+    Replica replica = byPartition.get(partition);
+    if (replica != null) {
+      action.accept(replica);
+    }
+  }
+
+  /** Looks after the links, and after only those partitions that wait for something. */
+  public void onTick(PeerMessage.Health health) {
+    saturated = health == PeerMessage.Health.SATURATED;
+    links.onTick(health);
+    if (watched.isEmpty()) {
+      return;
+    }
+    long now = parts.env().nanos();
+    List<Primary> due = watched;
+    watched = new ArrayList<>();
+    for (Primary primary : due) {
+      primary.watched = false;
+      if (primary.onTick(now)) {
+        watch(primary);
+      }
+    }
+  }
+
+  /** What the managers want to know, which starts a new period of load counting. */
+  public Managers.Vitals vitals(boolean diskStopped) {
+    long now = parts.env().nanos();
+    long periodNanos = Math.max(1, now - loadSinceNanos);
+    loadSinceNanos = now;
+    List<PartitionLoad> busiest =
+        recentlyCalled.stream()
+            .filter(Primary::isServing)
+            .sorted(Comparator.comparingInt(primary -> -primary.recentRequests))
+            .limit(BUSIEST_REPORTED)
+            .map(
+                primary ->
+                    new PartitionLoad(
+                        primary.replica.partition,
+                        primary.recentRequests * 1_000_000_000L / periodNanos))
+            .toList();
+    recentlyCalled.forEach(primary -> primary.recentRequests = 0);
+    recentlyCalled.clear();
+    return new Managers.Vitals(
+        diskStopped, notServing(), writes + reads, busiest, List.copyOf(diverged));
+  }
+
+  private List<Integer> notServing() {
+    return watched.stream()
+        .filter(primary -> !primary.isServing() && primary.replica.primary() == primary)
+        .map(primary -> primary.replica.partition)
+        .toList();
+  }
+
+  public NodeStats stats() {
+    int primaries = 0;
+    for (Replica replica : byPartition.values()) {
+      primaries += replica.primary() == null ? 0 : 1;
+    }
+    return new NodeStats(
+        byPartition.size(),
+        primaries,
+        primaries - notServing().size(),
+        links.size(),
+        writes,
+        reads,
+        refused,
+        admission.heldBytes(),
+        parts.log().sizeBytes(),
+        parts.log().syncNanos(),
+        parts.state().copies().size());
+  }
+
+  void watch(Primary primary) {
+    if (!primary.watched) {
+      primary.watched = true;
+      watched.add(primary);
+    }
+  }
+
+  long nextTicket() {
+    return ++lastTicket;
+  }
+
+  /** The addresses that are known of these nodes. */
+  public List<NodeAddress> addressesOf(Collection<Integer> nodes) {
+    List<NodeAddress> addresses = new ArrayList<>();
+    for (int node : nodes) {
+      Address address = parts.managers().addressOf(node);
+      if (address != null) {
+        addresses.add(new NodeAddress(node, address));
+      }
+    }
+    return addresses;
+  }
+
+  void onDiverged(int partition, boolean conflicts) {
+    if (!conflicts) {
+      diverged.remove(partition);
+    } else if (diverged.add(partition)) {
+      alarm(partition, "has committed writes here that its primary lacks; they are kept");
+    }
+  }
+
+  void alarm(int partition, String what) {
+    parts.env().log(Environment.Level.ALARM, "partition " + partition + " " + what);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.log.PartitionLog;
+import dev.understudy.node.link.PeerMessage;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.LogSummary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start of a term (R5): once every member and the stand-in is fenced, makes this log the best
+ * of theirs. Only then is it sure to hold every committed write.
+ */
+final class Takeover {
+  private final Primary primary;
+  private final Replica replica;
+  private final PartitionLog log;
+  private @Nullable Follower source;
+
+  Takeover(Primary primary) {
+    this.primary = primary;
+    this.replica = primary.replica;
+    this.log = replica.log;
+  }
+
+  /** Takes the next step. Returns whether the log is complete. */
+  boolean advance() {
+    if (source != null) {
+      return false;
+    }
+    LogSummary own = log.summary();
+    LogSummary best = own;
+    Follower holder = null;
+    for (Follower follower : primary.followers) {
+      if (follower.isRequired()) {
+        if (!follower.isFenced()) {
+          return false;
+        }
+        if (primary.isHeir()) {
+          // The last member may have been reading on a lease from the stand-in alone.
+          replica.oweGraceUntil(replica.node.parts.env().nanos() + follower.opened().graceNanos());
+        }
+        if (follower.opened().log().isBetterThan(best)) {
+          best = follower.opened().log();
+          holder = follower;
+        }
+      }
+    }
+    if (best.lastTerm() >= replica.config().term()) {
+      replica.node.alarm(replica.partition, "holds a term that the managers have not issued");
+      primary.giveUp(null);
+    } else if (holder != null) {
+      adopt(holder, own.commonIndex(best));
+    } else {
+      return true;
+    }
+    return false;
+  }
+
+  private void adopt(Follower holder, long commonIndex) {
+    if (commonIndex < replica.commitIndex()) {
+      replica.node.parts.env().reached("primary cannot reach the best log");
+      primary.giveUp(holder);
+      return;
+    }
+    replica.node.parts.env().reached("primary adopts a better log");
+    if (commonIndex < log.lastIndex()) {
+      log.truncateAfter(commonIndex);
+    }
+    source = holder;
+    holder.link.send(new PeerMessage.Fetch(replica.partition, commonIndex + 1));
+  }
+
+  void onFetched(Follower from, List<Entry> entries) {
+    if (source != from) {
+      return;
+    }
+    source = null;
+    if (entries.isEmpty() || entries.get(0).index() != log.lastIndex() + 1) {
+      primary.giveUp(from);
+    } else {
+      entries.forEach(log::append);
+    }
+  }
+
+  /** Forgets a fetch that will never be answered. */
+  void recheckSource() {
+    if (source != null && !source.isFenced()) {
+      source = null;
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** A node's part in each partition: leading, following and applying. */
+@NullMarked
+package dev.understudy.node.replica;
+
+import org.jspecify.annotations.NullMarked;
