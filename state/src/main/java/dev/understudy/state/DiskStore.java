@@ -7,8 +7,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An ordered key-value store on disk, shared by all partitions of a loop. It has no log of its own:
- * a crash keeps a prefix of the batches, with at least those written before the last flush.
+ * An ordered key-value store on disk, shared by all partitions of a loop. No key is empty. It has
+ * no log of its own: a crash keeps a prefix of the batches, with at least those written before the
+ * last flush.
  *
  * <p>{@link #open} and {@link #flush} are called on the loop. All else may block, is called on the
  * loop's worker, and throws {@link Failure}.
@@ -31,7 +32,10 @@ public interface DiskStore extends AutoCloseable {
   /** The keys with {@code from <= key <= to} as they are now, whatever is written later. */
   View view(byte[] from, byte[] to);
 
-  /** Sets aside a store whose writes fail as damaged, and starts empty. Close all views first. */
+  /**
+   * Sets aside a store whose writes fail as damaged, and starts empty. Open views may then only be
+   * closed.
+   */
   void startOver();
 
   /**

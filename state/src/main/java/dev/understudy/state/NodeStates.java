@@ -9,6 +9,7 @@ import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.Service;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.disk.DiskEngine;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.Position;
@@ -46,13 +47,14 @@ public final class NodeStates implements NodeState {
       @Nullable DiskStore diskStore,
       Observer observer,
       Consumer<NodeState> ready) {
-    NodeStates states =
-        new NodeStates(env, switchboard, log, service, settings, diskStore, observer);
-    states.engine.open(
+    DiskStore store = service.usesStore() ? diskStore : null;
+    NodeStates states = new NodeStates(env, switchboard, log, service, settings, store, observer);
+    Consumer<TreeMap<Integer, Position>> opened =
         found -> {
           states.reconcile(found);
           env.atEndOfTurn(() -> ready.accept(states));
-        });
+        };
+    StoreChoice.confirm(env, store != null, () -> states.engine.open(opened));
   }
 
   private NodeStates(
@@ -66,7 +68,7 @@ public final class NodeStates implements NodeState {
     this.env = env;
     this.log = log;
     Host host = new Host(env, service, settings, observer, new EngineEvents());
-    engine = new MemoryEngine(host);
+    engine = diskStore == null ? new MemoryEngine(host) : new DiskEngine(host, diskStore);
 
     copies =
         new Copies(

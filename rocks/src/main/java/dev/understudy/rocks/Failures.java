@@ -1,0 +1,16 @@
+package dev.understudy.rocks;
+
+import dev.understudy.state.DiskStore;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/** Turns RocksDB's exceptions into the store's. */
+final class Failures {
+  private Failures() {}
+
+  static DiskStore.Failure of(RocksDBException cause) {
+    Status status = cause.getStatus();
+    return new DiskStore.Failure(
+        status != null && status.getCode() == Status.Code.Corruption, cause);
+  }
+}

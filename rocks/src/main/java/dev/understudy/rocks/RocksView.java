@@ -1,0 +1,64 @@
+package dev.understudy.rocks;
+
+import dev.understudy.api.Rows;
+import dev.understudy.state.DiskStore;
+import java.util.List;
+import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+
+/** A range of a RocksDB snapshot. It holds no iterator between calls, as that would pin files. */
+final class RocksView implements DiskStore.View {
+  private final RocksDB db;
+  private final Snapshot snapshot;
+  private final byte[] end;
+  private byte[] next;
+
+  RocksView(RocksDB db, byte[] from, byte[] to) {
+    this.db = db;
+    snapshot = db.getSnapshot();
+    next = from.clone();
+    end = RangeScan.after(to);
+  }
+
+  @Override
+  public long estimatedBytes() {
+    try (Slice lower = new Slice(next);
+        Slice upper = new Slice(end)) {
+      return db.getApproximateSizes(
+              List.of(new Range(lower, upper)),
+              SizeApproximationFlag.INCLUDE_FILES,
+              SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+    }
+  }
+
+  @Override
+  public boolean resume(Rows.Visitor visitor) {
+    try (ReadOptions options = new ReadOptions().setSnapshot(snapshot).setFillCache(false)) {
+      return RangeScan.run(
+          db,
+          options,
+          next,
+          end,
+          false,
+          (key, value) -> {
+            next = RangeScan.after(key);
+            return visitor.visit(key, value);
+          });
+    } catch (RocksDBException e) {
+      throw Failures.of(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    // A database that was closed or replaced has let go of its snapshots.
+    if (db.isOwningHandle()) {
+      db.releaseSnapshot(snapshot);
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package dev.understudy.state.disk;
+
+import dev.understudy.env.Environment;
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.engine.Engine;
+import dev.understudy.state.engine.Host;
+import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.machine.Position;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps all partitions' rows in one {@link DiskStore}. The service itself runs on the worker, so a
+ * slow read or a stalled compaction delays answers, but never the loop.
+ */
+public final class DiskEngine implements Engine {
+  private static final long RETRY_NANOS = 1_000_000_000;
+
+  final Host host;
+  final DiskStore store;
+  final WorkQueue queue;
+  final Flusher flusher;
+  final long tableSeed;
+
+  /** For the worker only. */
+  final WriteBack writeBack;
+
+  private final Environment env;
+
+  /** Every partition that may have something in the store, other than an unfinished import. */
+  private final TreeMap<Integer, DiskState> states = new TreeMap<>();
+
+  private final LinkedHashSet<DiskState> toldToWait = new LinkedHashSet<>();
+  private int storeLife;
+  private boolean full;
+  private long fullSinceNanos;
+  private boolean recovering;
+  private boolean failing;
+
+  public DiskEngine(Host host, DiskStore store) {
+    this.host = host;
+    this.store = store;
+    env = host.env();
+    tableSeed = env.random().nextLong();
+    writeBack = new WriteBack(store, host.settings().writeBackBytes());
+    queue = new WorkQueue(env, writeBack::afterBatch, this::onBatch);
+    flusher = new Flusher(this);
+  }
+
+  @Override
+  public void open(Consumer<TreeMap<Integer, Position>> then) {
+    store.open(
+        env,
+        () ->
+            queue.add(
+                this::findPositions,
+                found -> {
+                  found.forEach(this::attach);
+                  then.accept(found);
+                }));
+  }
+
+  /** Runs on the worker. */
+  private TreeMap<Integer, Position> findPositions() {
+    TreeMap<Integer, Position> found = new TreeMap<>();
+    try {
+      store.scan(
+          Keys.position(0),
+          Keys.position(Integer.MAX_VALUE),
+          false,
+          (key, value) -> {
+            found.put(Keys.partitionOf(key), Keys.decodePosition(value));
+            return true;
+          });
+    } catch (DiskStore.Failure failure) {
+      if (!failure.isDamage()) {
+        throw failure;
+      }
+      writeBack.startOver();
+      found.clear();
+    }
+    for (int partition : List.copyOf(found.keySet())) {
+      if (found.remove(partition, Position.EMPTY)) {
+        writeBack.erase(partition);
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public LiveState attach(int partition, Position position) {
+    return states.computeIfAbsent(partition, unused -> new DiskState(this, partition, position));
+  }
+
+  @Override
+  public Snapshots.Import startImport(int partition, Position position, Consumer<LiveState> built) {
+    return new DiskImport(this, partition, position, built);
+  }
+
+  @Override
+  public void erase(int partition) {
+    if (states.remove(partition) != null) {
+      queue.add(() -> writeBack.erase(partition));
+    }
+  }
+
+  @Override
+  public boolean isSaturated() {
+    return full || queue.isFull();
+  }
+
+  @Override
+  public long stalledNanos() {
+    return full ? env.nanos() - fullSinceNanos : queue.stalledNanos();
+  }
+
+  /** Whoever is told to wait hears when the wait is over. */
+  boolean isBusy(DiskState asking) {
+    boolean busy = isSaturated();
+    if (busy) {
+      toldToWait.add(asking);
+    }
+    return busy;
+  }
+
+  /** Changes when a damaged store is replaced. */
+  int storeLife() {
+    return storeLife;
+  }
+
+  void onFlushEnded(@Nullable IOException failure) {
+    if (failure != null && !failing) {
+      env.log(Environment.Level.WARN, "The disk store cannot be flushed: " + failure.getMessage());
+    }
+    failing = failure != null;
+  }
+
+  private void onBatch(WriteBack.Report report) {
+    if (report.full() && !full) {
+      fullSinceNanos = env.nanos();
+    }
+    full = report.full();
+    DiskStore.Failure failure = report.failure();
+    if (failure != null && !recovering) {
+      recover(failure);
+    }
+    if (!flusher.isRunning() && (report.flushDue() || env.rarely("disk store flushes early"))) {
+      flusher.flush();
+    }
+    // One at a time, so that those who find the queue full again go to the back.
+    for (int left = toldToWait.size(); left > 0 && !isSaturated(); left--) {
+      DiskState next = toldToWait.iterator().next();
+      toldToWait.remove(next);
+      next.onReady();
+    }
+  }
+
+  private void recover(DiskStore.Failure failure) {
+    recovering = true;
+    Runnable mend = failure.isDamage() ? writeBack::startOver : writeBack::retry;
+    Runnable mendOnWorker =
+        () ->
+            queue.add(
+                () -> {
+                  mend.run();
+                  return mend;
+                },
+                unused -> recovering = false);
+    if (failure.isDamage()) {
+      storeLife++;
+      for (DiskState state : List.copyOf(states.values())) {
+        state.onDamaged("the disk store is damaged: " + failure.getMessage());
+      }
+      mendOnWorker.run();
+    } else {
+      env.reached("disk store takes no writes");
+      env.schedule(RETRY_NANOS, mendOnWorker);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.understudy.state.disk;
+
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.state.machine.Position;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The keys of the disk store. Each starts with a kind and a partition: its position, its request
+ * ids, or one of its rows, where the group's length and name and the row's own key follow.
+ */
+final class Keys {
+  private static final int VERSION = 1;
+  private static final int PREFIX = 1 + Integer.BYTES;
+  private static final int NAME = PREFIX + Character.BYTES;
+
+  private Keys() {}
+
+  static byte[] position(int partition) {
+    return prefix('p', partition, 0).array();
+  }
+
+  static byte[] ids(int partition) {
+    return prefix('i', partition, 0).array();
+  }
+
+  /** Sorts after all rows of lower partitions, and before all of this one. */
+  static byte[] beforeRows(int partition) {
+    return prefix('r', partition, 0).array();
+  }
+
+  /** What the keys of all rows of a group start with. */
+  static byte[] group(int partition, byte[] name) {
+    return prefix('r', partition, Character.BYTES + name.length)
+        .putChar((char) name.length)
+        .put(name)
+        .array();
+  }
+
+  static byte[] row(byte[] group, byte[] key) {
+    return row(group, key, 0, key.length);
+  }
+
+  static byte[] row(byte[] group, byte[] key, int start, int length) {
+    byte[] row = Arrays.copyOf(group, group.length + length);
+    System.arraycopy(key, start, row, group.length, length);
+    return row;
+  }
+
+  static int partitionOf(byte[] key) {
+    return ByteBuffer.wrap(key).getInt(1);
+  }
+
+  /** The length of the group's part of a row's key. */
+  static int groupLength(byte[] row) {
+    return NAME + ByteBuffer.wrap(row).getChar(PREFIX);
+  }
+
+  static byte[] nameOf(byte[] row) {
+    return Arrays.copyOfRange(row, NAME, groupLength(row));
+  }
+
+  static byte[] encode(Position position) {
+    return new Encoder(32)
+        .putVar(VERSION)
+        .putVar(position.index())
+        .putLong(position.term())
+        .toBytes();
+  }
+
+  static Position decodePosition(byte[] value) {
+    Decoder in = new Decoder(value);
+    long version = in.getVar();
+    if (version != VERSION) {
+      throw new IllegalStateException(
+          "the disk store has format " + version + ", and this build reads format " + VERSION);
+    }
+    return new Position(in.getVar(), in.getLong());
+  }
+
+  private static ByteBuffer prefix(char kind, int partition, int more) {
+    return ByteBuffer.allocate(PREFIX + more).put((byte) kind).putInt(partition);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.understudy.state.disk;
+
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.engine.Host;
+import dev.understudy.state.machine.Machine;
+import dev.understudy.state.machine.Position;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** The worker's side of one partition's state. Only its constructor runs on the loop. */
+final class StoredPartition {
+  private static final byte[] NO_IDS = {};
+
+  /** The loop's side, which the worker only passes back. */
+  final DiskState state;
+
+  final int partition;
+  private final Host host;
+  private final DiskStore store;
+  private final long tableSeed;
+  private Position written;
+  private @Nullable CachedRows rows;
+  private @Nullable Machine machine;
+
+  /** The total of applied bytes when the first change since the last write-back was made, or -1. */
+  long changedAt = -1;
+
+  /** The part of the cache that this partition is charged with. */
+  long chargedBytes;
+
+  /** Why the state is of no more use, if it is not. */
+  @Nullable String damage;
+
+  StoredPartition(
+      DiskState state,
+      int partition,
+      Position written,
+      Host host,
+      DiskStore store,
+      long tableSeed) {
+    this.state = state;
+    this.partition = partition;
+    this.written = written;
+    this.host = host;
+    this.store = store;
+    this.tableSeed = tableSeed;
+  }
+
+  /** The position that the store has, though perhaps not yet durably. */
+  Position written() {
+    return written;
+  }
+
+  Machine machine() {
+    if (machine == null) {
+      byte[] ids = written.index() == 0 ? NO_IDS : store.get(Keys.ids(partition));
+      if (ids == null) {
+        throw new DiskStore.Failure(true, new IOException("its request ids are missing"));
+      }
+      machine = host.machine(this::rows, written, ids);
+    }
+    return machine;
+  }
+
+  long memoryBytes() {
+    return rows == null ? 0 : rows.memoryBytes();
+  }
+
+  /** The rows, the request ids and the position go into one batch, so a crash keeps all or none. */
+  void addChangesTo(DiskStore.Batch batch) {
+    batch.put(Keys.ids(partition), machine().encodeIds());
+    batch.put(Keys.position(partition), Keys.encode(machine().position()));
+    rows().addChangesTo(batch);
+  }
+
+  void onWrittenBack() {
+    written = machine().position();
+    rows().onWrittenBack();
+  }
+
+  private CachedRows rows() {
+    if (rows == null) {
+      rows = new CachedRows(store, partition, tableSeed, written.index() > 0);
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,150 @@
+package dev.understudy.state.disk;
+
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.machine.Position;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The worker's side of the disk engine: it decides when changed rows leave the heap for the store,
+ * and outlasts a store that takes no writes.
+ */
+final class WriteBack {
+  /** One partition's changes are written in one go, while all other partitions wait. */
+  private static final long PARTITION_LIMIT_BYTES = 1 << 20;
+
+  /** How much may be written after a batch only because it is old. */
+  private static final long AGED_BYTES_A_BATCH = 256 << 10;
+
+  private final DiskStore store;
+  private final long limitBytes;
+
+  /** Oldest change first. */
+  private final LinkedHashSet<StoredPartition> changed = new LinkedHashSet<>();
+
+  private final LinkedHashSet<StoredPartition> unflushed = new LinkedHashSet<>();
+  private final TreeSet<Integer> toErase = new TreeSet<>();
+  private long memoryBytes;
+  private long appliedBytes;
+  private long appliedBytesAtFlush;
+
+  /** Why the last write failed. No more are tried until {@link #retry}. */
+  private DiskStore.@Nullable Failure failure;
+
+  /**
+   * How things stand after a batch.
+   *
+   * @param full whether changes have piled up because the store takes none
+   */
+  record Report(boolean flushDue, boolean full, DiskStore.@Nullable Failure failure) {}
+
+  WriteBack(DiskStore store, long limitBytes) {
+    this.store = store;
+    this.limitBytes = limitBytes;
+  }
+
+  void onApplied(StoredPartition partition, int entryBytes) {
+    if (partition.changedAt < 0) {
+      partition.changedAt = appliedBytes;
+      changed.add(partition);
+    }
+    appliedBytes += entryBytes;
+    charge(partition, partition.memoryBytes());
+    if (partition.chargedBytes > PARTITION_LIMIT_BYTES) {
+      writeBack(partition);
+    }
+  }
+
+  /** Bounds the heap, and the part of the log that a restart has to replay. */
+  Report afterBatch() {
+    long agedBytes = 0;
+    while (failure == null && !changed.isEmpty()) {
+      StoredPartition oldest = changed.iterator().next();
+      boolean aged = appliedBytes - oldest.changedAt > 2 * limitBytes;
+      if (memoryBytes <= limitBytes && !(aged && agedBytes < AGED_BYTES_A_BATCH)) {
+        break;
+      }
+      agedBytes += oldest.chargedBytes + 4096;
+      writeBack(oldest);
+    }
+    boolean flushDue = appliedBytes - appliedBytesAtFlush > limitBytes && !unflushed.isEmpty();
+    return new Report(flushDue, failure != null && memoryBytes > 2 * limitBytes, failure);
+  }
+
+  /** Returns whether the store now has all of the partition's changes. */
+  boolean writeBack(StoredPartition partition) {
+    if (partition.changedAt >= 0 && write(partition::addChangesTo)) {
+      partition.onWrittenBack();
+      forget(partition);
+      unflushed.add(partition);
+    }
+    return partition.changedAt < 0 && partition.damage == null;
+  }
+
+  /** Drops a partition's changes. */
+  void forget(StoredPartition partition) {
+    changed.remove(partition);
+    unflushed.remove(partition);
+    partition.changedAt = -1;
+    charge(partition, 0);
+  }
+
+  void erase(int partition) {
+    toErase.add(partition);
+    write(batch -> {});
+  }
+
+  /** Writes a batch, after any erasures that had failed. Returns whether it could. */
+  boolean write(Consumer<DiskStore.Batch> changes) {
+    if (failure != null) {
+      return false;
+    }
+    try {
+      store.write(
+          batch -> {
+            for (int partition : toErase) {
+              batch.delete(Keys.position(partition));
+              batch.delete(Keys.ids(partition));
+              batch.deleteRange(Keys.beforeRows(partition), Keys.beforeRows(partition + 1));
+            }
+            changes.accept(batch);
+          });
+      toErase.clear();
+      return true;
+    } catch (DiskStore.Failure e) {
+      failure = e;
+      return false;
+    }
+  }
+
+  /** The positions that a flush begun after this will make durable. */
+  Map<DiskState, Position> takeUnflushed() {
+    Map<DiskState, Position> positions = new LinkedHashMap<>();
+    unflushed.forEach(partition -> positions.put(partition.state, partition.written()));
+    unflushed.clear();
+    appliedBytesAtFlush = appliedBytes;
+    return positions;
+  }
+
+  /** Finds out whether the store takes writes again. */
+  void retry() {
+    failure = null;
+    write(batch -> {});
+  }
+
+  /** Replaces a damaged store with an empty one. Every partition has been erased. */
+  void startOver() {
+    store.startOver();
+    toErase.clear();
+    failure = null;
+  }
+
+  private void charge(StoredPartition partition, long bytes) {
+    memoryBytes += bytes - partition.chargedBytes;
+    partition.chargedBytes = bytes;
+  }
+}
