@@ -30,8 +30,7 @@ sealed interface RaftMessage {
    * @param yourMark the highest mark held of the asker's disk
    * @param blankWith if the sender has never been in a cluster, the managers that it was told of
    */
-  record Standing(
-      @Nullable DiskMark yourMark, boolean leading, @Nullable List<Address> blankWith, boolean init)
+  record Standing(@Nullable DiskMark yourMark, @Nullable List<Address> blankWith, boolean init)
       implements RaftMessage {}
 
   /** Sent for the mark on its envelope. */

@@ -181,11 +181,12 @@ final class Replica implements Links.Listener {
     if (message instanceof RaftMessage.Probe) {
       List<Address> blankWith = founding.isBlank() ? options.managers() : null;
       reply.accept(
-          new RaftMessage.Standing(
-              storage.markOf(from.disk()), leads(), blankWith, options.init()));
+          new RaftMessage.Standing(storage.markOf(from.disk()), blankWith, options.init()));
     } else if (message instanceof RaftMessage.Standing standing) {
       rollbackCheck.onStanding(from, standing);
       founding.onStanding(from, standing);
+    } else if (!rollbackCheck.hasAnswerFrom(from.id())) {
+      links.send(from.address(), new RaftMessage.Probe());
     } else if (isVouchedFor()) {
       onConsensusMessage(from, message, reply);
     }

@@ -70,6 +70,25 @@ class MembershipTest {
   }
 
   @Test
+  void aVoterThatSleptThroughChangesRestartsWhileItsOldPeersAreGone() {
+    Group group = Group.running(1, 3);
+    Group.Manager leader = group.awaitLeader();
+    Group.Manager sleeper = group.followers().get(0);
+    Group.Manager replaced = group.followers().get(1);
+    sleeper.machine.powerLoss();
+    Group.Manager added = group.addMachine();
+    added.start();
+    leader.raft.add(added.id, added.machine.address());
+    group.awaitVoterOnNewDisk(new Seat(added.id, added.machine.address(), 0, false));
+    assertEquals("", leader.raft.remove(replaced.id));
+    group.commit();
+    replaced.machine.powerLoss();
+    leader.machine.powerLoss();
+    sleeper.start();
+    group.commit();
+  }
+
+  @Test
   void changesThatWouldDoHarmAreRefused() {
     Group group = Group.running(1, 3);
     Raft leader = group.awaitLeader().raft;

@@ -7,6 +7,8 @@ import dev.understudy.emulator.Monitor;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Run more with {@code -Draft.seeds=20000}, or one with {@code -Draft.first=N -Draft.seeds=1}. */
 class RandomFaultTest {
@@ -36,6 +38,12 @@ class RandomFaultTest {
     if (SEEDS > 1) {
       System.out.println(coverage.counts());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {292, 374, 486, 680, 803, 1083})
+  void aSeedThatOnceFailedPasses(long seed) {
+    new FaultRun(seed).run();
   }
 
   @Test
