@@ -11,7 +11,7 @@ public final class NodeIds {
   private NodeIds() {}
 
   public static int of(int machine, int loop) {
-    return loop << 24 | machine;
+    return (loop << 24) | machine;
   }
 
   public static int machine(int node) {

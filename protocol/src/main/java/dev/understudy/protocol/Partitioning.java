@@ -17,7 +17,7 @@ public final class Partitioning {
     for (int i = offset; i < offset + length; i++) {
       hash = (hash ^ (key[i] & 0xFF)) * 0x100000001B3L;
     }
-    hash = (hash ^ hash >>> 32) * 0x9E3779B97F4A7C15L;
-    return (int) ((hash >>> 32) * partitions >>> 32);
+    hash = (hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L;
+    return (int) (((hash >>> 32) * partitions) >>> 32);
   }
 }

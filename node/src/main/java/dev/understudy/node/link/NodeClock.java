@@ -9,7 +9,6 @@ public final class NodeClock {
   private static final long LONG_PAUSE_NANOS = 500_000_000L;
 
   private final Environment env;
-  private final Runnable forgetTurn = () -> turnNanos = 0;
   private long turnNanos;
   private long pausedNanos;
   private long lastTickNanos;
@@ -26,7 +25,7 @@ public final class NodeClock {
   public long turnNanos() {
     if (turnNanos == 0) {
       turnNanos = env.nanos();
-      env.atEndOfTurn(forgetTurn);
+      env.atEndOfTurn(() -> turnNanos = 0);
     }
     return turnNanos;
   }

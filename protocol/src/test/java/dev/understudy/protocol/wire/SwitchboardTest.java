@@ -1,0 +1,78 @@
+package dev.understudy.protocol.wire;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.World;
+import dev.understudy.protocol.Member;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SwitchboardTest {
+  private static final long CLUSTER = 7;
+  private static final Codec<String> TEXT =
+      Codec.of((text, out) -> out.putString(text), Decoder::getString);
+
+  private final World world = new World(1);
+  private final Machine server = world.add("server");
+  private final Heard atServer = new Heard();
+  private int clients;
+
+  private static final class Heard implements Channel.Handler<String> {
+    final List<String> events = new ArrayList<>();
+
+    @Override
+    public void onMessage(Channel<String> channel, String message) {
+      events.add(message);
+    }
+
+    @Override
+    public void onClosed(Channel<String> channel, Channel.Ending ending, String reason) {
+      events.add(ending + ": " + reason);
+    }
+  }
+
+  @BeforeEach
+  void listen() {
+    new Switchboard(server.start(), CLUSTER, Member.NOBODY)
+        .accept(Hello.Purpose.CALLS, TEXT, () -> atServer);
+  }
+
+  private List<String> send(long cluster, Hello.Purpose purpose, Codec<String> codec, String text) {
+    Heard heard = new Heard();
+    new Switchboard(world.add("client" + clients++).start(), cluster, Member.NOBODY)
+        .connect(server.address(), purpose, codec, heard)
+        .send(text);
+    world.runFor(Duration.ofSeconds(1));
+    return heard.events;
+  }
+
+  @Test
+  void anotherClusterIsTurnedAwayByName() {
+    assertEquals(
+        List.of("REJECTED: cluster 0000000000000007 cannot talk to cluster 0000000000000008"),
+        send(8, Hello.Purpose.CALLS, TEXT, "hello"));
+    assertEquals(List.of(), atServer.events);
+  }
+
+  @Test
+  void aPurposeThatIsNotServedSuggestsTheWrongPort() {
+    assertEquals(
+        List.of("REJECTED: this process does not serve RAFT (wrong port?)"),
+        send(CLUSTER, Hello.Purpose.RAFT, TEXT, "hello"));
+  }
+
+  @Test
+  void aMalformedMessageEndsOnlyItsOwnConnection() {
+    Codec<String> lying = Codec.of((text, out) -> out.putVar(1_000_000), Decoder::getString);
+    assertTrue(send(CLUSTER, Hello.Purpose.CALLS, lying, "bad").get(0).startsWith("BROKEN"));
+    assertEquals(List.of(), send(0, Hello.Purpose.CALLS, TEXT, "good"));
+    assertEquals(
+        List.of("BROKEN: malformed message: 1000000 items cannot fit in 0 bytes", "good"),
+        atServer.events);
+  }
+}
