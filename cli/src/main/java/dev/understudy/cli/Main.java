@@ -37,6 +37,8 @@ public final class Main {
 
   private static Map<String, Class<?>> commands() {
     Map<String, Class<?>> commands = new LinkedHashMap<>();
+    commands.put("call", CallCommand.class);
+    commands.put("gateway", GatewayCommand.class);
     commands.put("keys", KeysCommand.class);
     return commands;
   }

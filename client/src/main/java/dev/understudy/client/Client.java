@@ -9,6 +9,7 @@ import dev.understudy.protocol.routes.RouteMessage;
 import dev.understudy.protocol.routes.RoutePage;
 import dev.understudy.protocol.wire.Switchboard;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public final class Client {
   private final ClusterClock clock = new ClusterClock();
   private final Directory directory;
   private final Dispatcher dispatcher;
+  private final List<Runnable> refusals = new ArrayList<>();
   private final long identity;
 
   /** Ids that are handed out have an identity of their own, which never confirms anything. */
@@ -117,6 +119,7 @@ public final class Client {
   public void close() {
     directory.close();
     dispatcher.close();
+    deliverRefusals();
   }
 
   private void submit(
@@ -131,7 +134,10 @@ public final class Client {
     String objection = dispatcher.objection(command.length);
     if (objection != null) {
       byte[] reason = objection.getBytes(StandardCharsets.UTF_8);
-      env.schedule(0, () -> callback.onDone(Outcome.REFUSED, reason));
+      if (refusals.isEmpty()) {
+        env.schedule(0, this::deliverRefusals);
+      }
+      refusals.add(() -> callback.onDone(Outcome.REFUSED, reason));
       return;
     }
     Lane lane = dispatcher.lane(Partitioning.partitionOf(key, routes.partitions()));
@@ -139,6 +145,12 @@ public final class Client {
     call.id = id;
     call.explicit = explicit;
     dispatcher.start(call);
+  }
+
+  private void deliverRefusals() {
+    List<Runnable> due = List.copyOf(refusals);
+    refusals.clear();
+    due.forEach(Runnable::run);
   }
 
   private void checkReady() {

@@ -39,6 +39,7 @@ public final class Cluster implements AutoCloseable {
   private final CompletableFuture<String> stopped = new CompletableFuture<>();
   private final Queue<Submission<?>> submitted = new ConcurrentLinkedQueue<>();
   private final AtomicInteger waiting = new AtomicInteger();
+  private boolean stopping;
   private byte[] schemaBytes = new byte[0];
   private @Nullable Schema schema;
 
@@ -139,7 +140,7 @@ public final class Cluster implements AutoCloseable {
       Function<byte[], R> decoder) {
     Submission<R> call =
         new Submission<>(write, id, key, command, decoder, new CompletableFuture<>());
-    if (env.inLoop() && !stopped.isDone()) {
+    if (env.inLoop() && !stopping) {
       call.startOn(client);
     } else if (waiting.get() >= settings.maxOpenCalls()) {
       call.refuse("the client has too many open calls");
@@ -200,6 +201,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   private boolean stop(String reason) {
+    stopping = true;
     try {
       client.close();
     } finally {

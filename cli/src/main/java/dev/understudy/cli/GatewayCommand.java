@@ -1,0 +1,64 @@
+package dev.understudy.cli;
+
+import dev.understudy.cli.options.ClusterOptions;
+import dev.understudy.cli.options.ServiceOptions;
+import dev.understudy.cli.support.Failure;
+import dev.understudy.client.ClientSettings;
+import dev.understudy.env.Address;
+import dev.understudy.env.Rights;
+import dev.understudy.gateway.Gateway;
+import dev.understudy.remote.CallFailedException;
+import dev.understudy.remote.Cluster;
+import dev.understudy.runtime.Ports;
+import dev.understudy.runtime.Security;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "gateway",
+    description = {
+      "Serves the hosted service over the Redis protocol: INBOX.APPEND alice hi [ID id].",
+      "The cluster describes its service, so --service is optional. With --tls it needs server keys."
+    })
+final class GatewayCommand implements Callable<Integer> {
+  @Mixin private ClusterOptions options = new ClusterOptions();
+  @Mixin private ServiceOptions service = new ServiceOptions();
+
+  @Option(names = "--port", required = true, paramLabel = "P", description = "0 picks a free one.")
+  private int port;
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description = "Where to listen. Default: ${DEFAULT-VALUE}.")
+  private String host = "127.0.0.1";
+
+  @Option(
+      names = "--max-connections",
+      paramLabel = "N",
+      description = "Further connections are refused. Default: ${DEFAULT-VALUE}.")
+  private int maxConnections = Gateway.DEFAULT_MAX_CONNECTIONS;
+
+  @Override
+  public Integer call() {
+    if (maxConnections < 1) {
+      throw new IllegalArgumentException("--max-connections must be at least 1");
+    }
+    Address address = Address.parse(host + ":" + port);
+    Security security = options.security(Rights.SERVER);
+    Ports.requireFree(security.bindable(address));
+    try (Cluster cluster = Cluster.connect(options.managers(), security, ClientSettings.DEFAULTS)) {
+      if (!service.isInbox()) {
+        cluster.service(service.bind().contract().type());
+      }
+      try (Gateway gateway = new Gateway(cluster, address, security, maxConnections)) {
+        System.out.printf("Serving %s at %s:%s%n", cluster.schema().name(), host, gateway.port());
+        throw new Failure(cluster.stopped().join());
+      }
+    } catch (CallFailedException failed) {
+      throw new Failure(failed.reason());
+    }
+  }
+}
