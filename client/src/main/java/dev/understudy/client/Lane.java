@@ -144,13 +144,17 @@ final class Lane {
     }
   }
 
-  /** Waits longer and sends less after a refusal. One pause covers all that were sent together. */
+  /**
+   * Waits longer after a refusal, and shrinks the window to what the primary took. One pause covers
+   * all the calls that were sent together.
+   */
   void backOff(long now, RandomGenerator random) {
     if (now >= resumeNanos) {
       pauseNanos = Math.min(LONGEST_PAUSE_NANOS, Math.max(FIRST_PAUSE_NANOS, 2 * pauseNanos));
       resumeNanos = now + pauseNanos / 2 + (random.nextLong() >>> 1) % pauseNanos;
-      window = Math.max(SMALLEST_WINDOW, inFlight / 2);
+      window = inFlight;
     }
+    window = Math.max(SMALLEST_WINDOW, window - 1);
   }
 
   /** Each success makes room for two calls, so the window doubles with each round trip. */

@@ -1,0 +1,254 @@
+package dev.understudy.client;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.World;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Route;
+import dev.understudy.protocol.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClientTest {
+  private static final byte[] COMMAND = {1};
+  private static final Route SUCCESSOR = new Route(2, 1, List.of(2));
+
+  private final ScriptedCluster cluster = new ScriptedCluster(20_000);
+  private final World world = cluster.world;
+  private final ScriptedCluster.Node primary = cluster.nodes.get(0);
+  private final List<Outcome> outcomes = new ArrayList<>();
+  private final Callback record = (outcome, body) -> outcomes.add(outcome);
+
+  /** A client that has made one write, and so has a connection to the primary. */
+  private Client warmClient() {
+    Client client = cluster.connect(ClientSettings.DEFAULTS.withTimeoutNanos(5_000_000_000L));
+    client.write("k", COMMAND, record);
+    expect(ofMillis(10), Outcome.OK);
+    cluster.applied.clear();
+    return client;
+  }
+
+  private void expect(Duration within, Outcome... wanted) {
+    world.await(() -> outcomes.size() >= wanted.length, within);
+    assertEquals(List.of(wanted), outcomes);
+    outcomes.clear();
+  }
+
+  @Test
+  void aSilentPrimaryIsLeftTheMomentItsSuccessorIsKnownAndNoManagerIsAsked() {
+    Client client = warmClient();
+    primary.machine.powerLoss();
+    RequestId id = client.write("k", COMMAND, record);
+    client.read("k", COMMAND, record);
+    world.runFor(ofMillis(800));
+    assertEquals(1, cluster.nodes.get(1).locates);
+    cluster.appoint(SUCCESSOR);
+    expect(ofMillis(3), Outcome.OK, Outcome.OK);
+    Write applied = cluster.applied.get(0);
+    assertEquals(id, new RequestId(applied.client(), applied.sequence(), applied.issuedMillis()));
+    assertEquals(0, cluster.lookups);
+  }
+
+  @Test
+  void onceANodeIsKnownToBeSilentItsOtherPartitionsDoNotWaitForIt() {
+    Client client = warmClient();
+    primary.machine.powerLoss();
+    cluster.appoint(SUCCESSOR);
+    client.write("k", COMMAND, record);
+    expect(ofMillis(220), Outcome.OK);
+    world.runFor(ofMillis(200));
+    client.write("other", COMMAND, record);
+    expect(ofMillis(5), Outcome.OK);
+  }
+
+  @Test
+  void aKilledPrimaryCostsNoWaitEvenWithEveryManagerDown() {
+    Client client = warmClient();
+    cluster.managers.forEach(Machine::powerLoss);
+    primary.machine.kill();
+    cluster.appoint(SUCCESSOR);
+    client.write("never used before", COMMAND, record);
+    expect(ofMillis(5), Outcome.OK);
+  }
+
+  @Test
+  void aPrimaryThatAnswersPingsButNotWritesIsLeftToo() {
+    Client client = warmClient();
+    primary.script = request -> null;
+    client.write("k", COMMAND, record);
+    world.runFor(ofMillis(1500));
+    cluster.appoint(SUCCESSOR);
+    expect(ofMillis(3), Outcome.OK);
+  }
+
+  @Test
+  void aManagerIsAskedWhenNoReplicaKnows() {
+    Client client = warmClient();
+    cluster.nodes.forEach(node -> node.knowsRoutes = false);
+    cluster.managers.get(0).powerLoss();
+    cluster.appoint(SUCCESSOR);
+    client.write("k", COMMAND, record);
+    expect(ofMillis(500), Outcome.OK);
+    assertTrue(cluster.lookups > 0);
+  }
+
+  @Test
+  void aBackupRelaysWhileOnlyThisClientIsCutFromThePrimary() {
+    Client client = warmClient();
+    world.cut(List.of(cluster.clientMachine), List.of(primary.machine));
+    client.write("k", COMMAND, record);
+    expect(ofMillis(1400), Outcome.OK);
+    for (int i = 0; i < 50; i++) {
+      client.write("key" + i, COMMAND, record);
+      expect(ofMillis(5), Outcome.OK);
+      world.runFor(ofMillis(100));
+    }
+    world.heal();
+    for (int i = 0; i < 40; i++) {
+      client.write("key" + i, COMMAND, (outcome, body) -> {});
+      world.runFor(ofMillis(100));
+    }
+    int relayed = cluster.nodes.get(1).relayed;
+    client.write("k", COMMAND, record);
+    expect(ofMillis(5), Outcome.OK);
+    assertEquals(relayed, cluster.nodes.get(1).relayed);
+  }
+
+  @Test
+  void aWriteThatEveryAttemptRefusedIsRefusedAndTheAttemptsAreFew() {
+    Client client = warmClient();
+    primary.script = request -> Status.OVERLOADED;
+    for (int i = 0; i < 1000; i++) {
+      client.write("k", COMMAND, record);
+    }
+    world.await(() -> outcomes.size() == 1000, ofSeconds(6));
+    assertTrue(outcomes.stream().filter(Outcome.REFUSED::equals).count() >= 990);
+    assertTrue(primary.requests < 2000, primary.requests + " attempts");
+  }
+
+  @Test
+  void aBacklogDrainsQuicklyOnceTheOverloadEnds() {
+    Client client = warmClient();
+    primary.script = request -> Status.OVERLOADED;
+    for (int i = 0; i < 10_000; i++) {
+      client.write("k", COMMAND, record);
+    }
+    world.runFor(ofSeconds(1));
+    primary.script = request -> Status.OK;
+    world.await(() -> outcomes.size() == 10_000, ofMillis(300));
+    assertEquals(10_000, cluster.applied.size());
+  }
+
+  @Test
+  void anUncertainAttemptMakesALaterRefusalUnknown() {
+    Client client = warmClient();
+    Iterator<Status> answers = List.of(Status.INVALID, Status.UNCERTAIN, Status.INVALID).iterator();
+    primary.script = request -> answers.next();
+    client.write("k", COMMAND, record);
+    expect(ofMillis(50), Outcome.REFUSED);
+    client.write("k", COMMAND, record);
+    expect(ofMillis(50), Outcome.UNKNOWN);
+  }
+
+  @Test
+  void anUnansweredWriteIsUnknownAndAnUnansweredReadIsRefused() {
+    Client client = warmClient();
+    cluster.nodes.forEach(node -> node.machine.powerLoss());
+    client.write("k", COMMAND, record);
+    client.read("k", COMMAND, record);
+    expect(ofMillis(5020), Outcome.UNKNOWN, Outcome.REFUSED);
+  }
+
+  @Test
+  void aWriteThatNoNodeAcceptedAConnectionForIsRefused() {
+    Client client = warmClient();
+    cluster.nodes.forEach(node -> node.machine.kill());
+    world.runFor(ofMillis(100));
+    client.write("k", COMMAND, record);
+    expect(ofMillis(5020), Outcome.REFUSED);
+  }
+
+  @Test
+  void anOpenWriteIsNeverConfirmedAndNorIsAnExplicitId() {
+    Client client = warmClient();
+    primary.script = request -> null;
+    RequestId open = client.write("k", COMMAND, record);
+    world.runFor(ofMillis(10));
+    primary.script = request -> Status.OK;
+    RequestId explicit = RequestId.parse(client.newId().toString());
+    client.write("k", COMMAND, record);
+    client.write(explicit, "k", COMMAND, record);
+    expect(ofMillis(10), Outcome.OK, Outcome.OK);
+    assertEquals(open.sequence(), cluster.applied.get(0).confirmedBelow());
+    assertEquals(0, cluster.applied.get(1).confirmedBelow());
+    assertNotEquals(open.client(), explicit.client());
+  }
+
+  @Test
+  void wrongClocksOnTheClientAndTheManagersLockNoWriteOut() {
+    cluster.managerClockErrorMillis = -3_600_000;
+    cluster.clientMachine.clock().jump(Duration.ofDays(-1));
+    long horizon = primary.env.wallMillis() - 60_000;
+    primary.script =
+        request ->
+            ((CallMessage.WriteRequest) request).write().issuedMillis() < horizon
+                ? Status.EXPIRED
+                : Status.OK;
+    Client client = cluster.connect(ClientSettings.DEFAULTS);
+    client.write("k", COMMAND, record);
+    expect(ofMillis(100), Outcome.OK);
+    client.write(new RequestId(1, 1, horizon - 1), "k", COMMAND, record);
+    expect(ofMillis(100), Outcome.UNKNOWN);
+  }
+
+  @Test
+  void anExpiredWriteThatMayHaveBeenAppliedIsNotReissued() {
+    Client client = warmClient();
+    Iterator<Status> answers = List.of(Status.UNCERTAIN, Status.EXPIRED, Status.OK).iterator();
+    primary.script = request -> answers.next();
+    client.write("k", COMMAND, record);
+    expect(ofMillis(100), Outcome.UNKNOWN);
+  }
+
+  @Test
+  void limitsOnCallsAndConnectionsHold() {
+    cluster.routes = p -> new Route(1, p % 3, List.of((p + 1) % 3, (p + 2) % 3));
+    Client client = cluster.connect(new ClientSettings(Long.MAX_VALUE, 30, 1 << 20, 2, false));
+    for (int i = 0; i < 31; i++) {
+      client.write("key" + i, COMMAND, record);
+    }
+    assertEquals(List.of(), outcomes);
+    world.await(() -> outcomes.size() == 31, ofSeconds(1));
+    assertEquals(Outcome.REFUSED, outcomes.get(0));
+    assertEquals(30, cluster.applied.size());
+    world.runFor(ofMillis(10));
+    assertEquals(2, cluster.nodes.stream().mapToInt(node -> node.connections).sum());
+  }
+
+  @Test
+  void anIdleClientDoesNothing() {
+    warmClient();
+    world.runFor(ofSeconds(5));
+    long events = world.events();
+    world.runFor(ofSeconds(60));
+    assertEquals(events, world.events());
+  }
+
+  @Test
+  void closingEndsTheOpenCalls() {
+    Client client = warmClient();
+    client.write("k", COMMAND, record);
+    client.close();
+    client.write("k", COMMAND, record);
+    expect(ofMillis(1), Outcome.UNKNOWN, Outcome.REFUSED);
+  }
+}

@@ -1,0 +1,180 @@
+package dev.understudy.client;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.World;
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.Route;
+import dev.understudy.protocol.Write;
+import dev.understudy.protocol.routes.RouteMessage;
+import dev.understudy.protocol.routes.RoutePage;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Switchboard;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Three nodes and two managers that speak to clients as the real ones do, but whose routes and
+ * answers a test sets. Node 0 starts as the primary of everything.
+ */
+final class ScriptedCluster {
+  final World world = new World(1);
+  final List<Node> nodes = new ArrayList<>();
+  final List<Machine> managers = List.of(world.add("m0"), world.add("m1"));
+  final Machine clientMachine = world.add("client");
+  final List<Write> applied = new ArrayList<>();
+  IntFunction<Route> routes = partition -> new Route(1, 0, List.of(1, 2));
+  int lookups;
+  long managerClockErrorMillis;
+
+  private final int partitions;
+
+  ScriptedCluster(int partitions) {
+    this.partitions = partitions;
+    for (int id = 0; id < 3; id++) {
+      nodes.add(new Node(id));
+    }
+    for (Machine manager : managers) {
+      Environment env = manager.start();
+      new Switchboard(env, 7, Member.NOBODY)
+          .accept(Hello.Purpose.ROUTES, RouteMessage.CODEC, () -> new Manager(env));
+    }
+  }
+
+  Client connect(ClientSettings settings) {
+    List<Address> addresses = managers.stream().map(Machine::address).toList();
+    Client client = Client.start(clientMachine.start(), addresses, settings, () -> {});
+    world.await(client::isReady, Duration.ofSeconds(5));
+    return client;
+  }
+
+  /** Commits a route, and lets the nodes answer the questions that they hold. */
+  void appoint(Route route) {
+    routes = partition -> route;
+    nodes.forEach(Node::answerHeld);
+  }
+
+  private CallMessage.Located located(int partition) {
+    List<NodeAddress> addresses =
+        nodes.stream().map(node -> new NodeAddress(node.id, node.machine.address())).toList();
+    return new CallMessage.Located(partition, routes.apply(partition), addresses);
+  }
+
+  private final class Manager implements Channel.Handler<RouteMessage> {
+    private final Environment env;
+
+    Manager(Environment env) {
+      this.env = env;
+    }
+
+    @Override
+    public void onMessage(Channel<RouteMessage> channel, RouteMessage message) {
+      if (message instanceof RouteMessage.AskPage ask) {
+        IntFunction<Address> addresses = node -> nodes.get(node).machine.address();
+        channel.send(
+            new RouteMessage.Page(
+                ask.page(), RoutePage.encode(ask.page(), partitions, routes, addresses)));
+      } else if (message instanceof RouteMessage.Lookup lookup) {
+        lookups++;
+        channel.send(
+            new RouteMessage.Found(
+                lookup.partitions().stream().map(ScriptedCluster.this::located).toList()));
+      } else {
+        long now = env.wallMillis() + managerClockErrorMillis;
+        channel.send(new RouteMessage.Overview(partitions, now, new byte[0]));
+      }
+    }
+
+    @Override
+    public void onClosed(Channel<RouteMessage> channel, Channel.Ending ending, String reason) {}
+  }
+
+  final class Node implements Channel.Handler<CallMessage> {
+    final int id;
+    final Machine machine;
+    final Environment env;
+
+    /** The answer to a request while this node leads; null is none. */
+    Function<CallMessage.Request, @Nullable Status> script = request -> Status.OK;
+
+    boolean knowsRoutes = true;
+    int requests;
+    int relayed;
+    int locates;
+    int connections;
+    private final List<Runnable> held = new ArrayList<>();
+
+    Node(int id) {
+      this.id = id;
+      machine = world.add("n" + id);
+      env = machine.start();
+      new Switchboard(env, 7, Member.NOBODY)
+          .accept(Hello.Purpose.CALLS, CallMessage.CODEC, () -> this);
+    }
+
+    void answerHeld() {
+      if (machine.isRunning()) {
+        List.copyOf(held).forEach(answer -> env.schedule(0, answer));
+      }
+      held.clear();
+    }
+
+    @Override
+    public void onOpen(Channel<CallMessage> channel, Hello hello) {
+      connections++;
+    }
+
+    @Override
+    public void onMessage(Channel<CallMessage> channel, CallMessage message) {
+      if (message instanceof CallMessage.Request request) {
+        onRequest(channel, request);
+      } else if (message instanceof CallMessage.Locate locate) {
+        locates++;
+        Runnable answer = () -> channel.send(located(locate.partition()));
+        if (!knowsRoutes) {
+          channel.send(new CallMessage.Located(locate.partition(), null, List.of()));
+        } else if (routes.apply(locate.partition()).version() > locate.knownVersion()) {
+          answer.run();
+        } else {
+          held.add(answer);
+        }
+      } else {
+        channel.send(new CallMessage.Pong(env.wallMillis()));
+      }
+    }
+
+    private void onRequest(Channel<CallMessage> channel, CallMessage.Request request) {
+      requests++;
+      Node primary = nodes.get(routes.apply(request.partition()).primary());
+      Status status = Status.NOT_PRIMARY;
+      if (primary.id == id) {
+        status = script.apply(request);
+      } else if (request.relay()) {
+        relayed++;
+        status = primary.machine.isRunning() ? primary.script.apply(request) : Status.UNCERTAIN;
+      } else if (knowsRoutes) {
+        channel.send(located(request.partition()));
+      }
+      if (status == Status.OK && request instanceof CallMessage.WriteRequest write) {
+        applied.add(write.write());
+      }
+      if (status != null) {
+        channel.send(new CallMessage.Response(request.tag(), status, new byte[] {(byte) id}));
+      }
+    }
+
+    @Override
+    public void onClosed(Channel<CallMessage> channel, Channel.Ending ending, String reason) {
+      connections--;
+    }
+  }
+}
