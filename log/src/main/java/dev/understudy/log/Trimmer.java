@@ -95,7 +95,7 @@ final class Trimmer {
     // worthwhile as long as it frees more than it writes.
     boolean forced =
         isOverLimit()
-            && holders.stream().mapToLong(each -> bytesAfter(each, floor(each))).sum() < size / 2;
+            && pinning.stream().mapToLong(each -> bytesAfter(each, floor(each))).sum() < size / 2;
     List<Partition> due = new ArrayList<>();
     for (Partition partition : pinning) {
       long needed = bytesAfter(partition, floor(partition));

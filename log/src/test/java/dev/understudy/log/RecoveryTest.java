@@ -1,0 +1,171 @@
+package dev.understudy.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.protocol.Member;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RecoveryTest {
+  private final Host host =
+      new Host(1, new LogSettings(8 << 10, 1 << 20, 1 << 20, 1 << 20, 0)).open();
+  private final Member first = host.log().self();
+
+  @Test
+  void damageFlagsOnlyThePartitionsOfItsBatch() {
+    writeRounds(4);
+    host.damage(2, 3);
+    restart();
+    assertEquals(List.of(2), flagged());
+    assertEquals(2, host.verify(2));
+    assertEquals(4, host.verify(3));
+    assertTrue(host.log().self().sameDisk(first));
+    restart();
+    assertEquals(List.of(2), flagged());
+  }
+
+  @Test
+  void damageToTheLastEntryOfAnIdleLogIsNotTakenForATornWrite() {
+    writeRounds(4);
+    host.settle();
+    host.damage(3, 4);
+    restart();
+    assertEquals(List.of(3), flagged());
+  }
+
+  @Test
+  void aTornWriteFlagsNothing() {
+    writeRounds(4);
+    host.append(1, 30);
+    host.world.runFor(Duration.ofNanos(100_000));
+    host.machine.kill();
+    host.damage(1, 20);
+    host.open();
+    assertEquals(List.of(), flagged());
+    assertEquals(4, host.verify(1));
+  }
+
+  @Test
+  void aReadThatFindsDamageCutsTheLogBack() {
+    writeRounds(4);
+    host.partition(2).uncacheThrough(4);
+    host.damage(2, 3);
+    assertEquals(2, host.read(2, 1, 1 << 20).size());
+    assertEquals(List.of(2), host.damaged);
+    assertEquals(2, host.partition(2).lastIndex());
+  }
+
+  @Test
+  void damageBelowACheckpointOnlyRaisesTheBase() {
+    writeRounds(4);
+    host.partition(2).checkpointed(3);
+    host.partition(2).uncacheThrough(4);
+    host.damage(2, 2);
+    assertEquals(List.of(), host.read(2, 2, 1 << 20));
+    assertEquals(2, host.partition(2).baseIndex());
+    assertEquals(2, host.verify(2));
+    assertEquals(List.of(), flagged());
+  }
+
+  @Test
+  void aMissingSegmentFlagsThePartitionsThatNeededIt() {
+    writeRounds(150);
+    host.append(4, 1);
+    host.settle();
+    host.machine.kill();
+    host.drive.delete(host.segments().get(1));
+    host.open();
+    assertEquals(List.of(1, 2, 3), flagged());
+    assertFalse(host.log().lostUnknownPartitions());
+  }
+
+  @Test
+  void aMissingLastSegmentMakesTheDiskNewForGood() {
+    writeRounds(150);
+    host.settle();
+    host.machine.kill();
+    host.drive.delete(host.segments().get(host.segments().size() - 1));
+    assertTrue(host.open().log().lostUnknownPartitions());
+    restart();
+    assertFalse(host.log().self().sameDisk(first));
+    assertEquals(List.of(1, 2, 3), flagged());
+  }
+
+  @Test
+  void aShortenedSegmentIsNoticed() {
+    writeRounds(8);
+    host.machine.kill();
+    String name = host.segments().get(0);
+    host.drive.write(name, Arrays.copyOf(host.drive.read(name), 1000));
+    assertTrue(host.open().log().lostUnknownPartitions());
+  }
+
+  @Test
+  void aDamagedIdentityIsRestoredFromTheLog() {
+    writeRounds(2);
+    host.machine.kill();
+    host.drive.flipBit(Identity.FILE, 25);
+    assertRefused(8, "belongs to node:7");
+    assertTrue(host.open().log().self().sameDisk(first));
+    assertEquals(2, host.verify(1));
+  }
+
+  @Test
+  void anotherNodesDirectoryIsRefused() {
+    host.machine.kill();
+    assertRefused(8, "node:8 cannot use this data directory: it belongs to node:7");
+  }
+
+  @Test
+  void anotherFormatIsRefused() {
+    host.machine.kill();
+    host.drive.write(Identity.FILE, new Identity(Host.NODE, 0, 1, 1).toBytes(2));
+    assertRefused(Host.NODE, "log format 2");
+  }
+
+  @Test
+  void aManagersDirectoryIsRefused() {
+    host.machine.wipe();
+    host.drive.write("raft-log", new byte[10]);
+    assertRefused(Host.NODE, "belongs to a manager");
+  }
+
+  @Test
+  void aStrangersFileIsNotOverwritten() {
+    host.machine.wipe();
+    host.drive.write(Identity.FILE, "somebody's notes".getBytes(UTF_8));
+    assertRefused(Host.NODE, "is not a node's");
+  }
+
+  private void assertRefused(int node, String reason) {
+    Map<String, Long> before = host.drive.list();
+    String actual = String.valueOf(host.tryOpening(node));
+    assertTrue(actual.contains(reason), actual);
+    assertEquals(before, host.drive.list());
+  }
+
+  /** Gives each of three partitions an entry in a batch of its own, that many times. */
+  private void writeRounds(int rounds) {
+    for (int batch = 0; batch < 3 * rounds; batch++) {
+      host.append(1 + batch % 3, 1);
+      host.sync();
+    }
+  }
+
+  private void restart() {
+    host.machine.powerLoss();
+    host.open();
+  }
+
+  private List<Integer> flagged() {
+    return host.log().partitions().stream()
+        .filter(each -> host.partition(each).isDamaged())
+        .toList();
+  }
+}

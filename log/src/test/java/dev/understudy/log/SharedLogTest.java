@@ -1,0 +1,193 @@
+package dev.understudy.log;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.Member;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SharedLogTest {
+  private static final LogSettings SMALL =
+      new LogSettings(64 << 10, 128 << 10, 512 << 10, 2 << 20, 16 << 10);
+
+  private final Host host = new Host(1, SMALL).open();
+
+  @Test
+  void oneTurnsChangesShareOneSync() {
+    for (int partition = 0; partition < 50; partition++) {
+      host.append(partition, 2);
+    }
+    assertEquals(0, host.partition(3).durableIndex());
+    assertEquals(Map.of(), host.logged);
+    host.sync();
+    assertEquals(1, host.log().mark().position());
+    assertEquals(2, host.partition(3).durableIndex());
+    assertEquals(50, host.logged.size());
+  }
+
+  @Test
+  void aRestartKeepsTheDiskAndRemembersWhereTheBootEnded() {
+    List<Mark> others = List.of(new Mark(new Member(2, 3, 4), 5));
+    host.log().join(99, () -> {});
+    host.append(1, 3);
+    host.sync();
+    Mark mark = host.log().mark();
+    host.log().witness(others);
+    host.sync();
+    host.machine.powerLoss();
+    host.logged.clear();
+    host.open();
+    assertTrue(host.log().self().sameDisk(mark.member()));
+    assertEquals(List.of(mark), host.log().earlierBoots());
+    assertEquals(others, host.log().witnessed());
+    assertEquals(99, host.log().cluster());
+    assertEquals(Map.of(1, 3L), host.logged);
+  }
+
+  @Test
+  void aResetOrRemovalIsNotDurableUntilSynced() {
+    host.append(1, 3);
+    host.append(2, 3);
+    host.sync();
+    host.partition(1).reset(40, 2);
+    host.log().remove(2);
+    assertEquals(-1, host.partition(1).durableIndex());
+    assertEquals(-1, host.partition(2).durableIndex());
+    host.sync();
+    host.machine.powerLoss();
+    assertEquals(List.of(1), host.open().log().partitions());
+    assertEquals(40, host.partition(1).durableIndex());
+  }
+
+  @Test
+  void anIdleLogIsSmallAndSchedulesNothing() {
+    host.append(1, 1);
+    host.settle();
+    long events = host.world.events();
+    host.world.runFor(Duration.ofMinutes(1));
+    assertEquals(events, host.world.events());
+    assertEquals(64 << 10, host.log().sizeBytes());
+  }
+
+  @Test
+  void coldPartitionsAreCarriedForwardAndTheSizeLevelsOff() {
+    for (int partition = 1; partition <= 20; partition++) {
+      host.append(partition, 3);
+    }
+    long largest = load(0, 3000);
+    assertTrue(largest < 1 << 20, "grew to " + largest);
+    assertTrue(host.partition(0).baseIndex() > 50_000);
+    assertTrue(host.checkpointsWanted.stream().allMatch(partition -> partition == 0));
+    host.machine.powerLoss();
+    host.open();
+    for (int partition = 1; partition <= 20; partition++) {
+      assertEquals(3, host.verify(partition));
+    }
+  }
+
+  @Test
+  void aCheckpointLeavesATail() {
+    host.append(0, 800);
+    host.sync();
+    host.partition(0).checkpointed(800);
+    host.append(0, 100);
+    host.settle();
+    assertEquals(900, host.verify(0));
+  }
+
+  @Test
+  void aCostlyCheckpointIsAskedForLessOften() {
+    load(0, 2000);
+    int cheap = host.checkpointsWanted.size();
+    host.checkpointsWanted.clear();
+    host.partition(0).checkpointCost(1 << 20);
+    load(0, 2000);
+    assertTrue(
+        2 * host.checkpointsWanted.size() <= cheap + 1, host.checkpointsWanted + " and " + cheap);
+    assertFalse(host.checkpointsWanted.isEmpty());
+  }
+
+  @Test
+  void entriesAreKeptForAnAbsentMemberUpToTheLimit() {
+    host.partition(0).retainAfter(0);
+    load(0, 500);
+    assertEquals(0, host.partition(0).baseIndex());
+    long largest = load(0, 2000);
+    assertTrue(host.partition(0).baseIndex() > 0);
+    assertTrue(largest < 3 << 20, "grew to " + largest);
+  }
+
+  @Test
+  void aPartitionThatCannotCheckpointDoesNotPinTheLog() {
+    host.append(1, 3000);
+    long largest = load(0, 4000);
+    assertTrue(largest < 3 << 20, "grew to " + largest);
+    assertEquals(3000, host.verify(1));
+  }
+
+  @Test
+  void onlyDurableEntriesLeaveTheCache() {
+    host.drive.stall(true);
+    host.append(1, 1000);
+    host.partition(1).uncacheThrough(500);
+    host.settle();
+    assertNotNull(host.partition(1).cached(1));
+    host.drive.stall(false);
+    host.sync();
+    assertNull(host.partition(1).cached(501));
+    assertNotNull(host.partition(1).cached(1000));
+    assertEquals(1000, host.verify(1));
+  }
+
+  @Test
+  void aFullDiskStallsTheLogUntilThereIsRoom() {
+    host.drive.fill(true);
+    host.append(1, 2000);
+    host.world.runFor(Duration.ofSeconds(5));
+    assertTrue(host.log().stalledNanos() > 4_900_000_000L);
+    assertEquals(0, host.partition(1).durableIndex());
+    host.drive.fill(false);
+    host.sync();
+    host.machine.powerLoss();
+    assertEquals(2000, host.open().verify(1));
+  }
+
+  @Test
+  void aFileWhoseSyncFailedIsNotWrittenAgain() {
+    host.append(1, 5);
+    host.sync();
+    String failed = host.segments().get(0);
+    host.drive.failSyncs(1);
+    host.append(1, 5);
+    host.world.runFor(Duration.ofMillis(10));
+    byte[] content = host.drive.read(failed);
+    host.sync();
+    assertEquals(10, host.partition(1).durableIndex());
+    assertArrayEquals(content, host.drive.read(failed));
+  }
+
+  /** Appends batches, checkpoints that partition when asked, and gives the log's largest size. */
+  private long load(int partition, int batches) {
+    long largest = 0;
+    for (int batch = 0; batch < batches; batch++) {
+      int asked = host.checkpointsWanted.size();
+      host.append(partition, 20);
+      host.sync();
+      if (host.checkpointsWanted
+          .subList(asked, host.checkpointsWanted.size())
+          .contains(partition)) {
+        host.partition(partition).checkpointed(host.partition(partition).lastIndex());
+      }
+      largest = Math.max(largest, host.log().sizeBytes());
+    }
+    return largest;
+  }
+}
