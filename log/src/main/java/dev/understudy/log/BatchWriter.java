@@ -81,7 +81,7 @@ final class BatchWriter {
 
   long stalledNanos() {
     long since = writing == null ? waiting.sinceNanos : writing.sinceNanos;
-    return since == 0 ? 0 : env.nanos() - since;
+    return since == 0 ? 0 : Math.max(1, env.nanos() - since);
   }
 
   void onChange(Partition partition, int bytes) {
@@ -208,7 +208,7 @@ final class BatchWriter {
         putShape(partition);
       }
     }
-    manifestBytes = out.length() - start;
+    manifestBytes = (long) out.length() - start;
     bytesSinceManifest = 0;
   }
 

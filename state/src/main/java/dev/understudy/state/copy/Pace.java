@@ -37,7 +37,8 @@ final class Pace {
 
   private final Environment env;
   private final CopySettings settings;
-  private final long floor;
+  private final double floor;
+  private final double cap;
   private final long[] quietTails = new long[QUIET_WINDOWS];
   private int @Nullable [] counts;
   private int quietWindows;
@@ -53,8 +54,9 @@ final class Pace {
   Pace(Environment env, CopySettings settings) {
     this.env = env;
     this.settings = settings;
-    floor = Math.min(settings.floorBytesPerSecond(), settings.maxBytesPerSecond());
-    rate = settings.paced() ? floor : settings.maxBytesPerSecond();
+    cap = (double) settings.maxBytesPerSecond();
+    floor = Math.min(cap, (double) settings.floorBytesPerSecond());
+    rate = settings.paced() ? floor : cap;
     windowStartNanos = env.nanos();
   }
 
@@ -109,7 +111,7 @@ final class Pace {
       next = hurts ? Math.min(rate, achieved) * FALL : rate * (probing ? RISE * RISE * RISE : RISE);
     }
     // A rate far above what was used has not been tried.
-    rate = Math.min(settings.maxBytesPerSecond(), Math.max(floor, Math.min(next, 2 * achieved)));
+    rate = Math.min(cap, Math.max(floor, Math.min(next, 2 * achieved)));
   }
 
   private long baselineNanos() {

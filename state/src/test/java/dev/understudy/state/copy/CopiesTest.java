@@ -91,7 +91,7 @@ class CopiesTest {
     learner.start();
     learner.fetch(1, false, heavy);
     world.await(() -> !learner.finished.isEmpty(), PATIENCE);
-    assertEquals(32 * MB, learner.copiedBytes, MB);
+    assertEquals(32.0 * MB, (double) learner.copiedBytes, MB);
     assertTrue(world.nanos() > 480_000_000);
   }
 
