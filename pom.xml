@@ -32,6 +32,7 @@
     <module>simulation</module>
     <module>gateway</module>
     <module>cli</module>
+    <module>architecture</module>
   </modules>
 
   <properties>
