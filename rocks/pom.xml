@@ -12,5 +12,6 @@
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-state</artifactId></dependency>
     <dependency><groupId>org.rocksdb</groupId><artifactId>rocksdbjni</artifactId></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-emulator</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -1,0 +1,153 @@
+import com.sun.management.GarbageCollectionNotificationInfo;
+import com.sun.management.OperatingSystemMXBean;
+import dev.understudy.env.Address;
+import dev.understudy.inbox.StoredInbox;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Write;
+import dev.understudy.rocks.RocksStore;
+import dev.understudy.runtime.RealEnvironment;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.runtime.Security;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Services;
+import dev.understudy.state.PartitionState;
+import dev.understudy.state.StateSettings;
+import dev.understudy.state.disk.DiskEngine;
+import dev.understudy.state.engine.Engine;
+import dev.understudy.state.engine.Host;
+import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.memory.MemoryEngine;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
+import javax.management.NotificationEmitter;
+import javax.management.openmbean.CompositeData;
+
+/**
+ * Applies the appends of the cost-per-write scenario to one store, with no log and no network, and
+ * prints what they cost every five seconds. Arguments: memory or disk, an empty directory, seconds,
+ * and appends a second (0 for as many as it takes).
+ */
+public final class StoreBench implements Host.Events {
+  private static final int USERS = 45_000;
+  private static final int PARTITIONS = 225;
+  private static final int IN_FLIGHT = 4096;
+  private static final int TURN = 500;
+  private static final int DRAWS = 1 << 23;
+
+  private final BoundService service = Services.bind(StoredInbox.class, Map.of("keep", "100"));
+  private final byte[][] commands = new byte[USERS][];
+  private final char[] draws = zipfDraws();
+  private final LiveState[] states = new LiveState[PARTITIONS];
+  private final AtomicLong answered = new AtomicLong();
+  private final PartitionState.Answer answer = (status, body) -> answered.lazySet(answered.get() + 1);
+  private final RealEnvironment env;
+  private final long rate;
+  private long startNanos;
+  private long sent;
+
+  public static void main(String[] args) throws InterruptedException {
+    StoreBench bench = new StoreBench(Path.of(args[1]), Long.parseLong(args[3]));
+    bench.env.execute(() -> bench.open(args[0].equals("disk"), Path.of(args[1])));
+    bench.report(Integer.parseInt(args[2]));
+    Runtime.getRuntime().halt(0);
+  }
+
+  private StoreBench(Path directory, long rate) {
+    this.rate = rate;
+    String body = "x".repeat(200);
+    Arrays.setAll(commands, user -> service.contract().method("append").encode("u" + user, body));
+    Address unused = new Address("127.0.0.1", 0);
+    env = RealEnvironment.start(RuntimeOptions.server("bench", unused, directory, Security.LOOPBACK));
+  }
+
+  private static char[] zipfDraws() {
+    double[] below = new double[USERS];
+    Arrays.setAll(below, rank -> Math.pow(rank + 1, -0.99));
+    Arrays.parallelPrefix(below, Double::sum);
+    SplittableRandom random = new SplittableRandom(1);
+    char[] draws = new char[DRAWS];
+    for (int at = 0; at < DRAWS; at++) {
+      int found = Arrays.binarySearch(below, random.nextDouble(below[USERS - 1]));
+      draws[at] = (char) (found < 0 ? ~found : found);
+    }
+    return draws;
+  }
+
+  private void open(boolean disk, Path directory) {
+    Host host = new Host(env, service, StateSettings.DEFAULTS, Observer.NONE, this);
+    Engine engine =
+        disk ? new DiskEngine(host, new RocksStore(directory.resolve("store"))) : new MemoryEngine(host);
+    engine.open(
+        found -> {
+          Arrays.setAll(states, partition -> engine.attach(partition, Position.EMPTY));
+          startNanos = env.nanos();
+          turn();
+        });
+  }
+
+  private void turn() {
+    long due = rate == 0 ? Long.MAX_VALUE : (env.nanos() - startNanos) / 1000 * rate / 1_000_000;
+    long limit = Math.min(due, answered.get() + IN_FLIGHT);
+    long wall = env.wallMillis();
+    for (long end = Math.min(limit, sent + TURN); sent < end; sent++) {
+      int user = draws[(int) (sent % DRAWS)];
+      LiveState state = states[user % PARTITIONS];
+      long index = state.appliedIndex() + 1;
+      Write write = new Write(sent % 4, index, wall, index - 20, commands[user].clone());
+      state.apply(new Entry(1, index, wall, 0, write), answer);
+    }
+    env.schedule(sent < limit ? 0 : 1_000_000, this::turn);
+  }
+
+  private void report(int seconds) throws InterruptedException {
+    LongAccumulator longestPause = new LongAccumulator(Math::max, 0);
+    LongAccumulator allPauses = new LongAccumulator(Long::sum, 0);
+    for (var collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+      ((NotificationEmitter) collector)
+          .addNotificationListener(
+              (notice, unused) -> {
+                CompositeData data = (CompositeData) notice.getUserData();
+                long millis = GarbageCollectionNotificationInfo.from(data).getGcInfo().getDuration();
+                longestPause.accumulate(millis);
+                allPauses.accumulate(millis);
+              },
+              null,
+              null);
+    }
+    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    for (int elapsed = 5; elapsed <= seconds; elapsed += 5) {
+      long before = answered.get();
+      long cpuBefore = system.getProcessCpuTime();
+      Thread.sleep(5000);
+      long appends = Math.max(1, answered.get() - before);
+      System.out.printf(
+          "%3d s: %,9d appends/s, %,6d ns of CPU each; pauses %4d ms, longest %3d ms%n",
+          elapsed,
+          appends / 5,
+          (system.getProcessCpuTime() - cpuBefore) / appends,
+          allPauses.getThenReset(),
+          longestPause.getThenReset());
+    }
+    System.gc();
+    long heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    System.out.printf("live heap: %,d MB%n", heap >> 20);
+  }
+
+  @Override
+  public void onReady(int partition) {}
+
+  @Override
+  public void onDurable(int partition, Position position, long costBytes) {}
+
+  @Override
+  public void onDamaged(int partition, String reason) {
+    env.halt(reason);
+  }
+}

@@ -1,0 +1,126 @@
+package dev.understudy.rocks;
+
+import dev.understudy.api.Rows;
+import dev.understudy.api.Store;
+import dev.understudy.service.Service;
+import dev.understudy.service.StateMachine;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.zip.CRC32C;
+
+/**
+ * A service whose command is a seed for a few random operations on its store. Its result is a
+ * checksum of all that it saw, so equal results mean equal behaviour.
+ */
+final class ScriptedService implements Service {
+  private static final String[] GROUPS = {"", "a", "a\0", "ab", "é", "\uD800", "\uD801", "big"};
+  private static final byte[] LOWEST = {};
+  private static final byte[] HIGHEST = {-1, -1, -1, -1, -1, -1, -1, -1, -1};
+
+  /** Reads every row. */
+  static final byte[] EVERYTHING = {};
+
+  @Override
+  public boolean usesStore() {
+    return true;
+  }
+
+  @Override
+  public StateMachine open(Store store) {
+    return new StateMachine() {
+      @Override
+      public byte[] write(byte[] command, long wallMillis, long seed) {
+        return run(store, command);
+      }
+
+      @Override
+      public byte[] read(byte[] command) {
+        return run(store, command);
+      }
+
+      @Override
+      public void save(DataOutput out) {}
+
+      @Override
+      public void load(DataInput in) {}
+    };
+  }
+
+  @Override
+  public byte[] schema() {
+    return new byte[0];
+  }
+
+  @Override
+  public Gate gate(byte[] enabledSchema, int partitions) {
+    return (command, write, partition) -> null;
+  }
+
+  static byte[] run(Store store, byte[] command) {
+    CRC32C seen = new CRC32C();
+    if (command.length == 0) {
+      for (String group : GROUPS) {
+        store.rows(group).ascend(LOWEST, HIGHEST, watcher(seen, Integer.MAX_VALUE));
+      }
+      return Rows.key(seen.getValue());
+    }
+    Random random = new Random(ByteBuffer.wrap(command).getLong());
+    try {
+      for (int step = random.nextInt(8); step >= 0; step--) {
+        step(store, random, seen);
+      }
+    } catch (ArithmeticException thrownOnPurpose) {
+      seen.update(1);
+    }
+    return Rows.key(seen.getValue());
+  }
+
+  private static void step(Store store, Random random, CRC32C seen) {
+    String group = GROUPS[Math.min(random.nextInt(2 * GROUPS.length), GROUPS.length - 1)];
+    Rows rows = store.rows(group);
+    byte[] key = key(random, group);
+    int choice = random.nextInt(100);
+    if (choice < 45) {
+      byte[] value = new byte[random.nextInt(random.nextInt(200) == 0 ? 100_000 : 300)];
+      random.nextBytes(value);
+      rows.put(key, value);
+      Arrays.fill(value, (byte) 7);
+    } else if (choice < 65) {
+      rows.delete(key);
+    } else if (choice < 80) {
+      byte[] value = rows.get(key);
+      seen.update(value == null ? new byte[] {9} : value);
+    } else if (choice < 89) {
+      rows.ascend(key, key(random, group), watcher(seen, random.nextInt(40)));
+    } else if (choice < 98) {
+      rows.descend(key(random, group), key, watcher(seen, random.nextInt(40)));
+    } else {
+      throw new ArithmeticException("what the write changed so far stays");
+    }
+  }
+
+  private static byte[] key(Random random, String group) {
+    if (group.equals("big")) {
+      return Rows.key(random.nextInt(3000));
+    }
+    byte[] key = new byte[random.nextInt(3)];
+    for (int at = 0; at < key.length; at++) {
+      key[at] = (byte) (random.nextInt(3) - 1);
+    }
+    return key;
+  }
+
+  private static Rows.Visitor watcher(CRC32C seen, int limit) {
+    int[] visited = {0};
+    return (key, value) -> {
+      seen.update(key.length);
+      seen.update(key);
+      seen.update(value);
+      Arrays.fill(key, (byte) 5);
+      return ++visited[0] < limit;
+    };
+  }
+}

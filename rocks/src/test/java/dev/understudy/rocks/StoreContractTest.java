@@ -1,0 +1,125 @@
+package dev.understudy.rocks;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.protocol.Entry;
+import dev.understudy.rocks.EngineRig.Kind;
+import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.machine.Position;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What every store must do, checked against a map of sorted maps. */
+class StoreContractTest {
+  @TempDir Path directory;
+
+  private ModelStore model = new ModelStore();
+
+  @ParameterizedTest
+  @EnumSource
+  void answersAsTheModelDoes(Kind kind) {
+    try (EngineRig rig = new EngineRig(kind, directory)) {
+      applyAndCompare(rig, 6000);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCrashLeavesTheExactStateOfSomeEntryFromTheCheckpointOn(Kind kind) {
+    try (EngineRig rig = new EngineRig(kind, directory)) {
+      for (int round = 0; round < 4; round++) {
+        applyAndCompare(rig, 400);
+        rig.checkpoint();
+        long promised = rig.durable.index();
+        applyAndCompare(rig, 50 + 200 * round);
+        rig.state.checkpoint();
+        rig.world.runFor(Duration.ofMillis(round));
+        rig.crash();
+
+        rig.start();
+        assertTrue(rig.durable.index() >= promised);
+        rebuildModel(rig.durable.index());
+        applyAndCompare(rig, 0);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anExportIsFrozenAndEveryStoreTakesIt(Kind kind) {
+    List<byte[]> blocks;
+    try (EngineRig source = new EngineRig(kind, directory.resolve("source"))) {
+      applyAndCompare(source, 2000);
+      Snapshots.Export export = source.await(source.state::export);
+      applyAndCompare(source, 1000);
+      assertEquals(2000, export.index());
+      blocks = source.drain(export);
+    }
+    for (Kind other : Kind.values()) {
+      try (EngineRig target = new EngineRig(other, directory.resolve(other.name()))) {
+        rebuildModel(0);
+        applyAndCompare(target, 2500);
+        Snapshots.Import copy = target.startImport(new Position(2000, 1), blocks);
+        assertNull(target.<IOException>await(then -> copy.finish(then::accept)));
+        target.crash();
+        target.start();
+
+        rebuildModel(2000);
+        assertArrayEquals(
+            blocks.toArray(), target.drain(target.await(target.state::export)).toArray());
+        applyAndCompare(target, 300);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anUnfinishedImportLeavesNothingBehind(Kind kind) {
+    try (EngineRig rig = new EngineRig(kind, directory)) {
+      applyAndCompare(rig, 1000);
+      List<byte[]> blocks = rig.drain(rig.await(rig.state::export));
+      Snapshots.Import cutShort =
+          rig.startImport(new Position(1000, 1), blocks.subList(0, blocks.size() - 1));
+      assertNotNull(rig.<IOException>await(then -> cutShort.finish(then::accept)));
+      LiveState neighbour = rig.engine.attach(4, Position.EMPTY);
+      neighbour.apply(EngineRig.entry(1), null);
+      neighbour.checkpoint();
+      rig.world.await(() -> rig.durable.index() == 1, Duration.ofDays(30));
+      rig.crash();
+
+      rig.start();
+      assertEquals(Position.EMPTY, rig.durable);
+      rebuildModel(0);
+      applyAndCompare(rig, 100);
+      rig.checkpoint();
+      applyAndCompare(rig, 100);
+    }
+  }
+
+  private void applyAndCompare(EngineRig rig, int entries) {
+    for (int count = 0; count < entries; count++) {
+      Entry entry = EngineRig.entry(rig.state.appliedIndex() + 1);
+      assertArrayEquals(
+          ScriptedService.run(model, entry.write().command()), rig.apply(entry), entry.toString());
+    }
+    assertArrayEquals(ScriptedService.run(model, ScriptedService.EVERYTHING), rig.readEverything());
+    assertEquals(List.of(), rig.damage);
+  }
+
+  private void rebuildModel(long throughIndex) {
+    model = new ModelStore();
+    for (long index = 1; index <= throughIndex; index++) {
+      ScriptedService.run(model, EngineRig.entry(index).write().command());
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package dev.understudy.state;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.World;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Write;
+import dev.understudy.state.StateRig.Kind;
+import dev.understudy.state.StateRig.Outcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class NodeStatesTest {
+  private final World world = new World(1);
+
+  @ParameterizedTest
+  @EnumSource
+  void aCheckpointInTheMiddleOfWritesMatchesItsPositionWhereverThePowerFails(Kind kind) {
+    long trimmed = 0;
+    for (int seed = 0; seed < 30; seed++) {
+      World faulty = new World(seed);
+      faulty.takeRareBranches(true);
+      Random random = new Random(seed);
+      StateRig rig = new StateRig(faulty, kind);
+      for (int life = 0; life < 4; life++) {
+        for (int step = random.nextInt(300); step > 0; step--) {
+          int partition = random.nextInt(3);
+          rig.add(partition, random.nextInt(10));
+          if (random.nextInt(20) == 0) {
+            rig.states.partition(partition).checkpoint();
+          }
+          rig.add(partition, random.nextInt(10));
+          faulty.runFor(Duration.ofNanos(random.nextInt(6_000_000)));
+        }
+        if (random.nextBoolean()) {
+          rig.machine.kill();
+          rig.start();
+        }
+        rig.restart();
+        for (int partition = 0; partition < 3; partition++) {
+          assertTrue(rig.states.partition(partition).exists(), "seed " + seed);
+          rig.assertExact(partition);
+          rig.replay(partition);
+          rig.assertExact(partition);
+          trimmed += rig.log.partition(partition).baseIndex();
+        }
+      }
+    }
+    assertTrue(trimmed > 0, "the log did shrink");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRetryAfterACheckpointGetsItsFirstResultAndALateOneExpires(Kind kind) {
+    StateRig rig = new StateRig(world, kind);
+    Write write = rig.entry(1).write();
+    assertEquals(new Outcome(Status.OK, 1), rig.commit(0, write, 0));
+    rig.checkpoint(0);
+    rig.restart();
+
+    assertEquals(1, rig.states.partition(0).appliedIndex());
+    assertEquals(new Outcome(Status.OK, 1), rig.commit(0, write, 0));
+    assertEquals(Status.EXPIRED, rig.commit(0, write, 3_600_000).status());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFullDiskDelaysTheCheckpointAndLosesNothing(Kind kind) {
+    StateRig rig = new StateRig(world, kind);
+    rig.add(0, 20);
+    rig.checkpoint(0);
+    rig.add(0, 20);
+    world.runFor(Duration.ofMillis(100));
+    rig.machine.drive().fill(true);
+    rig.checkpoint(0);
+    rig.assertExact(0);
+
+    rig.machine.drive().fill(false);
+    rig.checkpoint(0);
+    rig.checkpoint(0);
+    rig.restart();
+    assertEquals(40, rig.states.partition(0).appliedIndex());
+    rig.assertExact(0);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCopyCarriesRequestIdsAndOutlivesALogThatIsBehindIt(Kind kind) {
+    StateRig source = new StateRig(world, kind);
+    StateRig target = new StateRig(world, kind);
+    source.add(5, 500);
+    target.add(5, 10);
+    PartitionState copy = target.states.partition(5);
+    copy.copy(400, () -> List.of(source.machine.address()), false);
+    assertFalse(copy.exists());
+    world.await(copy::exists, StateRig.LIMIT);
+    world.runFor(Duration.ofMillis(1));
+    assertTrue(target.ready.contains(5));
+    target.restart();
+
+    assertEquals(500, target.log.partition(5).baseIndex());
+    target.assertExact(5);
+    assertEquals(new Outcome(Status.OK, 10), target.commit(5, source.entry(499).write(), 0));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRemovedPartitionStartsEmpty(Kind kind) {
+    StateRig rig = new StateRig(world, kind);
+    rig.add(0, 100);
+    rig.checkpoint(0);
+    rig.add(0, 100);
+    rig.states.partition(0).checkpoint();
+    rig.states.remove(0);
+    rig.log.remove(0);
+    assertEquals(List.of(), rig.states.partitions());
+    rig.add(0, 7);
+    rig.checkpoint(0);
+    rig.restart();
+    assertEquals(7, rig.states.partition(0).appliedIndex());
+    rig.assertExact(0);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLogThatStartsAfterTheStateHasNoState(Kind kind) {
+    StateRig rig = new StateRig(world, kind);
+    rig.add(0, 100);
+    rig.checkpoint(0);
+    rig.log.partition(0).reset(200, 1);
+    world.runFor(Duration.ofMillis(100));
+    rig.restart();
+    assertFalse(rig.states.partition(0).exists());
+    assertFalse(rig.log.partition(0).isDamaged());
+  }
+
+  @Test
+  void aDamagedCheckpointIsReportedWhenItLoadsAndIsKeptAside() {
+    StateRig rig = new StateRig(world, Kind.MEMORY);
+    rig.add(0, 100);
+    rig.checkpoint(0);
+    rig.machine.drive().flipBit("checkpoint-0-100-1", 300);
+    rig.restart();
+
+    assertTrue(rig.states.partition(0).isBusy());
+    world.runFor(Duration.ofSeconds(1));
+    assertEquals(List.of(0), rig.damaged);
+    assertFalse(rig.states.partition(0).exists());
+    assertTrue(rig.machine.drive().list().containsKey("damaged-checkpoint-0"));
+  }
+
+  @Test
+  void aHeapServiceHoldsOnlyItsOwnPartitionWhileItSaves() {
+    StateRig rig = new StateRig(world, Kind.HEAP);
+    rig.add(0, 10);
+    rig.states.partition(0).checkpoint();
+    assertTrue(rig.states.partition(0).isBusy());
+    assertFalse(rig.states.partition(1).isBusy());
+    world.await(() -> rig.ready.contains(0), StateRig.LIMIT);
+    assertFalse(rig.states.partition(0).isBusy());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anotherKindOfStateStopsTheNodeAndLosesNothing(Kind kind) {
+    StateRig rig = new StateRig(world, kind);
+    rig.add(0, 100);
+    rig.checkpoint(0);
+    rig.kind = kind == Kind.MEMORY ? Kind.DISK : Kind.MEMORY;
+    rig.restart();
+    if (rig.machine.isRunning()) {
+      assertTrue(rig.states.partition(0).isBusy());
+      world.runFor(Duration.ofSeconds(1));
+    }
+    assertNotNull(rig.machine.haltReason());
+
+    rig.kind = kind;
+    rig.start();
+    assertEquals(100, rig.states.partition(0).appliedIndex());
+    rig.assertExact(0);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.understudy.state.ids;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.api.Rows;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
+import dev.understudy.state.ids.RequestIds.Verdict;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RequestIdsTest {
+  private static final int WINDOW = 60_000;
+  private static final long HOUR = 3_600_000;
+
+  private RequestIds ids = new RequestIds(WINDOW);
+  private long wall = 100 * HOUR;
+
+  @Test
+  void aRetryGetsTheFirstResultAlsoOutOfOrder() {
+    assertEquals(Verdict.NEW, offer(write(1, 9, wall, 0)));
+    assertEquals(Verdict.NEW, offer(write(1, 4, wall, 0)));
+    assertEquals(Verdict.REPEATED, offer(write(1, 9, wall, 0)));
+    assertEquals(Verdict.REPEATED, offer(write(1, 4, wall, 0)));
+    assertEquals(Verdict.NEW, offer(write(2, 4, wall, 0)));
+  }
+
+  @Test
+  void confirmedResultsAreFoldedIntoAFloor() {
+    for (long sequence = 1; sequence <= 100_000; sequence++) {
+      offer(write(1, sequence, wall, sequence - 3));
+    }
+    assertTrue(ids.weightBytes() < 200);
+    assertEquals(Verdict.EXPIRED, offer(write(1, 500, wall, 0)));
+    assertEquals(Verdict.REPEATED, offer(write(1, 99_998, wall, 0)));
+  }
+
+  @Test
+  void evictionNeedsBothElapsedAndWallTime() {
+    Write first = write(1, 1, wall, 0);
+    offer(first);
+    wall += HOUR;
+    pass(WINDOW / 2, 0);
+    assertEquals(Verdict.REPEATED, offer(first), "a jump of the wall clock alone");
+    wall -= HOUR;
+    pass(WINDOW, 0);
+    pass(WINDOW, 0);
+    assertEquals(Verdict.REPEATED, offer(first), "elapsed time alone");
+    pass(WINDOW, WINDOW + 1);
+    assertEquals(Verdict.EXPIRED, offer(first));
+    assertEquals(0, ids.weightBytes());
+    assertEquals(Verdict.NEW, offer(write(2, 1, first.issuedMillis() + 1, 0)));
+  }
+
+  @Test
+  void idsFromTheFutureNeitherLockOthersOutNorFillMemory() {
+    int refused = 0;
+    for (long client = 1; client <= 200_000; client++) {
+      refused += offer(write(client, 1, Long.MAX_VALUE, 0)) == Verdict.NO_ROOM ? 1 : 0;
+    }
+    pass(WINDOW, WINDOW);
+    pass(WINDOW, WINDOW);
+    assertTrue(refused > 0 && ids.weightBytes() < RequestIds.CROWDED_BYTES / 2 + 100);
+    assertEquals(Verdict.REPEATED, offer(write(1, 1, Long.MAX_VALUE, 0)));
+    assertEquals(Verdict.NEW, offer(write(-1, 1, wall, 0)));
+  }
+
+  @Test
+  void aFloodOfIdsShortensTheWindowInsteadOfFillingMemory() {
+    long start = wall;
+    for (long client = 1; client <= 600_000; client++) {
+      assertEquals(Verdict.NEW, offer(write(client, 1, wall, 0)));
+      if (client % 20 == 0) {
+        pass(1, 1);
+      }
+    }
+    assertTrue(ids.weightBytes() < RequestIds.CROWDED_BYTES * 1.1);
+    assertEquals(Verdict.EXPIRED, offer(write(1, 1, start, 0)));
+    assertEquals(Verdict.REPEATED, offer(write(560_000, 1, wall - 2000, 0)));
+  }
+
+  @Test
+  void underAnyClocksNoIdIsAppliedTwiceAndARestoredTableAgrees() {
+    for (int seed = 0; seed < 20; seed++) {
+      assertEquals(history(seed, false), history(seed, true), "seed " + seed);
+    }
+  }
+
+  private List<Object> history(int seed, boolean restoring) {
+    ids = new RequestIds(WINDOW);
+    wall = 100 * HOUR;
+    Random random = new Random(seed);
+    List<Write> sent = new ArrayList<>();
+    Set<Long> applied = new HashSet<>();
+    List<Object> history = new ArrayList<>();
+    for (int step = 0; step < 5000; step++) {
+      int elapsed = random.nextInt(1000);
+      pass(elapsed, random.nextInt(800) == 0 ? random.nextLong(-HOUR, 2 * HOUR) : elapsed);
+      long issued = wall + (random.nextInt(50) == 0 ? random.nextLong(-HOUR, HOUR) : 0);
+      long client = random.nextInt(random.nextBoolean() ? 3 : 300);
+      sent.add(write(client, step, issued, client == 0 ? 0 : step - random.nextInt(100)));
+      int age = random.nextInt(random.nextBoolean() ? 5 : 500);
+      Write write = sent.get(Math.max(0, step - age));
+      Verdict verdict = offer(write);
+      assertTrue(verdict != Verdict.NEW || applied.add(write.sequence()), "seed " + seed);
+      history.add(verdict);
+      if (restoring && step % 37 == 0) {
+        ids = RequestIds.decode(ids.encode(), WINDOW);
+      }
+    }
+    assertTrue(history.containsAll(List.of(Verdict.NEW, Verdict.REPEATED, Verdict.EXPIRED)));
+    history.add(HexFormat.of().formatHex(ids.encode()));
+    return history;
+  }
+
+  private static Write write(long client, long sequence, long issued, long confirmedBelow) {
+    return new Write(client, sequence, issued, confirmedBelow, new byte[0]);
+  }
+
+  private void pass(long elapsedMillis, long wallMillis) {
+    wall += wallMillis;
+    ids.advance(new Entry(1, 1, wall, elapsedMillis, null));
+  }
+
+  private Verdict offer(Write write) {
+    byte[] result = Rows.key(write.client() * 1_000_003 + write.sequence());
+    Verdict verdict = ids.check(write, wall);
+    if (verdict == Verdict.NEW) {
+      ids.remember(write, result);
+    } else if (verdict == Verdict.REPEATED) {
+      assertArrayEquals(result, ids.result(write));
+    }
+    return verdict;
+  }
+}
