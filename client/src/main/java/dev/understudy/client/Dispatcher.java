@@ -232,8 +232,8 @@ final class Dispatcher implements Link.Listener {
       lane.doubtsRoute = false;
       lane.nextLocateNanos = 0;
       advance(lane, env.nanos());
-    } else if (lane != null && answer.route() == null && !fromManager) {
-      lane.cluelessReplicas++;
+    } else if (lane != null && !fromManager) {
+      navigator.onNoNews(lane, answer.route() == null);
     }
     return news;
   }

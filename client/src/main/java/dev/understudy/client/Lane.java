@@ -23,6 +23,7 @@ final class Lane {
   /** Whether something other than delay has suggested that the route is old. */
   boolean doubtsRoute;
 
+  long lastLocateNanos;
   long nextLocateNanos;
   long lastLookupNanos;
 

@@ -11,8 +11,10 @@ final class Navigator {
   /** Long enough that a failover, which makes relaying pointless, has usually come first. */
   private static final long RELAY_AFTER_NANOS = 1_000_000_000;
 
-  /** A replica holds a question for a second, so this leaves no gap. */
-  private static final long LOCATE_EVERY_NANOS = 900_000_000;
+  /** A replica holds a question for a second at most, so after this its answer has been lost. */
+  private static final long LOCATE_EVERY_NANOS = 1_100_000_000;
+
+  private static final long SHORTEST_LOCATE_GAP_NANOS = 50_000_000;
 
   private static final long LOOKUP_EVERY_NANOS = 250_000_000;
 
@@ -81,6 +83,17 @@ final class Navigator {
     }
   }
 
+  /** Takes a replica's answer that brought nothing newer. */
+  void onNoNews(Lane lane, boolean clueless) {
+    if (clueless) {
+      lane.cluelessReplicas++;
+    } else {
+      // News is heard at once only while a question is open.
+      lane.nextLocateNanos =
+          Math.min(lane.nextLocateNanos, lane.lastLocateNanos + SHORTEST_LOCATE_GAP_NANOS);
+    }
+  }
+
   /** Returns how many of them seem able to answer. */
   private int askReplicas(Lane lane, Route route, long now) {
     Link primary = links.to(route.primary());
@@ -95,6 +108,7 @@ final class Navigator {
         if (due) {
           link.send(new CallMessage.Locate(lane.partition, route.version()));
           lane.nextLocateNanos = now + LOCATE_EVERY_NANOS;
+          lane.lastLocateNanos = now;
           lane.cluelessReplicas = 0;
         }
         link.probe(now);

@@ -59,6 +59,18 @@ class ClientTest {
   }
 
   @Test
+  void aQuestionThatIsAnsweredEarlyWithNoNewsIsAskedAgain() {
+    Client client = warmClient();
+    primary.machine.powerLoss();
+    client.write("k", COMMAND, record);
+    world.runFor(ofMillis(400));
+    cluster.nodes.forEach(ScriptedCluster.Node::answerHeld);
+    world.runFor(ofMillis(100));
+    cluster.appoint(SUCCESSOR);
+    expect(ofMillis(3), Outcome.OK);
+  }
+
+  @Test
   void onceANodeIsKnownToBeSilentItsOtherPartitionsDoNotWaitForIt() {
     Client client = warmClient();
     primary.machine.powerLoss();

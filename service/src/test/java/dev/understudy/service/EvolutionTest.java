@@ -19,6 +19,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
+@SuppressWarnings("SameNameButDifferent") // Versions of one service share their names.
 class EvolutionTest {
   /** Keeps every order, and answers with the first. */
   abstract static class Holder<S> {

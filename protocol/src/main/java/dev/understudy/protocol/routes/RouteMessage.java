@@ -16,6 +16,8 @@ public sealed interface RouteMessage {
   record AskOverview() implements RouteMessage {}
 
   /**
+   * What a client needs before its first call.
+   *
    * @param partitions 0 until the partitions have been created
    * @param schema the enabled schema; empty until the partitions have been created
    */
