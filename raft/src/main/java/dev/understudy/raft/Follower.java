@@ -52,7 +52,13 @@ final class Follower {
     for (LogEntry entry : append.entries()) {
       index++;
       if (index > log.baseIndex() && !log.contains(index, entry.term())) {
-        if (index <= log.lastIndex()) {
+        if (index <= log.commitIndex()) {
+          replica.env.halt(
+              "the leader lacks committed entry %d, so another manager's disk was rolled back unseen;"
+                      .formatted(index)
+                  + " keep this directory, and start this manager on an empty one");
+          return;
+        } else if (index <= log.lastIndex()) {
           replica.env.reached("raft: uncommitted entries replaced");
           replica.storage.truncateAfter(index - 1);
         }

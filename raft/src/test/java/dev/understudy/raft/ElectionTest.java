@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +75,24 @@ class ElectionTest {
     }
     group.awaitLeader().machine.powerLoss();
     assertTrue(group.commitsWithin(ofSeconds(6)));
+  }
+
+  @Test
+  void entriesOfAnEarlierTermCommitOnlyWithOneOfTheNewTerm() {
+    Group group = Group.running(1, 3, new Limits(1024, 1 << 20, 1 << 20), 0);
+    Group.Manager leader = group.awaitLeader();
+    List<Group.Manager> followers = group.followers();
+    long before = group.agreement.committed();
+    followers.forEach(follower -> follower.machine.powerLoss());
+    for (int i = 0; i < 100; i++) {
+      leader.propose(1000);
+    }
+    group.world.await(() -> !leader.leads(), ofSeconds(1));
+
+    // The backlog fills many windows, so a majority holds most of it before the new term's entry.
+    followers.get(0).start();
+    group.world.await(() -> group.agreement.committed() > before, Group.PATIENCE);
+    assertEquals(before + 100, group.agreement.committed());
   }
 
   @Test

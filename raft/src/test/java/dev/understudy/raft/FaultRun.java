@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
 import java.util.ArrayList;
@@ -42,6 +43,13 @@ final class FaultRun {
     group = Group.running(seed, random.nextBoolean() ? 3 : 5, limits, random.nextInt(20_000));
     world = group.world;
     group.managers.forEach(manager -> wanted.add(manager.id));
+    world.monitor(
+        new Monitor() {
+          @Override
+          public void onHalt(long nanos, Machine machine, String reason) {
+            throw new AssertionError(machine + " halted: " + reason);
+          }
+        });
   }
 
   World world() {

@@ -61,6 +61,10 @@ class KnownDefectsTest {
     assertEquals(1, group.agreement.elections());
     assertEquals(firstTerm, longer.raft.term());
 
+    // A restart, so that no heartbeat still under way brings back the higher term.
+    longer.machine.powerLoss();
+    group.world.runFor(ofSeconds(2));
+    longer.start();
     longer.machine.rejoin();
     group.commit();
     assertEquals(longer.id, group.awaitLeader().id);
