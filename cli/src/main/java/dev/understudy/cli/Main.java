@@ -37,8 +37,19 @@ public final class Main {
 
   private static Map<String, Class<?>> commands() {
     Map<String, Class<?>> commands = new LinkedHashMap<>();
+    commands.put("cluster", ClusterCommand.class);
+    commands.put("node", NodeCommand.class);
+    commands.put("manager", ManagerCommand.class);
+    commands.put("status", StatusCommand.class);
     commands.put("call", CallCommand.class);
     commands.put("gateway", GatewayCommand.class);
+    commands.put("drain", OperatorCommands.Drain.class);
+    commands.put("undrain", OperatorCommands.Undrain.class);
+    commands.put("remove-node", OperatorCommands.RemoveNode.class);
+    commands.put("add-manager", OperatorCommands.AddManager.class);
+    commands.put("remove-manager", OperatorCommands.RemoveManager.class);
+    commands.put("recover", OperatorCommands.Recover.class);
+    commands.put("incident", IncidentCommand.class);
     commands.put("keys", KeysCommand.class);
     return commands;
   }

@@ -41,7 +41,7 @@ final class DataDirectory implements Storage {
 
   static DataDirectory lock(Path path) {
     try {
-      createDurably(path.toAbsolutePath());
+      Directories.createDurably(path);
       FileChannel lock = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
       if (lock.tryLock() == null) {
         lock.close();
@@ -52,22 +52,6 @@ final class DataDirectory implements Storage {
       throw new SetupException("the data directory " + path + " is in use by this process", held);
     } catch (IOException failure) {
       throw new SetupException("cannot use " + path + " as a data directory: " + failure, failure);
-    }
-  }
-
-  /** A new directory, like a new file, survives a power loss only once its parent is synced. */
-  private static void createDurably(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDurably(parent);
-      Files.createDirectories(directory);
-      sync(parent);
-    }
-  }
-
-  private static void sync(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
     }
   }
 
@@ -95,7 +79,7 @@ final class DataDirectory implements Storage {
 
   @Override
   public void syncDirectory() throws IOException {
-    sync(path);
+    Directories.sync(path);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.understudy.runtime.faults;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What is wrong with one process's machine just now. The zero of each value means nothing is.
@@ -27,6 +28,12 @@ public record Conditions(
     long driftPpm,
     long wallOffsetMillis,
     boolean powerOff) {
+  /** A file may leave the lists out. */
+  public Conditions {
+    cannotSendTo = Objects.requireNonNullElse(cannotSendTo, List.of());
+    cannotHear = Objects.requireNonNullElse(cannotHear, List.of());
+  }
+
   public static final Conditions HEALTHY =
       new Conditions(0, 0, 0, List.of(), List.of(), 0, false, false, 0, 0, false);
 }

@@ -1,0 +1,144 @@
+package dev.understudy.cli;
+
+import dev.understudy.cli.cluster.LocalCluster;
+import dev.understudy.cli.cluster.LocalProcess;
+import dev.understudy.cli.support.Failure;
+import dev.understudy.cli.support.Names;
+import dev.understudy.cli.support.Operations;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Status;
+import dev.understudy.workload.scenario.Machine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "cluster",
+    description = "Starts, stops and maintains this machine's processes.",
+    subcommands = ClusterUpCommand.class)
+final class ClusterCommand {
+  private static final Duration RECOVERY_LIMIT = Duration.ofMinutes(30);
+
+  /** The directory of an existing cluster. */
+  static final class Directory {
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "D",
+        description = "The directory given to `cluster up`.")
+    private Path path = Path.of("");
+  }
+
+  @Command(name = "down", description = "Stops the processes and keeps their data.")
+  int down(@Mixin Directory directory) throws IOException {
+    try (LocalCluster cluster = LocalCluster.in(directory.path)) {
+      cluster.stopAll();
+      System.err.println("Stopped. The data stays in " + cluster.root());
+    }
+    return 0;
+  }
+
+  @Command(
+      name = "restart",
+      description =
+          "Restarts processes one at a time, each after a handover and only while the cluster is whole.")
+  int restart(
+      @Mixin Directory directory,
+      @Parameters(
+              paramLabel = "PROCESS",
+              arity = "0..*",
+              description = "Such as node:3. Default: all.")
+          @Nullable List<String> names)
+      throws IOException {
+    try (LocalCluster cluster = LocalCluster.in(directory.path);
+        Operations operations = cluster.operations()) {
+      List<LocalProcess> chosen =
+          names == null
+              ? cluster.processes()
+              : names.stream().map(name -> cluster.process(Names.machine(name))).toList();
+      // An interrupted run may have left one process stopped.
+      cluster.await(
+          operations,
+          cluster.start(cluster.processes()),
+          ClusterCommand::canSpareOne,
+          RECOVERY_LIMIT);
+      for (int done = 0; done < chosen.size(); done++) {
+        List<LocalProcess> one = List.of(chosen.get(done));
+        System.err.printf("Restarting %s (%d of %d)%n", one.get(0).name(), done + 1, chosen.size());
+        LocalProcess.stop("TERM", one);
+        cluster.await(operations, cluster.start(one), ClusterCommand::canSpareOne, RECOVERY_LIMIT);
+      }
+      System.out.println("Restarted " + chosen.size() + " processes.");
+    }
+    return 0;
+  }
+
+  @Command(
+      name = "remove",
+      description =
+          "Moves everything off a node, takes it out of the cluster and stops it. Its files stay.")
+  int remove(
+      @Mixin Directory directory,
+      @Parameters(paramLabel = "NODE", description = "Such as node:3.") String name)
+      throws IOException {
+    try (LocalCluster cluster = LocalCluster.in(directory.path);
+        Operations operations = cluster.operations()) {
+      int machine = Names.index(Machine.Role.NODE, name);
+      LocalProcess node = cluster.process(new Machine(Machine.Role.NODE, machine));
+      System.out.println(operations.complete(new OperatorMessage.RemoveNode(machine)).text());
+      LocalProcess.stop("KILL", List.of(node));
+      cluster.forget(node);
+    }
+    return 0;
+  }
+
+  @Command(
+      name = "replace-manager",
+      description =
+          "Stops a manager, sets its directory aside, and has an empty one take its seat.")
+  int replaceManager(
+      @Mixin Directory directory,
+      @Parameters(paramLabel = "MANAGER", description = "Such as manager:1.") String name)
+      throws IOException {
+    try (LocalCluster cluster = LocalCluster.in(directory.path);
+        Operations operations = cluster.operations()) {
+      int id = Names.index(Machine.Role.MANAGER, name);
+      LocalProcess manager = cluster.process(new Machine(Machine.Role.MANAGER, id));
+      List<ManagerStatus> seats = operations.status().managers();
+      if (2
+              * seats.stream()
+                  .filter(seat -> seat.id() != id && seat.voter() && seat.reachable())
+                  .count()
+          <= seats.stream().filter(ManagerStatus::voter).count()) {
+        throw new Failure(
+            "without " + manager.name() + " no majority of the managers would be left");
+      }
+      operations.complete(new OperatorMessage.RemoveManager(id));
+      LocalProcess.stop("KILL", List.of(manager));
+      if (Files.exists(manager.directory())) {
+        Files.move(
+            manager.directory(),
+            Path.of(manager.directory() + ".replaced-" + System.currentTimeMillis()));
+      }
+      cluster.await(operations, cluster.start(List.of(manager)), status -> true, RECOVERY_LIMIT);
+      System.out.println(
+          operations
+              .complete(new OperatorMessage.AddManager(id, cluster.addressesOf(manager).get(0)))
+              .text());
+    }
+    return 0;
+  }
+
+  private static boolean canSpareOne(Status status) {
+    return Operations.isWhole(status)
+        && status.managers().stream().allMatch(seat -> seat.voter() && seat.reachable());
+  }
+}

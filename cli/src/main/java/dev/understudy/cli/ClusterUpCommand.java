@@ -1,0 +1,188 @@
+package dev.understudy.cli;
+
+import dev.understudy.cli.cluster.ClusterFile;
+import dev.understudy.cli.cluster.FreePorts;
+import dev.understudy.cli.cluster.Launch;
+import dev.understudy.cli.cluster.LocalCluster;
+import dev.understudy.cli.cluster.LocalProcess;
+import dev.understudy.cli.cluster.Shape;
+import dev.understudy.cli.options.LaunchOptions;
+import dev.understudy.cli.options.OutputOptions;
+import dev.understudy.cli.support.Failure;
+import dev.understudy.cli.support.Json;
+import dev.understudy.cli.support.Operations;
+import dev.understudy.simulation.Tuning;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    description = {
+      "Starts real processes and returns when all partitions serve.",
+      "On an existing directory it starts whatever is down, and a larger --nodes adds nodes.",
+      "With --hosts it starts this machine's share: run it on each, with only --index differing."
+    })
+final class ClusterUpCommand implements Callable<Integer> {
+  private static final int PARTITIONS_PER_NODE = 75;
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "D",
+      description = "Holds the data, the logs and cluster.json.")
+  private Path directory = Path.of("");
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Nodes in the whole cluster. Node i is in rack i %% racks. Default: 3.")
+  private @Nullable Integer nodes;
+
+  @Option(names = "--racks", paramLabel = "R", description = "Default: 3.")
+  private @Nullable Integer racks;
+
+  @Option(names = "--managers", paramLabel = "M", description = "Default: 3.")
+  private @Nullable Integer managers;
+
+  @Option(names = "--partitions", paramLabel = "P", description = "Default: 75 for each node.")
+  private @Nullable Integer partitions;
+
+  @Option(names = "--replicas", paramLabel = "N", description = "Default: 3.")
+  private @Nullable Integer replicas;
+
+  @Option(
+      names = "--hosts",
+      split = ",",
+      paramLabel = "HOST[/RACK]",
+      description = "Every machine. Without racks, they are dealt to the racks in turn.")
+  private @Nullable List<String> hosts;
+
+  @Option(
+      names = "--manager-hosts",
+      paramLabel = "N",
+      description = "The first N hosts run the managers, and no nodes.")
+  private @Nullable Integer managerHosts;
+
+  @Option(
+      names = "--index",
+      paramLabel = "I",
+      description = "This machine's place in --hosts, from 0.")
+  private @Nullable Integer index;
+
+  @Mixin private LaunchOptions launch = new LaunchOptions();
+
+  @Option(names = "--faults", description = "For testing: each process obeys D/faults/NAME.json.")
+  private boolean faults;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait; 0 does not wait. Default: ${DEFAULT-VALUE}.")
+  private int timeoutSeconds = 300;
+
+  @Mixin private OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    // A mistake should show before any process starts.
+    launch.service.bind();
+    Tuning.timing(launch.tuning.settings());
+    boolean existed = ClusterFile.existsIn(directory);
+    try (LocalCluster cluster = new LocalCluster(directory, false, this::plan);
+        Operations operations = cluster.operations()) {
+      List<LocalProcess> started = cluster.start(cluster.processes());
+      System.err.printf(
+          "Started %d of %d processes; their logs are in %s%n",
+          started.size(), cluster.processes().size(), cluster.root().resolve("logs"));
+      try {
+        if (timeoutSeconds > 0) {
+          System.err.println(
+              Operations.summary(
+                  cluster.await(
+                      operations,
+                      started,
+                      Operations::isServing,
+                      Duration.ofSeconds(timeoutSeconds))));
+        }
+      } catch (Failure failure) {
+        if (!existed && hosts == null) {
+          cluster.stopAll();
+        }
+        throw failure;
+      }
+    }
+    ClusterFile file = ClusterFile.read(directory);
+    System.out.println(output.json() ? Json.line(file) : file.address());
+    return 0;
+  }
+
+  private ClusterFile plan() throws IOException {
+    return ClusterFile.existsIn(directory) ? changed(ClusterFile.read(directory)) : fresh();
+  }
+
+  private ClusterFile fresh() {
+    if (hosts != null && (index == null || launch.port == null)) {
+      throw new IllegalArgumentException("--hosts needs --index and --port");
+    }
+    int nodeCount = Objects.requireNonNullElse(nodes, 3);
+    int managerCount = Objects.requireNonNullElse(managers, 3);
+    int loops = launch.loopsOr(1);
+    Shape shape =
+        new Shape(
+            nodeCount,
+            Objects.requireNonNullElse(racks, Math.min(3, nodeCount)),
+            managerCount,
+            Objects.requireNonNullElse(partitions, PARTITIONS_PER_NODE * nodeCount),
+            Objects.requireNonNullElse(replicas, 3),
+            loops,
+            launch.port != null ? launch.port : FreePorts.firstOf(managerCount + nodeCount * loops),
+            Objects.requireNonNullElse(launch.httpPort, 0),
+            Objects.requireNonNullElse(hosts, Shape.LOOPBACK),
+            Objects.requireNonNullElse(managerHosts, 0),
+            Objects.requireNonNullElse(index, 0));
+    return ClusterFile.describing(
+        shape, launch.over(Launch.DEFAULTS.withFaults(faults)), nodeCount);
+  }
+
+  private ClusterFile changed(ClusterFile file) {
+    Shape shape = file.shape();
+    requireSame("--racks", racks, shape.racks());
+    requireSame("--managers", managers, shape.managers());
+    requireSame("--partitions", partitions, shape.partitions());
+    requireSame("--replicas", replicas, shape.replicas());
+    requireSame("--loops", launch.loops, shape.loops());
+    requireSame("--port", launch.port, shape.port());
+    requireSame("--http-port", launch.httpPort, shape.httpPort());
+    requireSame("--hosts", hosts, shape.hosts());
+    requireSame("--manager-hosts", managerHosts, shape.managerHosts());
+    requireSame("--index", index, shape.index());
+    requireSame("--store", launch.store, file.launch().store());
+    if (nodes != null && nodes < shape.nodes()) {
+      throw new IllegalArgumentException(
+          "the cluster in "
+              + directory
+              + " has "
+              + shape.nodes()
+              + " nodes; `cluster remove` takes one out");
+    }
+    return file.with(
+        shape.withNodes(Objects.requireNonNullElse(nodes, shape.nodes())),
+        launch.over(file.launch().withFaults(faults || file.launch().faults())));
+  }
+
+  private void requireSame(String option, @Nullable Object given, Object stored) {
+    if (given != null && !given.equals(stored)) {
+      throw new IllegalArgumentException(
+          "the cluster in %s was made with %s %s, which cannot change"
+              .formatted(directory, option, stored));
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.understudy.cli;
+
+import dev.understudy.cli.options.ServiceOptions;
+import dev.understudy.cli.options.StoreKind;
+import dev.understudy.cli.server.NodeRole;
+import dev.understudy.cli.server.Server;
+import dev.understudy.cli.server.ServerOptions;
+import dev.understudy.cli.support.Ranges;
+import dev.understudy.node.NodeOptions;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.rocks.RocksStore;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.service.BoundService;
+import dev.understudy.simulation.Tuning;
+import dev.understudy.workload.scenario.Settings;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description =
+        "Runs one node in the foreground. SIGTERM makes it hand over its partitions first.")
+final class NodeCommand implements Callable<Integer> {
+  @Mixin private ServerOptions server = new ServerOptions();
+
+  @Option(
+      names = "--rack",
+      required = true,
+      paramLabel = "N",
+      description = "Its rack, from 0. Replicas avoid sharing one.")
+  private int rack;
+
+  @Option(
+      names = "--loops",
+      paramLabel = "N",
+      description = "Loops to run, each with its own partitions, log and port. Default: 1.")
+  private int loops = 1;
+
+  @Option(
+      names = "--store",
+      paramLabel = "memory|disk",
+      description = "Where a service's Store lives. Default: disk.")
+  private StoreKind store = StoreKind.DISK;
+
+  @Mixin private ServiceOptions service = new ServiceOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    int id = Ranges.require("--id", server.id(), 0, NodeIds.machine(-1));
+    Ranges.require("--rack", rack, 0, 1_000_000);
+    Ranges.require("--loops", loops, 1, NodeIds.MAX_LOOPS);
+    BoundService bound = service.bind();
+    Settings settings = server.settings();
+    List<NodeOptions> options =
+        IntStream.range(0, loops)
+            .mapToObj(
+                loop ->
+                    new NodeOptions(
+                        NodeIds.of(id, loop),
+                        rack,
+                        server.address(loop),
+                        server.managers(),
+                        Tuning.timing(settings),
+                        Tuning.log(settings),
+                        Tuning.state(settings)))
+            .toList();
+    boolean onDisk = store == StoreKind.DISK && bound.usesStore();
+    String name = NodeIds.processName(id);
+    return new Server(name, server)
+        .run(
+            "%s --loops %d --store %s"
+                .formatted(name, loops, onDisk ? StoreKind.DISK : StoreKind.MEMORY),
+            IntStream.range(0, loops).mapToObj(loop -> "loop-" + loop).toList(),
+            RuntimeOptions.DEFAULT_MAX_CONNECTIONS,
+            (env, loop, directory) ->
+                new NodeRole(
+                    env,
+                    options.get(loop),
+                    bound,
+                    onDisk ? new RocksStore(directory.resolve("store")) : null));
+  }
+}

@@ -1,0 +1,127 @@
+package dev.understudy.cli;
+
+import dev.understudy.cli.options.ClusterOptions;
+import dev.understudy.cli.options.OutputOptions;
+import dev.understudy.cli.support.Json;
+import dev.understudy.cli.support.Names;
+import dev.understudy.cli.support.Operations;
+import dev.understudy.env.Address;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.protocol.operations.OperatorMessage.Request;
+import dev.understudy.state.machine.Machine;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that change a running cluster. Each may be interrupted, and repeated. */
+final class OperatorCommands {
+  private OperatorCommands() {}
+
+  /** Gives one order to the managers and follows it to its end. */
+  abstract static class Order implements Callable<Integer> {
+    @Mixin private ClusterOptions cluster = new ClusterOptions();
+    @Mixin private OutputOptions output = new OutputOptions();
+
+    abstract Request request();
+
+    @Override
+    public Integer call() {
+      Request request = request();
+      try (Operations operations = cluster.operations()) {
+        Progress done = operations.complete(request);
+        System.out.println(output.json() ? Json.line(done) : done.text());
+      }
+      return 0;
+    }
+  }
+
+  abstract static class NodeOrder extends Order {
+    @Parameters(paramLabel = "NODE", description = "Such as node:3.")
+    private String name = "";
+
+    int machine() {
+      return Names.index(Machine.Role.NODE, name);
+    }
+  }
+
+  abstract static class ManagerOrder extends Order {
+    @Parameters(index = "0", paramLabel = "MANAGER", description = "Such as manager:3.")
+    private String name = "";
+
+    int id() {
+      return Names.index(Machine.Role.MANAGER, name);
+    }
+  }
+
+  @Command(name = "drain", description = "Moves every replica off a node, and keeps new ones away.")
+  static final class Drain extends NodeOrder {
+    @Override
+    Request request() {
+      return new OperatorMessage.Drain(machine());
+    }
+  }
+
+  @Command(name = "undrain", description = "Lets a drained node take replicas again.")
+  static final class Undrain extends NodeOrder {
+    @Override
+    Request request() {
+      return new OperatorMessage.Undrain(machine());
+    }
+  }
+
+  @Command(name = "remove-node", description = "Drains a node, alive or dead, and then forgets it.")
+  static final class RemoveNode extends NodeOrder {
+    @Override
+    Request request() {
+      return new OperatorMessage.RemoveNode(machine());
+    }
+  }
+
+  @Command(name = "add-manager", description = "Seats a running manager that was started without --init.")
+  static final class AddManager extends ManagerOrder {
+    @Parameters(index = "1", paramLabel = "HOST:PORT", description = "Where it listens.")
+    private String address = "";
+
+    @Override
+    Request request() {
+      return new OperatorMessage.AddManager(id(), Address.parse(address));
+    }
+  }
+
+  @Command(name = "remove-manager", description = "Takes a manager's seat away.")
+  static final class RemoveManager extends ManagerOrder {
+    @Override
+    Request request() {
+      return new OperatorMessage.RemoveManager(id());
+    }
+  }
+
+  @Command(name = "recover", description = "Says what forcing a partition with no intact copy back into service would lose, and on a second call does it.")
+  static final class Recover implements Callable<Integer> {
+    @Mixin private ClusterOptions cluster = new ClusterOptions();
+
+    @Parameters(paramLabel = "PARTITION", description = "Its number, as `status` shows it.")
+    private int partition;
+
+    @Option(names = "--accept-loss", paramLabel = "VERSION", description = "Go ahead, if the partition is still as the first call described it.")
+    private long version;
+
+    @Mixin private OutputOptions output = new OutputOptions();
+
+    @Override
+    public Integer call() {
+      try (Operations operations = cluster.operations()) {
+        Recovery recovery = operations.ask(new OperatorMessage.Recover(partition, version), Recovery.class);
+        String next = recovery.done()
+            ? "Partition " + partition + " is recovered."
+            : "Nothing has changed. To go ahead, repeat the command with --accept-loss " + recovery.version();
+        System.out.println(output.json() ? Json.line(recovery) : recovery.loss() + "\n" + next);
+        return version != 0 && !recovery.done() ? 1 : 0;
+      }
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package dev.understudy.cli;
+
+import dev.understudy.cli.options.ClusterOptions;
+import dev.understudy.cli.options.OutputOptions;
+import dev.understudy.cli.support.Json;
+import dev.understudy.cli.support.Operations;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.operations.OperatorMessage.AskKey;
+import dev.understudy.protocol.operations.OperatorMessage.CopyStatus;
+import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
+import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Status;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    description = "Shows what serves, what is being repaired, and where a key lives.")
+final class StatusCommand implements Callable<Integer> {
+  private static final int SHOWN = 10;
+
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+
+  @Option(names = "--key", paramLabel = "K", description = "Also show this key's partition.")
+  private @Nullable String key;
+
+  @Mixin private OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() {
+    try (Operations operations = cluster.operations()) {
+      Status status = operations.status();
+      PartitionStatus partition =
+          key == null ? null : operations.ask(new AskKey(key), PartitionStatus.class);
+      if (output.json()) {
+        System.out.println(Json.line(fields(status, partition)));
+      } else {
+        print(status, partition);
+      }
+    }
+    return 0;
+  }
+
+  private static Map<String, @Nullable Object> fields(
+      Status status, @Nullable PartitionStatus partition) {
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    fields.put("partitions", status.partitions());
+    fields.put("serving", status.serving());
+    fields.put("under_replicated", status.underReplicated());
+    fields.put("manager_leader", "manager:" + status.leader());
+    if (partition != null) {
+      fields.put("partition", partition.partition());
+      fields.put("primary", name(partition.primary()));
+      fields.put("backups", names(partition.backups()));
+      fields.put("stand_in", name(partition.standIn()));
+      fields.put("learners", names(partition.learners()));
+      fields.put("note", partition.note());
+    }
+    fields.put("cluster", "%016x".formatted(status.cluster()));
+    fields.put("unavailable", status.unavailable());
+    fields.put("alone", status.alone());
+    fields.put("nodes", status.nodes());
+    fields.put("nodes_up", status.nodesUp());
+    fields.put("reconfigurations", status.reconfigurations());
+    fields.put("requests_per_s", status.requestsPerSecond());
+    fields.put("copies_running", status.copiesRunning());
+    fields.put("copies_waiting", status.copiesWaiting());
+    fields.put("repair_s", status.repairSeconds() < 0 ? null : status.repairSeconds());
+    fields.put("copies", status.copies());
+    fields.put("managers", status.managers());
+    fields.put("racks", status.racks());
+    fields.put("troubled_nodes", status.troubledNodes());
+    fields.put("warnings", status.warnings());
+    return fields;
+  }
+
+  private static void print(Status status, @Nullable PartitionStatus partition) {
+    System.out.printf("Cluster %016x, led by manager:%d%n", status.cluster(), status.leader());
+    System.out.println(
+        Operations.summary(status) + ", " + status.requestsPerSecond() + " requests/s");
+    status.warnings().forEach(warning -> System.out.println("WARNING: " + warning));
+    for (ManagerStatus manager : status.managers()) {
+      if (!manager.reachable() || !manager.voter()) {
+        System.out.printf(
+            "  manager:%d at %s is %s%n",
+            manager.id(), manager.address(), manager.reachable() ? "catching up" : "unreachable");
+      }
+    }
+    status.troubledNodes().stream()
+        .limit(SHOWN)
+        .forEach(
+            node ->
+                System.out.printf(
+                    "  %s at %s in rack %d is %s%n",
+                    name(node.node()), node.address(), node.rack(), node.state()));
+    status.unavailablePartitions().stream()
+        .limit(SHOWN)
+        .forEach(
+            each ->
+                System.out.printf(
+                    "  partition %d is unavailable: %s%n", each.partition(), each.note()));
+    if (status.copiesRunning() + status.copiesWaiting() > 0) {
+      System.out.printf(
+          "%d copies running, %d waiting%s%n",
+          status.copiesRunning(), status.copiesWaiting(), timeLeft(status.repairSeconds()));
+      for (CopyStatus copy : status.copies().stream().limit(SHOWN).toList()) {
+        System.out.printf(
+            "  partition %d to %s: %d of %d MB%s%n",
+            copy.partition(),
+            name(copy.to()),
+            copy.receivedBytes() / 1_000_000,
+            copy.totalBytes() / 1_000_000,
+            timeLeft(copy.secondsLeft()));
+      }
+    }
+    if (partition != null) {
+      System.out.printf(
+          "Partition %d: primary %s, backups %s %s%n",
+          partition.partition(),
+          Objects.requireNonNullElse(name(partition.primary()), "none"),
+          names(partition.backups()),
+          partition.note());
+    }
+  }
+
+  private static String timeLeft(long seconds) {
+    return seconds < 0 ? "" : ", about " + seconds + " s left";
+  }
+
+  private static @Nullable String name(int node) {
+    return node == NodeIds.NONE ? null : NodeIds.processName(node);
+  }
+
+  private static List<String> names(List<Integer> nodes) {
+    return nodes.stream()
+        .sorted(Comparator.comparing(NodeIds::machine))
+        .map(NodeIds::processName)
+        .toList();
+  }
+}

@@ -1,0 +1,115 @@
+package dev.understudy.cli.cluster;
+
+import dev.understudy.cli.Main;
+import dev.understudy.cli.cluster.Shape.Place;
+import dev.understudy.workload.scenario.Machine;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the command line of each process. */
+final class Commands {
+  /** Marks a node that has cores of its own, so that a load generator can keep off them. */
+  static final String PINNED = "-Dunderstudy.pinned=true";
+
+  private final Shape shape;
+  private final Launch launch;
+  private final List<Place> nodes;
+  private final @Nullable Cores cores;
+
+  Commands(Shape shape, Launch launch) {
+    this.shape = shape;
+    this.launch = launch;
+    nodes = shape.places().stream().filter(Commands::isNode).toList();
+    cores = launch.coresPerNode() == 0 ? null : new Cores(launch.coresPerNode(), nodes.size());
+  }
+
+  static boolean isNode(Place place) {
+    return place.machine().role() == Machine.Role.NODE;
+  }
+
+  /** Everything up to and including the main class. */
+  List<String> java(Place place, List<String> moreOptions) {
+    List<String> command = new ArrayList<>();
+    if (cores != null) {
+      command.addAll(
+          List.of(
+              "taskset", "-c", isNode(place) ? cores.ofNode(nodes.indexOf(place)) : cores.rest()));
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    List<String> options = new ArrayList<>(optionsIn("common.options"));
+    options.addAll(optionsIn("server.options"));
+    if (isNode(place) && launch.small()) {
+      options.addAll(optionsIn("small.options"));
+    } else {
+      options.add("-XX:+UseG1GC");
+    }
+    if (cores != null && isNode(place)) {
+      options.addAll(List.of(PINNED, "-XX:ParallelGCThreads=" + launch.coresPerNode()));
+    }
+    // The JVM refuses two collectors, where for every other option the last one wins.
+    if (launch.jvm().stream().anyMatch(Commands::choosesCollector)) {
+      options.removeIf(Commands::choosesCollector);
+    }
+    command.addAll(options);
+    command.addAll(moreOptions);
+    command.addAll(launch.jvm());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    return command;
+  }
+
+  /** The subcommand and its options. */
+  List<String> arguments(Place place, Path directory, int foundingNodes) {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                isNode(place) ? "node" : "manager",
+                "--id=" + place.machine().index(),
+                directoryOption(directory),
+                "--host=" + shape.host(),
+                "--port=" + place.port(),
+                "--http-port=" + place.httpPort(),
+                "--managers=" + shape.address()));
+    if (isNode(place)) {
+      arguments.addAll(
+          List.of(
+              "--rack=" + place.rack(), "--loops=" + shape.loops(), "--store=" + launch.store()));
+      arguments.addAll(launch.service());
+    } else if (foundingNodes > 0) {
+      arguments.addAll(
+          List.of(
+              "--init",
+              "--nodes=" + foundingNodes * shape.loops(),
+              "--partitions=" + shape.partitions(),
+              "--replicas=" + shape.replicas()));
+    }
+    arguments.addAll(launch.security());
+    arguments.addAll(launch.tuning());
+    return arguments;
+  }
+
+  static String directoryOption(Path directory) {
+    return "--dir=" + directory;
+  }
+
+  private static boolean choosesCollector(String option) {
+    return option.matches("-XX:\\+Use\\w+GC");
+  }
+
+  private static List<String> optionsIn(String resource) {
+    try (InputStream in = Objects.requireNonNull(Commands.class.getResourceAsStream(resource))) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package dev.understudy.cli.cluster;
+
+import dev.understudy.cli.options.StoreKind;
+import java.util.List;
+
+/**
+ * How a machine's processes are started. Unlike the {@link Shape}, most of it may change between
+ * starts.
+ *
+ * @param coresPerNode 0 leaves the processes unpinned
+ * @param faults whether each process obeys a fault file
+ * @param service options for nodes, as are {@code security} and {@code tuning} for every process
+ */
+public record Launch(
+    StoreKind store,
+    int coresPerNode,
+    boolean small,
+    boolean faults,
+    List<String> jvm,
+    List<String> service,
+    List<String> security,
+    List<String> tuning) {
+  public static final Launch DEFAULTS =
+      new Launch(StoreKind.DISK, 0, false, false, List.of(), List.of(), List.of(), List.of());
+
+  public Launch withTuning(List<String> options) {
+    return new Launch(store, coresPerNode, small, faults, jvm, service, security, options);
+  }
+
+  public Launch withFaults(boolean on) {
+    return new Launch(store, coresPerNode, small, on, jvm, service, security, tuning);
+  }
+}

@@ -1,0 +1,202 @@
+package dev.understudy.cli.cluster;
+
+import dev.understudy.cli.cluster.ClusterFile.Started;
+import dev.understudy.cli.cluster.Shape.Place;
+import dev.understudy.cli.options.SecurityOptions;
+import dev.understudy.cli.support.Failure;
+import dev.understudy.cli.support.Json;
+import dev.understudy.cli.support.Operations;
+import dev.understudy.env.Address;
+import dev.understudy.env.Rights;
+import dev.understudy.protocol.operations.OperatorMessage.Status;
+import dev.understudy.runtime.Ports;
+import dev.understudy.runtime.Security;
+import dev.understudy.workload.scenario.Machine;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+
+/** This machine's share of a cluster, kept in one directory. It holds that directory's lock. */
+public final class LocalCluster implements AutoCloseable {
+  private final Path root;
+  private final FileChannel lock;
+  private final boolean tethered;
+  private final Map<Machine, LocalProcess> processes = new LinkedHashMap<>();
+  private ClusterFile file;
+  private @Nullable Commands commands;
+  private boolean closed;
+
+  /** Decides what the cluster should be, while the directory is locked. */
+  public interface Plan {
+    ClusterFile make() throws IOException;
+  }
+
+  /**
+   * Tethered processes end with this JVM. The others get a session of their own, and outlive it.
+   */
+  public LocalCluster(Path directory, boolean tethered, Plan plan) throws IOException {
+    root = Files.createDirectories(directory).toRealPath();
+    this.tethered = tethered;
+    lock =
+        FileChannel.open(
+            root.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new Failure("another command is working on the cluster in " + directory);
+    }
+    file = plan.make();
+    Map<String, Long> pids =
+        file.processes().stream().collect(Collectors.toMap(Started::name, Started::pid));
+    for (Place place : file.shape().places()) {
+      String name = place.machine().toString();
+      if (!file.removed().contains(name)) {
+        processes.put(place.machine(), new LocalProcess(place, root, pids.getOrDefault(name, 0L)));
+      }
+    }
+  }
+
+  /** Opens the cluster that a directory already holds. */
+  public static LocalCluster in(Path directory) throws IOException {
+    ClusterFile.read(directory);
+    return new LocalCluster(directory, false, () -> ClusterFile.read(directory));
+  }
+
+  public Path root() {
+    return root;
+  }
+
+  public synchronized Shape shape() {
+    return file.shape();
+  }
+
+  /** Managers come first. */
+  public List<LocalProcess> processes() {
+    return List.copyOf(processes.values());
+  }
+
+  public LocalProcess process(Machine machine) {
+    LocalProcess process = processes.get(machine);
+    if (process == null) {
+      throw new IllegalArgumentException(machine + " is not one of the processes in " + root);
+    }
+    return process;
+  }
+
+  /** The keys that the processes were given, in another role. */
+  public synchronized Security security(Rights role) {
+    return CommandLine.populateCommand(
+            new SecurityOptions(), file.launch().security().toArray(String[]::new))
+        .security(role);
+  }
+
+  public Operations operations() {
+    return new Operations(shape().managerAddresses(), security(Rights.OPERATOR));
+  }
+
+  /** Starts those that are down, and returns them. If a port is taken, it starts none. */
+  public synchronized List<LocalProcess> start(Collection<LocalProcess> wanted) throws IOException {
+    List<LocalProcess> down =
+        wanted.stream().filter(process -> !closed && !process.isRunning()).toList();
+    commands = commands != null ? commands : new Commands(file.shape(), file.launch());
+    Security security = security(Rights.SERVER);
+    for (LocalProcess process : down) {
+      addressesOf(process).forEach(address -> Ports.requireFree(security.bindable(address)));
+    }
+    List<String> shared = down.isEmpty() ? List.of() : SharedFiles.prepare(root, file.launch());
+    for (LocalProcess process : down) {
+      Place place = process.place();
+      List<String> command = new ArrayList<>(tethered ? List.of() : List.of("setsid"));
+      command.addAll(commands.java(place, shared));
+      command.addAll(commands.arguments(place, process.directory(), file.foundingNodes()));
+      if (file.launch().faults()) {
+        Files.createDirectories(process.faultFile().getParent());
+        command.add("--faults=" + process.faultFile());
+      }
+      if (tethered) {
+        command.add("--tethered");
+      }
+      process.start(command, tethered);
+      save(
+          file.with(
+              new Started(
+                  process.name(),
+                  process.isNode() ? place.rack() : null,
+                  process.pid(),
+                  process.directory().toString(),
+                  place.port(),
+                  place.httpPort() == 0 ? null : place.httpPort(),
+                  process.log().toString())));
+    }
+    return down;
+  }
+
+  /** Where a process's loops listen. */
+  public List<Address> addressesOf(LocalProcess process) {
+    Shape shape = shape();
+    return IntStream.range(0, process.isNode() ? shape.loops() : 1)
+        .mapToObj(loop -> new Address(shape.host(), process.place().port() + loop))
+        .toList();
+  }
+
+  /** Waits until the started processes have joined and the cluster is as wanted. */
+  public Status await(
+      Operations operations, List<LocalProcess> started, Predicate<Status> wanted, Duration limit)
+      throws IOException {
+    Set<LocalProcess> joining = new LinkedHashSet<>(started);
+    Status status =
+        operations.await(
+            "every partition serves",
+            seen -> joining.isEmpty() && wanted.test(seen),
+            limit,
+            () -> {
+              started.forEach(LocalProcess::requireRunning);
+              joining.removeIf(LocalProcess::isReady);
+            });
+    synchronized (this) {
+      save(file.founded());
+    }
+    return status;
+  }
+
+  /** Keeps a process from being started again. */
+  public synchronized void forget(LocalProcess process) throws IOException {
+    save(file.without(process.name()));
+  }
+
+  /**
+   * Everything acknowledged is on disk, and with all going there is nobody to hand over to.
+   * Managers go first, so that they do not set about repairs.
+   */
+  public synchronized void stopAll() {
+    LocalProcess.stop("KILL", processes());
+  }
+
+  private void save(ClusterFile next) throws IOException {
+    file = next;
+    Json.write(root.resolve(ClusterFile.NAME), next);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    closed = true;
+    if (tethered) {
+      stopAll();
+    }
+    lock.close();
+  }
+}

@@ -1,0 +1,142 @@
+package dev.understudy.cli.cluster;
+
+import dev.understudy.cli.cluster.Shape.Place;
+import dev.understudy.cli.server.Server;
+import dev.understudy.cli.support.Failure;
+import dev.understudy.cli.support.Waiting;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One node or manager of this machine, whether it is running or not. */
+public final class LocalProcess {
+  private static final int SHOWN_LOG_LINES = 12;
+
+  private final Place place;
+  private final Path root;
+  private volatile long pid;
+  private volatile long logStart;
+
+  /** Set if this JVM started it. It also keeps a tethered process's standard input open. */
+  private volatile @Nullable Process child;
+
+  LocalProcess(Place place, Path root, long pid) {
+    this.place = place;
+    this.root = root;
+    this.pid = pid;
+  }
+
+  public Place place() {
+    return place;
+  }
+
+  public String name() {
+    return place.machine().toString();
+  }
+
+  public boolean isNode() {
+    return Commands.isNode(place);
+  }
+
+  public Path directory() {
+    return root.resolve(fileName());
+  }
+
+  public Path log() {
+    return root.resolve("logs").resolve(fileName() + ".log");
+  }
+
+  public Path faultFile() {
+    return root.resolve("faults").resolve(fileName() + ".json");
+  }
+
+  private String fileName() {
+    return name().replace(':', '-');
+  }
+
+  /** A recorded pid may belong to another program by now, so the arguments must match too. */
+  public boolean isRunning() {
+    Process own = child;
+    return own != null
+        ? own.isAlive()
+        : Linux.commandOf(pid).contains(Commands.directoryOption(directory()));
+  }
+
+  long pid() {
+    return pid;
+  }
+
+  void start(List<String> command, boolean tethered) throws IOException {
+    Files.createDirectories(log().getParent());
+    logStart = Files.exists(log()) ? Files.size(log()) : 0;
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectInput(tethered ? Redirect.PIPE : Redirect.from(new File("/dev/null")))
+            .redirectOutput(Redirect.appendTo(log().toFile()))
+            .redirectErrorStream(true);
+    // By default the C library keeps up to eight heaps for each core of the machine.
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+    Process started = builder.start();
+    pid = started.pid();
+    child = started;
+  }
+
+  /** Whether it has joined the cluster since this JVM started it. */
+  public boolean isReady() {
+    return output().contains(name() + Server.READY);
+  }
+
+  /** Fails, with the end of its log, if it has stopped. */
+  public void requireRunning() {
+    if (!isRunning()) {
+      List<String> lines = output().lines().toList();
+      int from =
+          IntStream.range(0, lines.size())
+              .filter(at -> lines.get(at).startsWith("understudy: "))
+              .findFirst()
+              .orElse(Math.max(0, lines.size() - SHOWN_LOG_LINES));
+      throw new Failure(
+          name()
+              + " has stopped. From "
+              + log()
+              + ":\n"
+              + String.join(
+                  "\n", lines.subList(from, Math.min(lines.size(), from + SHOWN_LOG_LINES))));
+    }
+  }
+
+  private String output() {
+    try (InputStream in = Files.newInputStream(log())) {
+      in.skipNBytes(logStart);
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Sends one signal to those that are running, all at the same moment. */
+  public static void signal(String name, Collection<LocalProcess> processes) {
+    Linux.signal(
+        name, processes.stream().filter(LocalProcess::isRunning).map(LocalProcess::pid).toList());
+  }
+
+  /** Signals, and returns once their ports and directories are free. */
+  public static void stop(String signal, Collection<LocalProcess> processes) {
+    List<LocalProcess> running = processes.stream().filter(LocalProcess::isRunning).toList();
+    signal(signal, running);
+    for (LocalProcess process : running) {
+      while (process.isRunning() || (process.child == null && Linux.isDying(process.pid))) {
+        Waiting.millis(5);
+      }
+    }
+  }
+}

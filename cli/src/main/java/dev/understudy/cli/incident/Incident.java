@@ -1,0 +1,209 @@
+package dev.understudy.cli.incident;
+
+import dev.understudy.node.Timing;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Status;
+import dev.understudy.workload.scenario.Fault;
+import dev.understudy.workload.scenario.Fault.Kind;
+import dev.understudy.workload.scenario.Scenario;
+import dev.understudy.workload.scenario.Target;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Infers faults from what the managers saw. They see symptoms, a little late: a silent node that
+ * returns in the same boot may have been paused or cut off, and becomes an {@code isolate} here.
+ */
+public final class Incident {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long LEAD_MILLIS = 2_000;
+  private static final long AFTERMATH_MILLIS = 15_000;
+
+  /** Longer than the delay before a full copy, so that shortening a lull changes little. */
+  private static final long LONGEST_LULL_MILLIS = 90_000;
+
+  /** Alike faults whose starts, and whose ends, are this close are taken for one. */
+  private static final long TOGETHER_MILLIS = 1_000;
+
+  private static final long ELECTION_MILLIS = 5_000;
+
+  private final Status status;
+  private final int racks;
+  private final int nodes;
+
+  /** A scenario puts node i in rack i % racks, so machines are numbered anew to keep their racks. */
+  private final Map<Integer, Integer> numbers = new TreeMap<>();
+
+  private final List<Outage> outages = new ArrayList<>();
+  private final Map<Integer, Outage> open = new TreeMap<>();
+
+  private static final class Outage {
+    final long startMillis;
+    final Target target;
+    Kind kind;
+    long endMillis = Long.MAX_VALUE;
+    List<Target> from = List.of();
+
+    Outage(long startMillis, Kind kind, Target target) {
+      this.startMillis = startMillis;
+      this.kind = kind;
+      this.target = target;
+    }
+
+    boolean isWith(Outage first) {
+      return kind == first.kind && from.equals(first.from) && startMillis - first.startMillis <= TOGETHER_MILLIS
+          && Math.abs(endMillis - first.endMillis) <= TOGETHER_MILLIS;
+    }
+  }
+
+  private Incident(Status status, List<NodeStatus> fleet) {
+    this.status = status;
+    Map<Integer, Set<Integer>> byRack = new TreeMap<>();
+    fleet.forEach(node -> byRack.computeIfAbsent(node.rack(), rack -> new TreeSet<>()).add(NodeIds.machine(node.node())));
+    racks = Math.max(1, byRack.size());
+    int rack = 0;
+    for (Set<Integer> machines : byRack.values()) {
+      int number = rack++;
+      for (int machine : machines) {
+        numbers.put(machine, number);
+        number += racks;
+      }
+    }
+    nodes = numbers.values().stream().mapToInt(number -> number + 1).max().orElse(1);
+  }
+
+  /** The events are oldest first. */
+  public static Scenario toScenario(Status status, List<NodeStatus> fleet, List<Event> events) {
+    Incident incident = new Incident(status, fleet);
+    boolean founding = events.stream().anyMatch(event -> event.kind() == Event.Kind.LAID_OUT);
+    for (Event event : events) {
+      founding &= event.kind() != Event.Kind.LAID_OUT;
+      if (!founding) {
+        incident.read(event);
+      }
+    }
+    return incident.scenario(fleet.stream().mapToInt(node -> NodeIds.loop(node.node()) + 1).max().orElse(1));
+  }
+
+  private void read(Event event) {
+    long seen = event.wallMillis();
+    long silentSince = seen - Timing.DEFAULTS.suspicionNanos() / MILLISECOND;
+    if (event.kind() == Event.Kind.MANAGER_ELECTED) {
+      Outage election = new Outage(silentSince, Kind.KILL, Target.parse("manager:leader"));
+      election.endMillis = seen + ELECTION_MILLIS;
+      outages.add(election);
+      return;
+    }
+    Integer node = numbers.get(NodeIds.machine(event.subject()));
+    if (node == null) {
+      return;
+    }
+    switch (event.kind()) {
+      case NODE_DEAD -> begin(node, seen, Kind.KILL);
+      case NODE_SILENT, NODE_STALLED -> begin(node, silentSince, Kind.ISOLATE);
+      case NODE_LEAVING -> begin(node, seen, Kind.RESTART);
+      case DISK_STOPPED -> begin(node, seen - Timing.DEFAULTS.diskStallNanos() / MILLISECOND, Kind.STALL_DISK);
+      case DISK_SLOW -> begin(node, seen, Kind.SLOW_DISK);
+      case CUT -> begin(node, silentSince, Kind.CUT).from = List.of(target(numbers.getOrDefault(NodeIds.machine(event.other()), node)));
+      case NODE_BACK -> end(node, seen);
+      case NODE_RESTARTED -> restart(event, node, kind -> kind == Kind.KILL || kind == Kind.RESTART ? kind : Kind.POWER_LOSS);
+      case DISK_REPLACED -> restart(event, node, kind -> Kind.WIPE);
+      case DISK_ROLLED_BACK -> restart(event, node, kind -> Kind.ROLLBACK);
+      case DISK_DAMAGED -> outages.add(new Outage(seen, Kind.CORRUPT_DISK, target(node)));
+      default -> {}
+    }
+  }
+
+  private Outage begin(int node, long millis, Kind kind) {
+    return open.computeIfAbsent(node, absent -> {
+      outages.add(new Outage(millis, kind, target(node)));
+      return outages.get(outages.size() - 1);
+    });
+  }
+
+  private void end(int node, long millis) {
+    Outage outage = open.remove(node);
+    if (outage != null) {
+      outage.endMillis = Math.max(millis, outage.startMillis);
+    }
+  }
+
+  /** How a node comes back tells what had happened to it. Each loop comes back, so one is heeded. */
+  private void restart(Event event, int node, UnaryOperator<Kind> cause) {
+    if (NodeIds.loop(event.subject()) == 0) {
+      Outage outage = begin(node, event.wallMillis(), Kind.KILL);
+      outage.kind = cause.apply(outage.kind);
+      outage.from = List.of();
+      end(node, event.wallMillis());
+    }
+  }
+
+  private Scenario scenario(int loops) {
+    outages.sort(Comparator.comparingLong(outage -> outage.startMillis));
+    TreeMap<Long, Long> times = timeline();
+    List<Fault> faults = new ArrayList<>();
+    List<Outage> left = new ArrayList<>(outages);
+    while (!left.isEmpty()) {
+      Outage first = left.get(0);
+      List<Target> hit = left.stream().filter(each -> each.isWith(first)).map(each -> each.target).distinct().toList();
+      left.removeIf(each -> each.isWith(first));
+      long at = times.getOrDefault(first.startMillis, 0L);
+      long lasting = first.endMillis == Long.MAX_VALUE ? Fault.NEVER : (times.getOrDefault(first.endMillis, at) - at) * MILLISECOND;
+      Fault fault = Fault.of(at * MILLISECOND, first.kind, byRacks(hit), lasting);
+      faults.add(switch (first.kind) {
+        case CUT -> fault.withCut(first.from, false);
+        case SLOW_DISK -> fault.withSync(200 * MILLISECOND);
+        default -> fault;
+      });
+    }
+    long lastMillis = times.isEmpty() ? 0 : times.lastEntry().getValue();
+    return Scenario.parse("")
+        .with("fleet.nodes", Math.max(nodes, status.replicas()))
+        .with("fleet.racks", racks)
+        .with("fleet.loops", loops)
+        .with("fleet.managers", status.managers().size())
+        .with("fleet.partitions", status.partitions())
+        .with("fleet.replicas", status.replicas())
+        .with("workload.users", 200L * status.partitions())
+        .with("workload.rate", Math.max(1000, status.requestsPerSecond()))
+        .with("workload.duration", Duration.ofMillis(lastMillis + AFTERMATH_MILLIS))
+        .withFaults(faults);
+  }
+
+  /** The scenario's time for each start and end. */
+  private TreeMap<Long, Long> timeline() {
+    TreeMap<Long, Long> times = new TreeMap<>();
+    outages.stream().flatMap(outage -> Stream.of(outage.startMillis, outage.endMillis)).filter(millis -> millis != Long.MAX_VALUE).sorted().distinct().forEach(millis -> {
+      Map.Entry<Long, Long> last = times.lastEntry();
+      times.put(millis, last == null ? LEAD_MILLIS : last.getValue() + Math.min(LONGEST_LULL_MILLIS, millis - last.getKey()));
+    });
+    return times;
+  }
+
+  private List<Target> byRacks(List<Target> hit) {
+    List<Target> targets = new ArrayList<>(hit);
+    for (int rack = 0; rack < racks; rack++) {
+      List<Target> members = IntStream.iterate(rack, node -> node < nodes, node -> node + racks).mapToObj(Incident::target).toList();
+      if (members.size() > 1 && targets.containsAll(members)) {
+        targets.removeAll(members);
+        targets.add(Target.parse("rack:" + rack));
+      }
+    }
+    return targets;
+  }
+
+  private static Target target(int node) {
+    return Target.parse("node:" + node);
+  }
+}

@@ -1,0 +1,90 @@
+package dev.understudy.cli.options;
+
+import dev.understudy.cli.cluster.Launch;
+import dev.understudy.cli.support.Ranges;
+import dev.understudy.protocol.NodeIds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options for starting processes that {@code cluster up} and {@code drill} share. */
+public final class LaunchOptions {
+  @Option(
+      names = "--store",
+      paramLabel = "memory|disk",
+      description = "Where a service's Store lives. Default: disk.")
+  public @Nullable StoreKind store;
+
+  @Option(
+      names = "--cores-per-node",
+      paramLabel = "N",
+      description =
+          "Pin each node to cores of its own, and keep the managers and the load off them.")
+  public @Nullable Integer coresPerNode;
+
+  @Option(
+      names = "--loops",
+      paramLabel = "N",
+      description = "Loops in each node. Default: one for each pinned core, or 1.")
+  public @Nullable Integer loops;
+
+  @Option(
+      names = "--port",
+      paramLabel = "FIRST",
+      description = "The first of the ports to use. Default: any free ones.")
+  public @Nullable Integer port;
+
+  @Option(
+      names = "--http-port",
+      paramLabel = "FIRST",
+      description = "Give each process a port, from this one on, for /metrics, /health and /ready.")
+  public @Nullable Integer httpPort;
+
+  @Option(
+      names = "--small",
+      description = "Trade the nodes' peak speed for less memory and fewer threads.")
+  public @Nullable Boolean small;
+
+  @Option(
+      names = "--jvm",
+      paramLabel = "OPTION",
+      description = "A JVM option for every process, as in --jvm=-Xmx2g.")
+  public List<String> jvm = new ArrayList<>();
+
+  @Mixin public ServiceOptions service = new ServiceOptions();
+  @Mixin public SecurityOptions security = new SecurityOptions();
+  @Mixin public TuningOptions tuning = new TuningOptions();
+
+  /** The loops of a new cluster's nodes. */
+  public int loopsOr(int unpinned) {
+    return loops != null
+        ? loops
+        : coresPerNode != null && coresPerNode > 0
+            ? Math.min(coresPerNode, NodeIds.MAX_LOOPS)
+            : unpinned;
+  }
+
+  /** These options, with earlier ones for each group that was not given. */
+  public Launch over(Launch earlier) {
+    return new Launch(
+        Objects.requireNonNullElse(store, earlier.store()),
+        Ranges.require(
+            "--cores-per-node",
+            Objects.requireNonNullElse(coresPerNode, earlier.coresPerNode()),
+            0,
+            1024),
+        Objects.requireNonNullElse(small, earlier.small()),
+        earlier.faults(),
+        orElse(jvm, earlier.jvm()),
+        orElse(service.arguments(), earlier.service()),
+        orElse(security.arguments(), earlier.security()),
+        orElse(tuning.arguments(), earlier.tuning()));
+  }
+
+  private static List<String> orElse(List<String> given, List<String> earlier) {
+    return given.isEmpty() ? earlier : given;
+  }
+}

@@ -1,0 +1,41 @@
+package dev.understudy.cli.server;
+
+import dev.understudy.runtime.Directories;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * Says whose a process's directory is. Each loop's log names its own cluster and node; this catches
+ * what no single loop can see, such as a manager started on a node's directory, or fewer loops.
+ */
+final class Nameplate {
+  private static final String FILE = "process.txt";
+
+  private Nameplate() {}
+
+  static void claim(Path directory, String identity) throws IOException {
+    Path file = directory.resolve(FILE);
+    if (Files.exists(file)) {
+      String owner = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).strip();
+      if (!owner.equals(identity)) {
+        throw new IllegalArgumentException(
+            "the data directory %s belongs to \"%s\", not to \"%s\": use the same options as before, or another --dir"
+                .formatted(directory, owner, identity));
+      }
+      return;
+    }
+    Directories.createDurably(directory);
+    Path draft = directory.resolve(FILE + ".new");
+    Files.writeString(
+        draft,
+        identity + "\n",
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.DSYNC);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}

@@ -1,0 +1,66 @@
+package dev.understudy.cli.server;
+
+import dev.understudy.cli.web.Metrics;
+import dev.understudy.env.Environment;
+import dev.understudy.node.Node;
+import dev.understudy.node.NodeOptions;
+import dev.understudy.node.NodeStats;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Observer;
+import dev.understudy.service.Service;
+import dev.understudy.state.DiskStore;
+import org.jspecify.annotations.Nullable;
+
+/** A node on one loop. */
+public final class NodeRole implements Role, Observer {
+  private final Node node;
+  private final String loop;
+  private long copies;
+  private long copiedBytes;
+
+  public NodeRole(
+      Environment env, NodeOptions options, Service service, @Nullable DiskStore store) {
+    loop = Integer.toString(NodeIds.loop(options.node()));
+    node = Node.start(env, options, service, store, this);
+  }
+
+  @Override
+  public void onCopied(int partition, long bytes) {
+    copies++;
+    copiedBytes += bytes;
+  }
+
+  @Override
+  public boolean isReady() {
+    return node.isRegistered();
+  }
+
+  @Override
+  public void leave(Runnable mayStop) {
+    node.leave(mayStop);
+  }
+
+  @Override
+  public void measure(Metrics metrics) {
+    NodeStats stats = node.stats();
+    metrics
+        .labelled("loop", loop)
+        .gauge("node_replicas", "Replicas held.", stats.replicas())
+        .gauge("node_primaries", "Partitions led.", stats.primaries())
+        .gauge("node_serving", "Partitions led that take requests.", stats.serving())
+        .gauge("node_peers", "Nodes that share a partition with this one.", stats.peers())
+        .counter("node_writes", "Writes taken as primary.", stats.writes())
+        .counter("node_reads", "Reads taken as primary.", stats.reads())
+        .counter("node_refused", "Requests refused.", stats.refused())
+        .gauge(
+            "node_held_bytes", "Size of the requests that wait for an answer.", stats.heldBytes())
+        .gauge("node_log_bytes", "Size of the log.", stats.logBytes())
+        .gauge(
+            "node_sync_seconds",
+            "How long a sync of the log has been taking.",
+            stats.syncNanos() / 1e9)
+        .gauge("node_copies_running", "Full copies being received.", stats.copies())
+        .counter("node_copies", "Full copies received.", copies)
+        .counter("node_copied_bytes", "Size of the full copies received.", copiedBytes);
+  }
+}

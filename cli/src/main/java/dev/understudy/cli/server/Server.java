@@ -1,0 +1,175 @@
+package dev.understudy.cli.server;
+
+import dev.understudy.cli.support.Ranges;
+import dev.understudy.cli.support.Waiting;
+import dev.understudy.cli.web.Metrics;
+import dev.understudy.cli.web.Response;
+import dev.understudy.cli.web.WebServer;
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Rights;
+import dev.understudy.runtime.Ports;
+import dev.understudy.runtime.RealEnvironment;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.runtime.Security;
+import dev.understudy.runtime.faults.FaultyEnvironment;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The life of a node's or manager's process: its loops, its endpoints and its orderly stop. */
+public final class Server {
+  /** Ends the line that tells whoever started the process that it is part of the cluster. */
+  public static final String READY = " is ready";
+
+  private static final long HANDOVER_SECONDS = 15;
+  private static final long ANSWER_SECONDS = 2;
+
+  private final String name;
+  private final ServerOptions options;
+  private final Security security;
+  private final List<Hosted> hosted = new ArrayList<>();
+  private final @Nullable FaultFile faults;
+  private volatile boolean leaving;
+
+  /** Makes a loop's role. It runs on that loop. */
+  public interface Starter {
+    Role start(Environment env, int loop, Path directory);
+  }
+
+  private record Hosted(RealEnvironment loop, Role role) {}
+
+  public Server(String name, ServerOptions options) throws IOException {
+    this.name = name;
+    this.options = options;
+    security = options.security.security(Rights.SERVER);
+    faults = options.faults == null ? null : new FaultFile(options.faults);
+    if (options.tethered) {
+      var unused = Waiting.inBackground("tether", Server::stopAtEndOfInput);
+    }
+  }
+
+  /**
+   * Runs one loop in each subdirectory, until the process is stopped.
+   *
+   * @param identity what must never change about the process that uses the directory
+   */
+  public int run(
+      String identity, List<String> subdirectories, int defaultMaxConnections, Starter starter)
+      throws IOException {
+    int maxConnections =
+        Ranges.require(
+            "--max-connections",
+            Objects.requireNonNullElse(options.maxConnections, defaultMaxConnections),
+            1,
+            1_000_000);
+    for (int loop = 0; loop < subdirectories.size(); loop++) {
+      Ports.requireFree(security.bindable(options.listening(options.address(loop).port())));
+    }
+    if (options.httpPort != 0) {
+      Ports.requireFree(
+          security.bindable(
+              options.listening(Ranges.require("--http-port", options.httpPort, 1, 65_535))));
+    }
+    Nameplate.claim(options.directory, identity);
+    for (int loop = 0; loop < subdirectories.size(); loop++) {
+      Path directory = options.directory.resolve(subdirectories.get(loop));
+      String loopName = subdirectories.size() == 1 ? name : name + "." + loop;
+      Address listen = options.listening(options.address(loop).port());
+      host(
+          RuntimeOptions.server(loopName, listen, directory, security)
+              .withMaxConnections(maxConnections),
+          loop,
+          directory,
+          starter);
+    }
+    if (faults != null) {
+      faults.follow();
+    }
+    if (options.httpPort != 0) {
+      WebServer.start(options.listening(options.httpPort), security, this::answer);
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(this::handOver, "handover"));
+    while (!isReady().join()) {
+      Waiting.millis(20);
+    }
+    System.out.println(name + READY);
+    Waiting.forever();
+    return 0;
+  }
+
+  private void host(RuntimeOptions runtime, int loop, Path directory, Starter starter) {
+    FaultyEnvironment faulty = faults == null ? null : faults.start(runtime);
+    RealEnvironment real = faulty == null ? RealEnvironment.start(runtime) : faulty.real();
+    Environment env = faulty == null ? real : faulty;
+    hosted.add(new Hosted(real, real.call(() -> starter.start(env, loop, directory)).join()));
+  }
+
+  private CompletableFuture<Boolean> isReady() {
+    return onEveryLoop(Role::isReady).thenApply(each -> !leaving && !each.contains(false));
+  }
+
+  private <T> CompletableFuture<List<T>> onEveryLoop(Function<Role, T> task) {
+    List<CompletableFuture<T>> answers =
+        hosted.stream().map(each -> each.loop().call(() -> task.apply(each.role()))).toList();
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+        .thenApply(all -> answers.stream().map(CompletableFuture::join).toList());
+  }
+
+  private CompletableFuture<Response> answer(String path, Map<String, List<String>> query) {
+    CompletableFuture<Response> response =
+        switch (path) {
+          case "/health" -> isReady().thenApply(turned -> Response.text(200, "ok"));
+          case "/ready" ->
+              isReady()
+                  .thenApply(
+                      ready ->
+                          ready ? Response.text(200, "ready") : Response.text(503, "not ready"));
+          case "/metrics" -> {
+            Metrics metrics = new Metrics();
+            yield onEveryLoop(
+                    role -> {
+                      role.measure(metrics);
+                      return role;
+                    })
+                .thenApplyAsync(measured -> metrics.withProcess().toResponse());
+          }
+          default ->
+              CompletableFuture.completedFuture(
+                  Response.text(404, "there are /metrics, /health and /ready"));
+        };
+    return response.completeOnTimeout(
+        Response.text(503, "a loop is not turning"), ANSWER_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Everything acknowledged is on disk already, so nothing but the handover is left to do. */
+  private void handOver() {
+    leaving = true;
+    CountDownLatch left = new CountDownLatch(hosted.size());
+    hosted.forEach(each -> each.loop().execute(() -> each.role().leave(left::countDown)));
+    try {
+      boolean inTime = left.await(HANDOVER_SECONDS, TimeUnit.SECONDS);
+      System.err.println(name + (inTime ? " has stopped" : " has stopped without a full handover"));
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    }
+    Runtime.getRuntime().halt(0);
+  }
+
+  private static boolean stopAtEndOfInput() throws IOException {
+    try {
+      return System.in.transferTo(OutputStream.nullOutputStream()) >= 0;
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}
