@@ -22,25 +22,39 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "incident", description = "Prints a scenario with the cluster's shape and its recent failures, as the managers saw them.")
+@Command(
+    name = "incident",
+    description =
+        "Prints a scenario with the cluster's shape and its recent failures, as the managers saw them.")
 final class IncidentCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
-  @Option(names = "--minutes", paramLabel = "N", description = "How far back to look. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--minutes",
+      paramLabel = "N",
+      description = "How far back to look. Default: ${DEFAULT-VALUE}.")
   private int minutes = 60;
 
   @Override
   public Integer call() {
-    long sinceMillis = System.currentTimeMillis() - TimeUnit.MINUTES.toMillis(Ranges.require("--minutes", minutes, 1, 10_000_000));
+    long sinceMillis =
+        System.currentTimeMillis()
+            - TimeUnit.MINUTES.toMillis(Ranges.require("--minutes", minutes, 1, 10_000_000));
     try (Operations operations = cluster.operations()) {
       Status status = operations.status();
       if (status.partitions() == 0) {
         throw new Failure("the cluster has not been laid out yet");
       }
-      Scenario scenario = Incident.toScenario(status, nodes(operations), events(operations, sinceMillis));
-      System.out.printf("# Cluster %016x, inferred from the managers' history. The workload is a guess.%n", status.cluster());
+      Scenario scenario =
+          Incident.toScenario(status, nodes(operations), events(operations, sinceMillis));
+      System.out.printf(
+          "# Cluster %016x, inferred from the managers' history. The workload is a guess.%n",
+          status.cluster());
       System.out.print(scenario.toToml());
-      System.err.println("Found " + scenario.faults().size() + " faults. Save this as a file, and run it with `understudy sim FILE`.");
+      System.err.println(
+          "Found "
+              + scenario.faults().size()
+              + " faults. Save this as a file, and run it with `understudy sim FILE`.");
     }
     return 0;
   }
@@ -48,7 +62,9 @@ final class IncidentCommand implements Callable<Integer> {
   private static List<NodeStatus> nodes(Operations operations) {
     List<NodeStatus> nodes = new ArrayList<>();
     for (int next = 0; next != NodeIds.NONE; ) {
-      OperatorMessage.Nodes page = operations.ask(new AskNodes(next, -1, OperatorMessage.MAX_PAGE), OperatorMessage.Nodes.class);
+      OperatorMessage.Nodes page =
+          operations.ask(
+              new AskNodes(next, -1, OperatorMessage.MAX_PAGE), OperatorMessage.Nodes.class);
       nodes.addAll(page.nodes());
       next = page.nextNode();
     }
@@ -58,8 +74,12 @@ final class IncidentCommand implements Callable<Integer> {
   private static List<Event> events(Operations operations, long sinceMillis) {
     ArrayDeque<Event> oldestFirst = new ArrayDeque<>();
     for (long before = Long.MAX_VALUE; ; ) {
-      List<Event> page = operations.ask(new AskHistory(before, OperatorMessage.MAX_PAGE), OperatorMessage.History.class).events();
-      List<Event> recent = page.stream().takeWhile(event -> event.wallMillis() >= sinceMillis).toList();
+      List<Event> page =
+          operations
+              .ask(new AskHistory(before, OperatorMessage.MAX_PAGE), OperatorMessage.History.class)
+              .events();
+      List<Event> recent =
+          page.stream().takeWhile(event -> event.wallMillis() >= sinceMillis).toList();
       recent.forEach(oldestFirst::addFirst);
       if (recent.isEmpty() || recent.size() < page.size()) {
         return List.copyOf(oldestFirst);

@@ -10,7 +10,7 @@ import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.Request;
-import dev.understudy.state.machine.Machine;
+import dev.understudy.workload.scenario.Machine;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -81,7 +81,9 @@ final class OperatorCommands {
     }
   }
 
-  @Command(name = "add-manager", description = "Seats a running manager that was started without --init.")
+  @Command(
+      name = "add-manager",
+      description = "Seats a running manager that was started without --init.")
   static final class AddManager extends ManagerOrder {
     @Parameters(index = "1", paramLabel = "HOST:PORT", description = "Where it listens.")
     private String address = "";
@@ -100,14 +102,20 @@ final class OperatorCommands {
     }
   }
 
-  @Command(name = "recover", description = "Says what forcing a partition with no intact copy back into service would lose, and on a second call does it.")
+  @Command(
+      name = "recover",
+      description =
+          "Says what forcing a partition with no intact copy back into service would lose, and on a second call does it.")
   static final class Recover implements Callable<Integer> {
     @Mixin private ClusterOptions cluster = new ClusterOptions();
 
     @Parameters(paramLabel = "PARTITION", description = "Its number, as `status` shows it.")
     private int partition;
 
-    @Option(names = "--accept-loss", paramLabel = "VERSION", description = "Go ahead, if the partition is still as the first call described it.")
+    @Option(
+        names = "--accept-loss",
+        paramLabel = "VERSION",
+        description = "Go ahead, if the partition is still as the first call described it.")
     private long version;
 
     @Mixin private OutputOptions output = new OutputOptions();
@@ -115,10 +123,13 @@ final class OperatorCommands {
     @Override
     public Integer call() {
       try (Operations operations = cluster.operations()) {
-        Recovery recovery = operations.ask(new OperatorMessage.Recover(partition, version), Recovery.class);
-        String next = recovery.done()
-            ? "Partition " + partition + " is recovered."
-            : "Nothing has changed. To go ahead, repeat the command with --accept-loss " + recovery.version();
+        Recovery recovery =
+            operations.ask(new OperatorMessage.Recover(partition, version), Recovery.class);
+        String next =
+            recovery.done()
+                ? "Partition " + partition + " is recovered."
+                : "Nothing has changed. To go ahead, repeat the command with --accept-loss "
+                    + recovery.version();
         System.out.println(output.json() ? Json.line(recovery) : recovery.loss() + "\n" + next);
         return version != 0 && !recovery.done() ? 1 : 0;
       }

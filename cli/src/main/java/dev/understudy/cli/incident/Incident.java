@@ -42,7 +42,9 @@ public final class Incident {
   private final int racks;
   private final int nodes;
 
-  /** A scenario puts node i in rack i % racks, so machines are numbered anew to keep their racks. */
+  /**
+   * A scenario puts node i in rack i % racks, so machines are numbered anew to keep their racks.
+   */
   private final Map<Integer, Integer> numbers = new TreeMap<>();
 
   private final List<Outage> outages = new ArrayList<>();
@@ -62,7 +64,9 @@ public final class Incident {
     }
 
     boolean isWith(Outage first) {
-      return kind == first.kind && from.equals(first.from) && startMillis - first.startMillis <= TOGETHER_MILLIS
+      return kind == first.kind
+          && from.equals(first.from)
+          && startMillis - first.startMillis <= TOGETHER_MILLIS
           && Math.abs(endMillis - first.endMillis) <= TOGETHER_MILLIS;
     }
   }
@@ -70,7 +74,11 @@ public final class Incident {
   private Incident(Status status, List<NodeStatus> fleet) {
     this.status = status;
     Map<Integer, Set<Integer>> byRack = new TreeMap<>();
-    fleet.forEach(node -> byRack.computeIfAbsent(node.rack(), rack -> new TreeSet<>()).add(NodeIds.machine(node.node())));
+    fleet.forEach(
+        node ->
+            byRack
+                .computeIfAbsent(node.rack(), rack -> new TreeSet<>())
+                .add(NodeIds.machine(node.node())));
     racks = Math.max(1, byRack.size());
     int rack = 0;
     for (Set<Integer> machines : byRack.values()) {
@@ -93,7 +101,8 @@ public final class Incident {
         incident.read(event);
       }
     }
-    return incident.scenario(fleet.stream().mapToInt(node -> NodeIds.loop(node.node()) + 1).max().orElse(1));
+    return incident.scenario(
+        fleet.stream().mapToInt(node -> NodeIds.loop(node.node()) + 1).max().orElse(1));
   }
 
   private void read(Event event) {
@@ -113,11 +122,18 @@ public final class Incident {
       case NODE_DEAD -> begin(node, seen, Kind.KILL);
       case NODE_SILENT, NODE_STALLED -> begin(node, silentSince, Kind.ISOLATE);
       case NODE_LEAVING -> begin(node, seen, Kind.RESTART);
-      case DISK_STOPPED -> begin(node, seen - Timing.DEFAULTS.diskStallNanos() / MILLISECOND, Kind.STALL_DISK);
+      case DISK_STOPPED ->
+          begin(node, seen - Timing.DEFAULTS.diskStallNanos() / MILLISECOND, Kind.STALL_DISK);
       case DISK_SLOW -> begin(node, seen, Kind.SLOW_DISK);
-      case CUT -> begin(node, silentSince, Kind.CUT).from = List.of(target(numbers.getOrDefault(NodeIds.machine(event.other()), node)));
+      case CUT ->
+          begin(node, silentSince, Kind.CUT).from =
+              List.of(target(numbers.getOrDefault(NodeIds.machine(event.other()), node)));
       case NODE_BACK -> end(node, seen);
-      case NODE_RESTARTED -> restart(event, node, kind -> kind == Kind.KILL || kind == Kind.RESTART ? kind : Kind.POWER_LOSS);
+      case NODE_RESTARTED ->
+          restart(
+              event,
+              node,
+              kind -> kind == Kind.KILL || kind == Kind.RESTART ? kind : Kind.POWER_LOSS);
       case DISK_REPLACED -> restart(event, node, kind -> Kind.WIPE);
       case DISK_ROLLED_BACK -> restart(event, node, kind -> Kind.ROLLBACK);
       case DISK_DAMAGED -> outages.add(new Outage(seen, Kind.CORRUPT_DISK, target(node)));
@@ -126,10 +142,12 @@ public final class Incident {
   }
 
   private Outage begin(int node, long millis, Kind kind) {
-    return open.computeIfAbsent(node, absent -> {
-      outages.add(new Outage(millis, kind, target(node)));
-      return outages.get(outages.size() - 1);
-    });
+    return open.computeIfAbsent(
+        node,
+        absent -> {
+          outages.add(new Outage(millis, kind, target(node)));
+          return outages.get(outages.size() - 1);
+        });
   }
 
   private void end(int node, long millis) {
@@ -139,7 +157,9 @@ public final class Incident {
     }
   }
 
-  /** How a node comes back tells what had happened to it. Each loop comes back, so one is heeded. */
+  /**
+   * How a node comes back tells what had happened to it. Each loop comes back, so one is heeded.
+   */
   private void restart(Event event, int node, UnaryOperator<Kind> cause) {
     if (NodeIds.loop(event.subject()) == 0) {
       Outage outage = begin(node, event.wallMillis(), Kind.KILL);
@@ -156,16 +176,25 @@ public final class Incident {
     List<Outage> left = new ArrayList<>(outages);
     while (!left.isEmpty()) {
       Outage first = left.get(0);
-      List<Target> hit = left.stream().filter(each -> each.isWith(first)).map(each -> each.target).distinct().toList();
+      List<Target> hit =
+          left.stream()
+              .filter(each -> each.isWith(first))
+              .map(each -> each.target)
+              .distinct()
+              .toList();
       left.removeIf(each -> each.isWith(first));
       long at = times.getOrDefault(first.startMillis, 0L);
-      long lasting = first.endMillis == Long.MAX_VALUE ? Fault.NEVER : (times.getOrDefault(first.endMillis, at) - at) * MILLISECOND;
+      long lasting =
+          first.endMillis == Long.MAX_VALUE
+              ? Fault.NEVER
+              : (times.getOrDefault(first.endMillis, at) - at) * MILLISECOND;
       Fault fault = Fault.of(at * MILLISECOND, first.kind, byRacks(hit), lasting);
-      faults.add(switch (first.kind) {
-        case CUT -> fault.withCut(first.from, false);
-        case SLOW_DISK -> fault.withSync(200 * MILLISECOND);
-        default -> fault;
-      });
+      faults.add(
+          switch (first.kind) {
+            case CUT -> fault.withCut(first.from, false);
+            case SLOW_DISK -> fault.withSync(200 * MILLISECOND);
+            default -> fault;
+          });
     }
     long lastMillis = times.isEmpty() ? 0 : times.lastEntry().getValue();
     return Scenario.parse("")
@@ -184,17 +213,30 @@ public final class Incident {
   /** The scenario's time for each start and end. */
   private TreeMap<Long, Long> timeline() {
     TreeMap<Long, Long> times = new TreeMap<>();
-    outages.stream().flatMap(outage -> Stream.of(outage.startMillis, outage.endMillis)).filter(millis -> millis != Long.MAX_VALUE).sorted().distinct().forEach(millis -> {
-      Map.Entry<Long, Long> last = times.lastEntry();
-      times.put(millis, last == null ? LEAD_MILLIS : last.getValue() + Math.min(LONGEST_LULL_MILLIS, millis - last.getKey()));
-    });
+    outages.stream()
+        .flatMap(outage -> Stream.of(outage.startMillis, outage.endMillis))
+        .filter(millis -> millis != Long.MAX_VALUE)
+        .sorted()
+        .distinct()
+        .forEach(
+            millis -> {
+              Map.Entry<Long, Long> last = times.lastEntry();
+              times.put(
+                  millis,
+                  last == null
+                      ? LEAD_MILLIS
+                      : last.getValue() + Math.min(LONGEST_LULL_MILLIS, millis - last.getKey()));
+            });
     return times;
   }
 
   private List<Target> byRacks(List<Target> hit) {
     List<Target> targets = new ArrayList<>(hit);
     for (int rack = 0; rack < racks; rack++) {
-      List<Target> members = IntStream.iterate(rack, node -> node < nodes, node -> node + racks).mapToObj(Incident::target).toList();
+      List<Target> members =
+          IntStream.iterate(rack, node -> node < nodes, node -> node + racks)
+              .mapToObj(Incident::target)
+              .toList();
       if (members.size() > 1 && targets.containsAll(members)) {
         targets.removeAll(members);
         targets.add(Target.parse("rack:" + rack));
