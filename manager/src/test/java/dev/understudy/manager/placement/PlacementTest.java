@@ -40,10 +40,7 @@ class PlacementTest {
       ModelFleet fleet = new ModelFleet(sites(machines, racks, loops), partitions, replicas, 8);
       assertEquals(Math.min(replicas, machines), fleet.leastMachines(), shape);
       assertEquals(Math.min(replicas, racks), fleet.leastRacks(), shape);
-      if (replicas <= 3) {
-        assertEquals(List.of(), fleet.placement.moves(10, partition -> true), shape);
-      }
-      fleet.settle();
+      assertEquals(List.of(), fleet.placement.moves(10, partition -> true), shape);
     }
   }
 

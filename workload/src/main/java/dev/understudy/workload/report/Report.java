@@ -1,54 +1,226 @@
 package dev.understudy.workload.report;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.DoubleBinaryOperator;
+import java.util.stream.Stream;
+import java.util.zip.DataFormatException;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of a run. It is immutable. */
 public final class Report {
+  private static final List<String> SUMMED = List.of("acked_writes", "writes_per_s", "reads_per_s", "writes_over_1s", "unanswered", "refused", "requests_checked", "undecided_keys");
+
+  /** Every part of a load sees the same cluster, so these do not add up. */
+  private static final List<String> OF_CLUSTER = List.of("reconfigurations", "full_copies", "bytes_copied", "under_replicated_s", "manager_messages_per_s");
+
+  private static final String LONGEST = "longest_write_wait_ms";
+
+  /** The names that {@code [expect]} may use. */
+  public static final List<String> NUMBERS = Stream.of(SUMMED, OF_CLUSTER,
+      List.of(LONGEST, "write_p50_ms", "write_p99_ms", "write_p999_ms", "read_p99_ms", "events", "wall_s")).flatMap(List::stream).toList();
+
+  private static final String FOR_MERGE = "for_merge";
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final ObjectNode values;
+  private final List<String> broken;
+  private final Map<String, Double> expect;
+  private final Histogram writeMicros;
+  private final Histogram readMicros;
+  private final boolean mergeable;
+
+  private Report(ObjectNode values, List<String> broken, Map<String, Double> expect, Histogram writeMicros, Histogram readMicros, boolean mergeable) {
+    this.values = values;
+    this.broken = broken;
+    this.expect = expect;
+    this.writeMicros = writeMicros;
+    this.readMicros = readMicros;
+    this.mergeable = mergeable;
+  }
+
+  /**
+   * A report of what clients saw. The cluster's counts are null until they are added.
+   *
+   * @param mergeable whether its JSON should carry all that {@link #merge} needs
+   */
+  public static Report of(Measurements measured, long durationNanos, Map<String, Double> expect, boolean mergeable) {
+    ObjectNode values = JSON.createObjectNode();
+    values.put("acked_writes", measured.ackedWrites);
+    put(values, "writes_per_s", measured.writesInWindow * 1e9 / durationNanos);
+    put(values, "reads_per_s", measured.readsInWindow * 1e9 / durationNanos);
+    putPercentiles(values, measured.writeMicros, measured.readMicros, measured.longestWriteNanos / 1e6);
+    values.put("writes_over_1s", measured.writesOverSecond);
+    values.put("unanswered", measured.unanswered);
+    values.put("refused", measured.refused);
+    OF_CLUSTER.forEach(values::putNull);
+    return new Report(values, List.of(), expect, measured.writeMicros.copy(), measured.readMicros.copy(), mergeable);
+  }
+
   /** Whether every promise and expectation held. */
   public boolean ok() {
-    throw new UnsupportedOperationException();
+    return violations().isEmpty();
   }
 
   /** The broken promises, then the broken expectations. */
   public List<String> violations() {
-    throw new UnsupportedOperationException();
+    List<String> all = new ArrayList<>(broken);
+    expect.forEach((name, limit) -> {
+      Double value = number(name);
+      if (value == null || value > limit) {
+        all.add("expect: %s is %s, and the limit is %s".formatted(name, value == null ? "null" : plain(value), plain(limit)));
+      }
+    });
+    return all;
   }
 
   /** A number by its name, or null if it is absent or null. */
   public @Nullable Double number(String name) {
-    throw new UnsupportedOperationException();
+    return values.path(name).isNumber() ? values.path(name).doubleValue() : null;
   }
 
   /** Adds a value, such as {@code seed} or {@code trace_hash}. */
   public Report with(String name, @Nullable Object value) {
-    throw new UnsupportedOperationException();
+    ObjectNode more = values.deepCopy();
+    if (value instanceof Double number) {
+      put(more, name, number);
+    } else {
+      more.set(name, JSON.valueToTree(value));
+    }
+    return new Report(more, broken, expect, writeMicros, readMicros, mergeable);
   }
 
   public Report with(ClusterCounts counts) {
-    throw new UnsupportedOperationException();
+    return with("reconfigurations", counts.reconfigurations()).with("full_copies", counts.fullCopies())
+        .with("bytes_copied", counts.bytesCopied()).with("under_replicated_s", counts.underReplicatedSeconds())
+        .with("manager_messages_per_s", counts.managerMessagesPerSecond());
   }
 
-  /** Adds promises that other checkers found broken. */
+  /** Adds promises that checkers found broken. */
   public Report withViolations(List<String> more) {
-    throw new UnsupportedOperationException();
+    return new Report(values, Stream.concat(broken.stream(), more.stream()).toList(), expect, writeMicros, readMicros, mergeable);
   }
 
   /** One line. */
   public String toJson() {
-    throw new UnsupportedOperationException();
+    ObjectNode all = JSON.createObjectNode().put("ok", ok());
+    violations().forEach(all.putArray("violations")::add);
+    all.setAll(values);
+    if (mergeable) {
+      ObjectNode extra = all.putObject(FOR_MERGE).put("format", 1).put("broken_promises", broken.size())
+          .put("write_us", encode(writeMicros)).put("read_us", encode(readMicros));
+      expect.forEach(extra.putObject("expect")::put);
+    }
+    return all.toString();
   }
 
+  /** A table for a person, and the verdict. */
   public String toText() {
-    throw new UnsupportedOperationException();
+    StringBuilder text = new StringBuilder();
+    values.properties().forEach(entry -> text.append("%-24s %s\n".formatted(entry.getKey(), entry.getValue().isNull() ? "-" : entry.getValue().asText())));
+    violations().forEach(violation -> text.append("BROKEN: ").append(violation).append('\n'));
+    return text.append(ok() ? "ok" : "FAILED").toString();
   }
 
+  /** Reads what {@link #toJson} wrote, or throws {@link IllegalArgumentException}. */
   public static Report fromJson(String json) {
-    throw new UnsupportedOperationException();
+    try {
+      if (!(JSON.readTree(json) instanceof ObjectNode values) || !values.path("violations").isArray()) {
+        throw new IllegalArgumentException("this is not a report: it has no list of violations");
+      }
+      List<String> violations = values.path("violations").valueStream().map(JsonNode::asText).toList();
+      JsonNode extra = values.path(FOR_MERGE);
+      values.remove(List.of("ok", "violations", FOR_MERGE));
+      if (extra.path("format").asInt() != 1) {
+        Measurements none = new Measurements();
+        return new Report(values, violations, Map.of(), none.writeMicros, none.readMicros, false);
+      }
+      Map<String, Double> expect = new LinkedHashMap<>();
+      extra.path("expect").properties().forEach(entry -> expect.put(entry.getKey(), entry.getValue().asDouble()));
+      return new Report(values, violations.stream().limit(extra.path("broken_promises").asInt()).toList(), expect,
+          decode(extra.path("write_us").asText()), decode(extra.path("read_us").asText()), true);
+    } catch (JsonProcessingException | DataFormatException | java.nio.BufferUnderflowException bad) {
+      throw new IllegalArgumentException("this is not a report: " + bad, bad);
+    }
   }
 
-  /** One report for loads that ran side by side. */
+  /** One report for loads that ran side by side. Expectations are judged again, on the whole. */
   public static Report merge(List<Report> parts) {
-    throw new UnsupportedOperationException();
+    if (parts.isEmpty() || !parts.stream().allMatch(part -> part.mergeable)) {
+      throw new IllegalArgumentException("only the reports of loads run with --part can be merged");
+    }
+    Measurements all = new Measurements();
+    ObjectNode values = JSON.createObjectNode();
+    for (Report part : parts) {
+      all.writeMicros.add(part.writeMicros);
+      all.readMicros.add(part.readMicros);
+    }
+    SUMMED.forEach(name -> put(values, name, combine(parts, name, Double::sum)));
+    putPercentiles(values, all.writeMicros, all.readMicros, Objects.requireNonNullElse(combine(parts, LONGEST, Math::max), 0.0));
+    OF_CLUSTER.forEach(name -> put(values, name, combine(parts, name, Math::max)));
+    List<String> broken = parts.stream().flatMap(part -> part.broken.stream()).toList();
+    return new Report(values, broken, parts.get(0).expect, all.writeMicros, all.readMicros, true);
+  }
+
+  /** Null if any part has no such number. */
+  private static @Nullable Double combine(List<Report> parts, String name, DoubleBinaryOperator both) {
+    double result = 0;
+    for (Report part : parts) {
+      Double value = part.number(name);
+      if (value == null) {
+        return null;
+      }
+      result = both.applyAsDouble(result, value);
+    }
+    return result;
+  }
+
+  private static void putPercentiles(ObjectNode values, Histogram writes, Histogram reads, double longestMillis) {
+    put(values, "write_p50_ms", percentile(writes, 50, longestMillis));
+    put(values, "write_p99_ms", percentile(writes, 99, longestMillis));
+    put(values, "write_p999_ms", percentile(writes, 99.9, longestMillis));
+    put(values, "read_p99_ms", percentile(reads, 99, Double.MAX_VALUE));
+    put(values, LONGEST, longestMillis);
+  }
+
+  /** The histogram rounds up, which must not lift a percentile above the exact maximum. */
+  private static double percentile(Histogram micros, double percent, double mostMillis) {
+    return Math.min(mostMillis, micros.getValueAtPercentile(percent) / 1e3);
+  }
+
+  private static void put(ObjectNode values, String name, @Nullable Double value) {
+    if (value == null) {
+      values.putNull(name);
+    } else if (value == Math.rint(value)) {
+      values.put(name, value.longValue());
+    } else {
+      values.put(name, Math.round(value * 1000) / 1000.0);
+    }
+  }
+
+  private static String plain(double number) {
+    return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
+  }
+
+  private static String encode(Histogram histogram) {
+    ByteBuffer bytes = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+    int length = histogram.encodeIntoCompressedByteBuffer(bytes);
+    return Base64.getEncoder().encodeToString(Arrays.copyOf(bytes.array(), length));
+  }
+
+  private static Histogram decode(String text) throws DataFormatException {
+    return Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(Base64.getDecoder().decode(text)), 0);
   }
 }

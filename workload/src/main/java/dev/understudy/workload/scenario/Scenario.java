@@ -1,5 +1,14 @@
 package dev.understudy.workload.scenario;
 
+import java.util.Collection;
+import java.io.InputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.charset.StandardCharsets;
+import java.nio.charset.CharacterCodingException;
+import java.time.Duration;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -21,17 +30,36 @@ public record Scenario(
 
   /** Reads a file, or throws {@link ScenarioException} with the line and the cause. */
   public static Scenario read(Path file) {
-    throw new UnsupportedOperationException();
+  return read(file, List.of());
+}
+
+/** As {@link #read(Path)}, and refuses a mix that names other operations than these. */
+public static Scenario read(Path file, Collection<String> operations) {
+  try (InputStream in = Files.newInputStream(file)) {
+    ByteBuffer bytes = ByteBuffer.wrap(in.readNBytes(ScenarioReader.MAX_BYTES + 1));
+    if (bytes.remaining() > ScenarioReader.MAX_BYTES) {
+      throw new ScenarioException("a scenario may be at most " + Quantity.SIZE.format(ScenarioReader.MAX_BYTES));
+    }
+    return ScenarioReader.parse(StandardCharsets.UTF_8.newDecoder().decode(bytes).toString(), operations);
+  } catch (CharacterCodingException bad) {
+    throw new ScenarioException(file + ": TOML must be in UTF-8, and this file is not; save it again as UTF-8");
+  } catch (NoSuchFileException absent) {
+    throw new ScenarioException(file + ": there is no such file");
+  } catch (IOException failure) {
+    throw new ScenarioException(file + ": cannot be read: " + failure);
+  } catch (ScenarioException bad) {
+    throw new ScenarioException(file + ": " + bad.getMessage());
   }
+}
 
   /** Reads TOML. The empty text gives the defaults. */
   public static Scenario parse(String toml) {
-    throw new UnsupportedOperationException();
+    return ScenarioReader.parse(toml, List.of());
   }
 
   /** The text that {@link #parse} turns into an equal scenario. */
   public String toToml() {
-    throw new UnsupportedOperationException();
+    return ScenarioWriter.write(this);
   }
 
   /**
@@ -40,7 +68,7 @@ public record Scenario(
    * default.
    */
   public Scenario with(String key, @Nullable Object value) {
-    throw new UnsupportedOperationException();
+    return ScenarioReader.change(this, key, value);
   }
 
   public Scenario withFaults(List<Fault> others) {

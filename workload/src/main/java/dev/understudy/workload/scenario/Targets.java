@@ -50,7 +50,7 @@ public final class Targets {
           machines(
               Role.MANAGER,
               IntStream.of(
-                  argument.equals("leader") ? view.managerLeader() : Integer.parseInt(argument)));
+                  argument.equals(Target.LEADER) ? view.managerLeader() : Integer.parseInt(argument)));
       case RACK ->
           machines(
               Role.NODE,

@@ -1,0 +1,84 @@
+package dev.understudy.workload.check;
+
+import dev.understudy.inbox.StoredInbox;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Schema;
+import dev.understudy.service.Services;
+import dev.understudy.workload.history.History;
+import dev.understudy.workload.history.HistoryFile;
+import dev.understudy.workload.history.Request;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** Checks a history, key by key, starting from a service with no data. */
+public final class Checker {
+  /** Below this, starting other threads costs more than it saves. */
+  private static final long PARALLEL_FROM_REQUESTS = 200_000;
+
+  private final Judge judge;
+  private final Invariants invariants;
+
+  public Checker(BoundService service, Invariants invariants) {
+    this.invariants = invariants;
+    if (!invariants.isOwnModel()) {
+      judge = requests -> null;
+    } else if (service.implementation() == StoredInbox.class) {
+      judge = new InboxJudge(Integer.parseInt(Objects.requireNonNull(service.description().settingValues().get("keep"))));
+    } else {
+      judge = new ModelJudge(service);
+    }
+  }
+
+  /**
+   * Checks a file. A line that makes no sense throws {@link IllegalArgumentException}.
+   *
+   * @param settings the service's settings, which override those that the file names
+   */
+  public static Verdict checkFile(Path file, Class<?> implementation, Map<String, String> settings, Invariants invariants) throws IOException {
+    Schema schema = Services.bind(implementation, settings).description();
+    History history = HistoryFile.read(file, request -> {
+      ModelJudge.command(schema.method(request.op()), request);
+      if (implementation == StoredInbox.class && request.error() == null) {
+        InboxCall unused = new InboxCall(request, 0);
+      }
+    });
+    Map<String, String> all = new TreeMap<>(history.settings());
+    all.putAll(settings);
+    Checker checker = new Checker(Services.bind(implementation, all), invariants);
+    return checker.check(history, (requests, findings) -> Retries.merge(requests, schema, findings));
+  }
+
+  public Verdict check(History history) {
+    return check(history, (requests, findings) -> requests);
+  }
+
+  private Verdict check(History history, java.util.function.BiFunction<List<Request>, List<Finding>, List<Request>> preparation) {
+    IntStream shards = history.size() < PARALLEL_FROM_REQUESTS ? history.shards() : history.shards().parallel();
+    List<Finding> findings = shards.mapToObj(shard -> {
+      List<Finding> found = new ArrayList<>();
+      history.forEachKey(shard, (key, requests) -> checkKey(key, preparation.apply(requests, found), found));
+      return found;
+    }).flatMap(List::stream).sorted(Comparator.comparingLong(Checker::time)).toList();
+    return new Verdict(history.size(), findings);
+  }
+
+  private void checkKey(String key, List<Request> requests, List<Finding> found) {
+    Finding finding = judge.judge(requests);
+    if (finding != null) {
+      found.add(finding);
+    }
+    invariants.violations(key, requests).forEach(message -> found.add(new Finding(key, true, "invariant of " + key + ": " + message, List.of())));
+  }
+
+  private static long time(Finding finding) {
+    return finding.requests().stream().mapToLong(Request::endNanos).max().orElse(Long.MAX_VALUE);
+  }
+}

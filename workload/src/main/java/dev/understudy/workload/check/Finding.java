@@ -1,0 +1,34 @@
+package dev.understudy.workload.check;
+
+import dev.understudy.workload.history.Request;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is wrong with one key's history.
+ *
+ * @param certain false if the search gave up, with neither an order nor a proof that none exists
+ * @param requests those that show it
+ */
+public record Finding(String key, boolean certain, String message, List<Request> requests) {
+  static Finding of(String message, Request... requests) {
+    return new Finding(requests[0].key(), true, message, List.of(requests));
+  }
+
+  /** The finding for a search that has ended at a request, or null if it found an order. */
+  static @Nullable Finding of(OrderSearch.Verdict verdict, Supplier<Request> stuck) {
+    if (verdict == OrderSearch.Verdict.ORDERED) {
+      return null;
+    }
+    Request request = stuck.get();
+    return verdict == OrderSearch.Verdict.IMPOSSIBLE
+        ? of("P2 not linearizable: no order of the requests explains this answer", request)
+        : new Finding(request.key(), false, "undecided: too many orders to try around this answer", List.of(request));
+  }
+
+  @Override
+  public String toString() {
+    return requests.isEmpty() ? message : message + ": " + String.join("; ", requests.stream().map(Request::toString).toList());
+  }
+}

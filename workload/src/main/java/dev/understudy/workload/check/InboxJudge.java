@@ -1,0 +1,56 @@
+package dev.understudy.workload.check;
+
+import dev.understudy.client.Outcome;
+import dev.understudy.workload.check.InboxCall.Op;
+import dev.understudy.workload.history.Request;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks an inbox without running it, fast enough for millions of requests to one key. */
+final class InboxJudge implements Judge {
+  private static final long SPARE_WORK = 300_000_000;
+
+  private final int keep;
+
+  InboxJudge(int keep) {
+    this.keep = keep;
+  }
+
+  @Override
+  public @Nullable Finding judge(List<Request> requests) {
+    List<InboxCall> calls = new ArrayList<>(requests.size());
+    for (int i = 0; i < requests.size(); i++) {
+      Request request = requests.get(i);
+      if (request.error() != null && request.answered()) {
+        if (!mayThrow(request, request.error())) {
+          return Finding.of("P2 wrong answer: the inbox does not throw here", request);
+        }
+      } else if (request.outcome() != Outcome.REFUSED) {
+        InboxCall call = new InboxCall(request, i);
+        if (call.answered() || (call.op != Op.LIST && call.op != Op.UNREAD)) {
+          calls.add(call);
+        }
+      }
+    }
+    calls.sort(Comparator.comparingLong(call -> call.start));
+    try {
+      InboxFacts facts = new InboxFacts(calls, keep);
+      if (facts.answered.isEmpty()) {
+        return null;
+      }
+      new InboxBounds(facts).check();
+      OrderSearch<InboxPrefix> search = new OrderSearch<>(new InboxPrefix(facts), SPARE_WORK + 2000L * calls.size());
+      return Finding.of(search.run(), () -> requests.get(search.furthest().mostUrgent().source));
+    } catch (Contradiction found) {
+      return Finding.of(String.valueOf(found.getMessage()), Arrays.stream(found.sources).mapToObj(requests::get).toArray(Request[]::new));
+    }
+  }
+
+  /** Only a list can fail: for a negative limit, or a result too large to send. */
+  private static boolean mayThrow(Request request, String error) {
+    return request.op().equals("list") && request.args().get(0) instanceof Number limit && (limit.longValue() < 0 || error.contains("the result takes"));
+  }
+}

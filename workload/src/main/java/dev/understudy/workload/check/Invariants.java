@@ -1,0 +1,23 @@
+package dev.understudy.workload.check;
+
+import dev.understudy.workload.history.Request;
+import java.util.List;
+
+/** A service's own rules, which each key's history must keep. */
+public interface Invariants {
+  /**
+   * Says what is wrong with one key's requests, if anything. They are in no particular order, and
+   * the read-back is among them. Several keys may be checked at once, on different threads.
+   */
+  default List<String> violations(String key, List<Request> requests) {
+    return List.of();
+  }
+
+  /**
+   * Whether the service's class can serve as the model of one key. It cannot if an answer depends on
+   * a write's time or randomness, or on another key.
+   */
+  default boolean isOwnModel() {
+    return true;
+  }
+}

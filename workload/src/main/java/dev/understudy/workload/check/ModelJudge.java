@@ -1,0 +1,152 @@
+package dev.understudy.workload.check;
+
+import dev.understudy.api.ServiceException;
+import dev.understudy.client.Outcome;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Signature;
+import dev.understudy.service.StateMachine;
+import dev.understudy.workload.history.Request;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks any service by running its own class on one key's requests, in each order that their times
+ * allow. A key's answers must depend on that key's requests alone.
+ */
+final class ModelJudge implements Judge {
+  private static final long SPARE_WORK = 1_000_000;
+
+  private final BoundService service;
+
+  private record Step(Request request, Signature method, byte[] command) {
+    boolean explains(byte[] result) {
+      try {
+        return Objects.equals(method.plainResult(result), request.result()) && request.error() == null;
+      } catch (ServiceException thrown) {
+        return Objects.equals(thrown.getMessage(), request.error());
+      }
+    }
+  }
+
+  ModelJudge(BoundService service) {
+    this.service = service;
+  }
+
+  /** Throws {@link IllegalArgumentException} if the service has no such call. */
+  static byte[] command(Signature method, Request request) {
+    List<@Nullable Object> arguments = new ArrayList<>(request.args());
+    method.checkCount(arguments.size() + 1);
+    arguments.add(method.keyPosition(), method.plainArgument(method.keyPosition(), request.key()));
+    return method.encodePlain(arguments);
+  }
+
+  @Override
+  public @Nullable Finding judge(List<Request> requests) {
+    List<Step> answered = new ArrayList<>();
+    List<Step> unanswered = new ArrayList<>();
+    for (Request request : requests.stream().sorted(Comparator.comparingLong(Request::startNanos)).toList()) {
+      Signature method = service.description().method(request.op());
+      if (request.answered() || (method.write() && request.outcome() == Outcome.UNKNOWN)) {
+        (request.answered() ? answered : unanswered).add(new Step(request, method, command(method, request)));
+      }
+    }
+    Timeline timeline = new Timeline(answered.stream().mapToLong(step -> step.request.startNanos()).toArray(),
+        answered.stream().mapToLong(step -> step.request.endNanos()).toArray());
+    Run empty = new Run(answered, unanswered, new Placed(timeline), new ModelStore());
+    empty.settle(service.open(empty.store));
+    OrderSearch<Run> search = new OrderSearch<>(empty, SPARE_WORK + 100L * requests.size());
+    return Finding.of(search.run(), () -> answered.get(search.furthest().placed.mostUrgent()).request);
+  }
+
+  /** The service after some of the requests. */
+  private final class Run extends Prefix<Run> {
+    private final List<Step> answered;
+    private final List<Step> unanswered;
+    private final ModelStore store;
+    private final BitSet guessed = new BitSet(0);
+    private byte[] heap = {};
+    private long writesHash;
+
+    Run(List<Step> answered, List<Step> unanswered, Placed placed, ModelStore store) {
+      super(placed);
+      this.answered = answered;
+      this.unanswered = unanswered;
+      this.store = store;
+    }
+
+    @Override
+    long deadline() {
+      return placed.deadline();
+    }
+
+    @Override
+    int extend(Consumer<Run> longer) {
+      int tried = 0;
+      for (int i = placed.next(0, deadline()); i >= 0; i = placed.next(i + 1, deadline())) {
+        tried++;
+        if (answered.get(i).method.write()) {
+          tryWrite(answered.get(i), i, longer);
+        }
+      }
+      for (int i = guessed.nextClearBit(0); i < unanswered.size() && unanswered.get(i).request.startNanos() <= deadline(); i = guessed.nextClearBit(i + 1)) {
+        tried++;
+        tryWrite(unanswered.get(i), i, longer);
+      }
+      return tried * (1 + (store.size() + heap.length / 32) / 32);
+    }
+
+    private void tryWrite(Step write, int number, Consumer<Run> longer) {
+      Run run = new Run(answered, unanswered, new Placed(placed), store.copy());
+      StateMachine machine = service.open(run.store);
+      try {
+        machine.load(new DataInputStream(new ByteArrayInputStream(heap)));
+      } catch (IOException impossible) {
+        throw new UncheckedIOException(impossible);
+      }
+      byte[] result = machine.write(write.command, 0, 0);
+      boolean known = write.request.answered();
+      if (known && !write.explains(result)) {
+        return;
+      }
+      run.guessed.or(guessed);
+      if (known) {
+        run.placed.add(number);
+      } else {
+        run.guessed.set(number);
+      }
+      run.writesHash = writesHash + scramble(known ? number : -2 - number);
+      run.haste = haste + (known ? (double) write.request.endNanos() - deadline() : 1e10);
+      run.settle(machine);
+      longer.accept(run);
+    }
+
+    /** Saves the state, and places the reads that it explains. */
+    private void settle(StateMachine machine) {
+      ByteArrayOutputStream saved = new ByteArrayOutputStream();
+      try {
+        machine.save(new DataOutputStream(saved));
+      } catch (IOException impossible) {
+        throw new UncheckedIOException(impossible);
+      }
+      heap = saved.toByteArray();
+      fingerprint = ModelStore.hash(writesHash + store.hash(), heap);
+      for (int i = placed.next(0, deadline()); i >= 0; i = placed.next(i + 1, deadline())) {
+        Step step = answered.get(i);
+        if (!step.method.write() && step.explains(machine.read(step.command))) {
+          placed.add(i);
+        }
+      }
+    }
+  }
+}

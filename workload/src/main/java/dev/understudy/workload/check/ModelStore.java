@@ -1,0 +1,88 @@
+package dev.understudy.workload.check;
+
+import dev.understudy.api.Rows;
+import dev.understudy.api.Store;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A store on the heap that is cheap to copy, for trying out orders of writes. */
+final class ModelStore implements Store {
+  private final TreeMap<String, TreeMap<byte[], byte[]>> groups = new TreeMap<>();
+  private long hash;
+
+  ModelStore copy() {
+    ModelStore copy = new ModelStore();
+    groups.forEach((name, rows) -> copy.groups.put(name, new TreeMap<>(rows)));
+    copy.hash = hash;
+    return copy;
+  }
+
+  /** Equal for equal contents. */
+  long hash() {
+    return hash;
+  }
+
+  int size() {
+    return groups.values().stream().mapToInt(Map::size).sum();
+  }
+
+  static long hash(long seed, byte[] bytes) {
+    long hash = seed;
+    for (byte next : bytes) {
+      hash = (hash ^ next) * 0x100000001B3L;
+    }
+    return Prefix.scramble(hash + bytes.length);
+  }
+
+  @Override
+  public Rows rows(String group) {
+    TreeMap<byte[], byte[]> rows = groups.computeIfAbsent(group, name -> new TreeMap<>(Arrays::compareUnsigned));
+    return new Rows() {
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        byte[] value = rows.get(key);
+        return value == null ? null : value.clone();
+      }
+
+      @Override
+      public void put(byte[] key, byte[] value) {
+        hash += rowHash(key, value) - rowHash(key, rows.put(key.clone(), value.clone()));
+      }
+
+      @Override
+      public void delete(byte[] key) {
+        hash -= rowHash(key, rows.remove(key));
+      }
+
+      @Override
+      public void ascend(byte[] from, byte[] to, Visitor visitor) {
+        visit(range(from, to), visitor);
+      }
+
+      @Override
+      public void descend(byte[] from, byte[] to, Visitor visitor) {
+        visit(range(from, to).descendingMap(), visitor);
+      }
+
+      private NavigableMap<byte[], byte[]> range(byte[] from, byte[] to) {
+        return Arrays.compareUnsigned(from, to) > 0 ? Collections.emptyNavigableMap() : rows.subMap(from, true, to, true);
+      }
+
+      private long rowHash(byte[] key, byte @Nullable [] value) {
+        return value == null ? 0 : hash(hash(group.hashCode(), key), value);
+      }
+    };
+  }
+
+  private static void visit(Map<byte[], byte[]> rows, Rows.Visitor visitor) {
+    for (Map.Entry<byte[], byte[]> row : rows.entrySet()) {
+      if (!visitor.visit(row.getKey().clone(), row.getValue().clone())) {
+        return;
+      }
+    }
+  }
+}

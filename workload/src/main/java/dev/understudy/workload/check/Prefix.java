@@ -1,0 +1,39 @@
+package dev.understudy.workload.check;
+
+import java.util.function.Consumer;
+
+/** The start of a possible order of one key's requests, with the state that it leads to. */
+abstract class Prefix<P extends Prefix<P>> {
+  final Placed placed;
+
+  /** Equal for prefixes that reach the same state by the same writes. */
+  long fingerprint;
+
+  /** How long before their answers its writes were placed, in all. Lower is likelier. */
+  double haste;
+
+  Prefix(Placed placed) {
+    this.placed = placed;
+  }
+
+  /** The earliest end among the requests not yet placed; {@link Timeline#OPEN} if there is none. */
+  abstract long deadline();
+
+  /**
+   * Offers each prefix that is one write longer, with every read that then fits placed too, since
+   * placing a read early never hurts. Returns the work done, in requests looked at.
+   */
+  abstract int extend(Consumer<P> longer);
+
+  /** Whether every valid order must pass through this very state. */
+  boolean isInevitable() {
+    return false;
+  }
+
+  /** A well-spread number for a fingerprint. */
+  static long scramble(long value) {
+    long mixed = (value + 1) * 0x9E3779B97F4A7C15L;
+    mixed = (mixed ^ (mixed >>> 32)) * 0xD6E8FEB86659FD93L;
+    return mixed ^ (mixed >>> 32);
+  }
+}

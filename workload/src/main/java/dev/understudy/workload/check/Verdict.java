@@ -1,0 +1,55 @@
+package dev.understudy.workload.check;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The outcome of checking a history.
+ *
+ * @param findings at most one for each key and rule, earliest first
+ */
+public record Verdict(long requests, List<Finding> findings) {
+  private static final int MOST_SHOWN = 20;
+
+  public boolean ok() {
+    return findings.stream().noneMatch(Finding::certain);
+  }
+
+  /** The first few broken promises, and how many more there are. */
+  public List<String> violations() {
+    List<Finding> certain = findings.stream().filter(Finding::certain).toList();
+    List<String> shown = new ArrayList<>(certain.stream().limit(MOST_SHOWN).map(Finding::toString).toList());
+    if (certain.size() > MOST_SHOWN) {
+      shown.add("and " + (certain.size() - MOST_SHOWN) + " more");
+    }
+    return shown;
+  }
+
+  /** Keys with no contradiction found, but no order found either. */
+  public long undecidedKeys() {
+    return findings.stream().filter(finding -> !finding.certain()).count();
+  }
+
+  /** The verdict on two histories, each checked alone. */
+  public Verdict plus(Verdict other) {
+    List<Finding> both = new ArrayList<>(findings);
+    both.addAll(other.findings);
+    return new Verdict(requests + other.requests, both);
+  }
+
+  public String toJson() {
+    ObjectNode json = JsonNodeFactory.instance.objectNode().put("ok", ok());
+    violations().forEach(json.putArray("violations")::add);
+    return json.put("requests_checked", requests).put("undecided_keys", undecidedKeys()).toString();
+  }
+
+  public String toText() {
+    List<String> lines = new ArrayList<>();
+    violations().forEach(violation -> lines.add("BROKEN: " + violation));
+    findings.stream().filter(finding -> !finding.certain()).limit(MOST_SHOWN).forEach(finding -> lines.add(finding.toString()));
+    lines.add((ok() ? "ok: " : "FAILED: ") + requests + " requests checked");
+    return String.join("\n", lines);
+  }
+}

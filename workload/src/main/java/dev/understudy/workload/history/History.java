@@ -1,0 +1,51 @@
+package dev.understudy.workload.history;
+
+import dev.understudy.workload.history.RequestLog.Place;
+import java.util.AbstractList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Every request of a run, on one clock.
+ *
+ * @param settings the service's settings that differ from its defaults, which a check must know
+ */
+public record History(List<RequestLog> logs, Map<String, String> settings) {
+  public long size() {
+    return logs.stream().mapToLong(RequestLog::size).sum();
+  }
+
+  /** The shards, which have no key in common and can be visited in parallel. */
+  public IntStream shards() {
+    return IntStream.range(0, RequestLog.SHARDS);
+  }
+
+  /**
+   * Visits each key of a shard with its requests, in no order of time. A list unpacks a request each
+   * time that it is asked for it, so that a hot key takes little memory.
+   */
+  public void forEachKey(int shard, BiConsumer<String, List<Request>> visitor) {
+    Map<String, List<Place>> byKey = new LinkedHashMap<>();
+    logs.forEach(log -> log.collect(shard, byKey));
+    byKey.forEach((key, places) -> visitor.accept(key, new AbstractList<>() {
+      @Override
+      public Request get(int index) {
+        return places.get(index).read(key);
+      }
+
+      @Override
+      public int size() {
+        return places.size();
+      }
+    }));
+  }
+
+  /** Visits every request, key by key. */
+  public void forEach(Consumer<Request> visitor) {
+    shards().forEach(shard -> forEachKey(shard, (key, requests) -> requests.forEach(visitor)));
+  }
+}

@@ -1,0 +1,56 @@
+package dev.understudy.workload.report;
+
+import org.HdrHistogram.Histogram;
+
+/** What clients measured. One loop fills it in; afterwards several are added up. */
+public final class Measurements {
+  private static final int DIGITS = 2;
+  private static final long SECOND = 1_000_000_000;
+
+  final Histogram writeMicros = new Histogram(DIGITS);
+  final Histogram readMicros = new Histogram(DIGITS);
+  long ackedWrites;
+  long writesInWindow;
+  long readsInWindow;
+  long longestWriteNanos;
+  long writesOverSecond;
+  long unanswered;
+  long refused;
+
+  /** Notes the wait of a request that was due in the measured window, however it ended. */
+  public void onWait(boolean write, long nanos, boolean answered) {
+    (write ? writeMicros : readMicros).recordValue(Math.max(0, nanos / 1000));
+    if (write) {
+      ackedWrites += answered ? 1 : 0;
+      writesOverSecond += nanos > SECOND ? 1 : 0;
+      longestWriteNanos = Math.max(longestWriteNanos, nanos);
+    }
+  }
+
+  /** Notes an answer that came in the measured window. A backlog cleared later adds to no rate. */
+  public void onAnswerInWindow(boolean write) {
+    writesInWindow += write ? 1 : 0;
+    readsInWindow += write ? 0 : 1;
+  }
+
+  /** Notes a request, of any phase, whose outcome is not known. */
+  public void onUnanswered() {
+    unanswered++;
+  }
+
+  public void onRefused() {
+    refused++;
+  }
+
+  public void add(Measurements other) {
+    writeMicros.add(other.writeMicros);
+    readMicros.add(other.readMicros);
+    ackedWrites += other.ackedWrites;
+    writesInWindow += other.writesInWindow;
+    readsInWindow += other.readsInWindow;
+    longestWriteNanos = Math.max(longestWriteNanos, other.longestWriteNanos);
+    writesOverSecond += other.writesOverSecond;
+    unanswered += other.unanswered;
+    refused += other.refused;
+  }
+}
