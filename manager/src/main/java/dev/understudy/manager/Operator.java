@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An operator's client. It finds the leading manager and repeats a request until it is answered. */
+/**
+ * An operator's client. It finds the leading manager and repeats a request until it is answered.
+ */
 public final class Operator {
   private static final long ATTEMPT_NANOS = 1_500_000_000L;
   private static final long PAUSE_NANOS = 50_000_000L;

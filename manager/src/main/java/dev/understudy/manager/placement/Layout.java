@@ -1,13 +1,13 @@
 package dev.understudy.manager.placement;
 
-import java.util.Collections;
-import java.util.Map;
-import java.util.HashMap;
 import dev.understudy.protocol.NodeIds;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
@@ -27,7 +27,7 @@ public final class Layout {
 
   private final int[][] copysets;
   private final byte[] primaryPositions;
-private final Map<Integer, int[]> corrections = new HashMap<>();
+  private final Map<Integer, int[]> corrections = new HashMap<>();
 
   private Layout(int[][] copysets, int partitions) {
     this.copysets = copysets;
@@ -43,16 +43,18 @@ private final Map<Integer, int[]> corrections = new HashMap<>();
     int size = Math.min(replicas, distinct(sorted, site -> NodeIds.machine(site.node())));
     Layout layout = new Layout(draw(sorted, size, partitions, copysetsPerNode), partitions);
     layout.appointPrimaries(sorted);
-if (!layout.isEven(sorted.size())) {
-  layout.correct(sorted, size, copysetsPerNode);
-}
+    if (!layout.isEven(sorted.size())) {
+      layout.correct(sorted, size, copysetsPerNode);
+    }
     return layout;
   }
 
   /** The nodes of a partition, its primary first. */
   public int[] members(int partition) {
-int[] corrected = corrections.isEmpty() ? null : corrections.get(partition);
-if (corrected != null) { return corrected.clone(); }
+    int[] corrected = corrections.isEmpty() ? null : corrections.get(partition);
+    if (corrected != null) {
+      return corrected.clone();
+    }
     int[] copyset = copysets[copysetOf(partition)];
     int[] members = new int[copyset.length];
     Arrays.setAll(members, i -> copyset[(primaryPositions[partition] + i) % copyset.length]);
@@ -60,33 +62,41 @@ if (corrected != null) { return corrected.clone(); }
   }
 
   private boolean isEven(int nodes) {
-  Map<Integer, Integer> counts = new HashMap<>();
-  Arrays.stream(copysets).flatMapToInt(Arrays::stream).forEach(node -> counts.merge(node, 1, Integer::sum));
-  return counts.size() == nodes && Collections.min(counts.values()).equals(Collections.max(counts.values()))
-      && primaryPositions.length / copysets.length >= 10;
-}
-
-/**
- * Racks of unequal size, or few partitions, can leave a node too full. Making the balancer's moves
- * now spares a new cluster from starting with copies.
- */
-private void correct(List<Site> sites, int size, int copysetsPerNode) {
-  Placement placement = new Placement(primaryPositions.length, size, copysetsPerNode);
-  sites.forEach(site -> placement.setNode(site.node(), site.rack(), Placement.Use.UP));
-  for (int partition = 0; partition < primaryPositions.length; partition++) {
-    int[] members = members(partition);
-    placement.setPartition(partition, members[0], members);
+    Map<Integer, Integer> counts = new HashMap<>();
+    Arrays.stream(copysets)
+        .flatMapToInt(Arrays::stream)
+        .forEach(node -> counts.merge(node, 1, Integer::sum));
+    return counts.size() == nodes
+        && Collections.min(counts.values()).equals(Collections.max(counts.values()))
+        && primaryPositions.length / copysets.length >= 10;
   }
-  for (List<Move> moves; !(moves = placement.moves(Integer.MAX_VALUE, any -> true)).isEmpty(); ) {
-    for (Move move : moves) {
-      int[] members = Arrays.stream(members(move.partition())).map(node -> node == move.from() ? move.to() : node == move.to() ? move.from() : node).toArray();
-      corrections.put(move.partition(), members);
-      placement.setPartition(move.partition(), members[0], members);
+
+  /**
+   * Racks of unequal size, or few partitions, can leave a node too full. Making the balancer's
+   * moves now spares a new cluster from starting with copies.
+   */
+  private void correct(List<Site> sites, int size, int copysetsPerNode) {
+    Placement placement = new Placement(primaryPositions.length, size, copysetsPerNode);
+    sites.forEach(site -> placement.setNode(site.node(), site.rack(), Placement.Use.UP));
+    for (int partition = 0; partition < primaryPositions.length; partition++) {
+      int[] members = members(partition);
+      placement.setPartition(partition, members[0], members);
+    }
+    for (List<Move> moves; !(moves = placement.moves(Integer.MAX_VALUE, any -> true)).isEmpty(); ) {
+      for (Move move : moves) {
+        int[] members =
+            Arrays.stream(members(move.partition()))
+                .map(
+                    node ->
+                        node == move.from() ? move.to() : node == move.to() ? move.from() : node)
+                .toArray();
+        corrections.put(move.partition(), members);
+        placement.setPartition(move.partition(), members[0], members);
+      }
     }
   }
-}
 
-/** Consecutive partitions share a copyset, which keeps pages of routes small. */
+  /** Consecutive partitions share a copyset, which keeps pages of routes small. */
   private int copysetOf(int partition) {
     int each = primaryPositions.length / copysets.length;
     int withOneMore = primaryPositions.length % copysets.length;

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Checks a history, key by key, starting from a service with no data. */
@@ -31,7 +30,10 @@ public final class Checker {
     if (!invariants.isOwnModel()) {
       judge = requests -> null;
     } else if (service.implementation() == StoredInbox.class) {
-      judge = new InboxJudge(Integer.parseInt(Objects.requireNonNull(service.description().settingValues().get("keep"))));
+      judge =
+          new InboxJudge(
+              Integer.parseInt(
+                  Objects.requireNonNull(service.description().settingValues().get("keep"))));
     } else {
       judge = new ModelJudge(service);
     }
@@ -42,31 +44,48 @@ public final class Checker {
    *
    * @param settings the service's settings, which override those that the file names
    */
-  public static Verdict checkFile(Path file, Class<?> implementation, Map<String, String> settings, Invariants invariants) throws IOException {
+  public static Verdict checkFile(
+      Path file, Class<?> implementation, Map<String, String> settings, Invariants invariants)
+      throws IOException {
     Schema schema = Services.bind(implementation, settings).description();
-    History history = HistoryFile.read(file, request -> {
-      ModelJudge.command(schema.method(request.op()), request);
-      if (implementation == StoredInbox.class && request.error() == null) {
-        InboxCall unused = new InboxCall(request, 0);
-      }
-    });
+    History history =
+        HistoryFile.read(
+            file,
+            request -> {
+              ModelJudge.command(schema.method(request.op()), request);
+              if (implementation == StoredInbox.class && request.error() == null) {
+                InboxCall unused = new InboxCall(request, 0);
+              }
+            });
     Map<String, String> all = new TreeMap<>(history.settings());
     all.putAll(settings);
     Checker checker = new Checker(Services.bind(implementation, all), invariants);
-    return checker.check(history, (requests, findings) -> Retries.merge(requests, schema, findings));
+    return checker.check(
+        history, (requests, findings) -> Retries.merge(requests, schema, findings));
   }
 
   public Verdict check(History history) {
     return check(history, (requests, findings) -> requests);
   }
 
-  private Verdict check(History history, java.util.function.BiFunction<List<Request>, List<Finding>, List<Request>> preparation) {
-    IntStream shards = history.size() < PARALLEL_FROM_REQUESTS ? history.shards() : history.shards().parallel();
-    List<Finding> findings = shards.mapToObj(shard -> {
-      List<Finding> found = new ArrayList<>();
-      history.forEachKey(shard, (key, requests) -> checkKey(key, preparation.apply(requests, found), found));
-      return found;
-    }).flatMap(List::stream).sorted(Comparator.comparingLong(Checker::time)).toList();
+  private Verdict check(
+      History history,
+      java.util.function.BiFunction<List<Request>, List<Finding>, List<Request>> preparation) {
+    IntStream shards =
+        history.size() < PARALLEL_FROM_REQUESTS ? history.shards() : history.shards().parallel();
+    List<Finding> findings =
+        shards
+            .mapToObj(
+                shard -> {
+                  List<Finding> found = new ArrayList<>();
+                  history.forEachKey(
+                      shard,
+                      (key, requests) -> checkKey(key, preparation.apply(requests, found), found));
+                  return found;
+                })
+            .flatMap(List::stream)
+            .sorted(Comparator.comparingLong(Checker::time))
+            .toList();
     return new Verdict(history.size(), findings);
   }
 
@@ -75,7 +94,12 @@ public final class Checker {
     if (finding != null) {
       found.add(finding);
     }
-    invariants.violations(key, requests).forEach(message -> found.add(new Finding(key, true, "invariant of " + key + ": " + message, List.of())));
+    invariants
+        .violations(key, requests)
+        .forEach(
+            message ->
+                found.add(
+                    new Finding(key, true, "invariant of " + key + ": " + message, List.of())));
   }
 
   private static long time(Finding finding) {

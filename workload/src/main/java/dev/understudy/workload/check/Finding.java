@@ -24,11 +24,17 @@ public record Finding(String key, boolean certain, String message, List<Request>
     Request request = stuck.get();
     return verdict == OrderSearch.Verdict.IMPOSSIBLE
         ? of("P2 not linearizable: no order of the requests explains this answer", request)
-        : new Finding(request.key(), false, "undecided: too many orders to try around this answer", List.of(request));
+        : new Finding(
+            request.key(),
+            false,
+            "undecided: too many orders to try around this answer",
+            List.of(request));
   }
 
   @Override
   public String toString() {
-    return requests.isEmpty() ? message : message + ": " + String.join("; ", requests.stream().map(Request::toString).toList());
+    return requests.isEmpty()
+        ? message
+        : message + ": " + String.join("; ", requests.stream().map(Request::toString).toList());
   }
 }

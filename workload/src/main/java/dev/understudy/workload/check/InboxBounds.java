@@ -25,7 +25,9 @@ final class InboxBounds {
       times = sorted.stream().mapToLong(time).toArray();
       highest = new long[times.length + 1];
       for (int i = 0; i < times.length; i++) {
-        highest[i + 1] = Math.max(highest[i], Math.min(sorted.get(i).argument, reach.applyAsLong(sorted.get(i))));
+        highest[i + 1] =
+            Math.max(
+                highest[i], Math.min(sorted.get(i).argument, reach.applyAsLong(sorted.get(i))));
       }
     }
 
@@ -55,7 +57,8 @@ final class InboxBounds {
 
   private void checkList(InboxCall list) throws Contradiction {
     if (list.messages() > Math.min(list.argument, facts.keep)) {
-      throw new Contradiction("P2 wrong answer: more messages than the limit, or than keep = " + facts.keep, list);
+      throw new Contradiction(
+          "P2 wrong answer: more messages than the limit, or than keep = " + facts.keep, list);
     }
     int surely = facts.surelyAppended(list.start);
     int possibly = facts.possiblyAppended(list.end);
@@ -63,7 +66,10 @@ final class InboxBounds {
     for (int i = 0; i < list.messages(); i++) {
       int id = (int) list.id(i);
       if (id >= above) {
-        throw new Contradiction("P2 wrong answer: message " + id + " is out of order, or shown before it was sent", list, facts.appends[id]);
+        throw new Contradiction(
+            "P2 wrong answer: message " + id + " is out of order, or shown before it was sent",
+            list,
+            facts.appends[id]);
       }
       checkMessage(list, i);
       checkAbsent(list, id, Math.min(surely, above - 1));
@@ -77,16 +83,27 @@ final class InboxBounds {
   private void checkMessage(InboxCall list, int position) throws Contradiction {
     int id = (int) list.id(position);
     if (list.body(position) != facts.appends[id].argument) {
-      throw new Contradiction("P1 lost write: message " + id + " has another body than was saved", list, facts.appends[id]);
+      throw new Contradiction(
+          "P1 lost write: message " + id + " has another body than was saved",
+          list,
+          facts.appends[id]);
     }
     for (InboxCall delete = facts.firstDeleter(id); delete != null; delete = delete.nextDeleter) {
       if (delete.end < list.start) {
-        throw new Contradiction("P1/P2 lost write or stale read: message " + id + " is back after its deletion", list, delete);
+        throw new Contradiction(
+            "P1/P2 lost write or stale read: message " + id + " is back after its deletion",
+            list,
+            delete);
       }
     }
-    if (list.wasRead(position) ? id > possiblyRead.before(list.end + 1) : id <= surelyRead.before(list.start)) {
-      throw new Contradiction(list.wasRead(position) ? "P2 wrong answer: nothing marked message " + id + " as read"
-          : "P1/P2 lost write or stale read: message " + id + " is unread after it was marked", list);
+    if (list.wasRead(position)
+        ? id > possiblyRead.before(list.end + 1)
+        : id <= surelyRead.before(list.start)) {
+      throw new Contradiction(
+          list.wasRead(position)
+              ? "P2 wrong answer: nothing marked message " + id + " as read"
+              : "P1/P2 lost write or stale read: message " + id + " is unread after it was marked",
+          list);
     }
   }
 
@@ -98,7 +115,10 @@ final class InboxBounds {
         explained |= delete.start <= witness.end;
       }
       if (!explained) {
-        throw new Contradiction("P1/P2 lost write or stale read: the saved message " + id + " is missing", witness, facts.appends[id]);
+        throw new Contradiction(
+            "P1/P2 lost write or stale read: the saved message " + id + " is missing",
+            witness,
+            facts.appends[id]);
       }
     }
   }
@@ -106,7 +126,8 @@ final class InboxBounds {
   private void checkDelete(InboxCall delete) throws Contradiction {
     int possibly = facts.possiblyAppended(delete.end);
     if (delete.result == 0) {
-      if (delete.argument <= facts.surelyAppended(delete.start) && delete.argument > Math.max(0, possibly - facts.keep)) {
+      if (delete.argument <= facts.surelyAppended(delete.start)
+          && delete.argument > Math.max(0, possibly - facts.keep)) {
         checkAbsent(delete, (int) delete.argument - 1, (int) delete.argument);
       }
     } else if (delete.argument < 1 || delete.argument > possibly) {
@@ -123,12 +144,19 @@ final class InboxBounds {
   private void checkCount(InboxCall call) throws Contradiction {
     int surely = facts.surelyAppended(call.start);
     int possibly = facts.possiblyAppended(call.end);
-    int floor = Math.min(surely, Math.max(possiblyRead.before(call.end + 1), possibly - facts.keep));
+    int floor =
+        Math.min(surely, Math.max(possiblyRead.before(call.end + 1), possibly - facts.keep));
     int least = surely - floor - (facts.deletableAbove(surely) - facts.deletableAbove(floor));
-    long read = Math.max(surelyRead.before(call.start), call.op == Op.MARK_READ ? Math.min(call.argument, possibly) : 0);
+    long read =
+        Math.max(
+            surelyRead.before(call.start),
+            call.op == Op.MARK_READ ? Math.min(call.argument, possibly) : 0);
     long most = Math.min(facts.keep, Math.max(0, possibly - read));
     if (call.result < least || call.result > most) {
-      throw new Contradiction("P1/P2 lost write or stale read: the unread count must be from %s to %s".formatted(least, most), call);
+      throw new Contradiction(
+          "P1/P2 lost write or stale read: the unread count must be from %s to %s"
+              .formatted(least, most),
+          call);
     }
   }
 }

@@ -9,44 +9,61 @@ import org.jspecify.annotations.Nullable;
 /** A request to the inbox, boiled down to numbers. */
 final class InboxCall {
   /** The inbox's methods. */
-  enum Op { APPEND, MARK_READ, DELETE, LIST, UNREAD }
+  enum Op {
+    APPEND,
+    MARK_READ,
+    DELETE,
+    LIST,
+    UNREAD
+  }
 
   private static final long[] NONE = {};
 
   final Op op;
+
   /** Its position in the key's list of requests. */
   final int source;
+
   final long start;
   final long end;
+
   /** The id, the limit, or a hash of the body. */
   final long argument;
+
   /** The id, the count, or 1 for true. */
   final long result;
+
   /** For each listed message: its id, a hash of its body, and 1 if it was read. */
   final long[] listed;
 
   /** Its number among the answered or the unanswered calls, appends apart. */
   int number;
+
   /** The next call that may have deleted the same message. */
   @Nullable InboxCall nextDeleter;
 
   /** Throws {@link IllegalArgumentException} if a value has the wrong type. */
   InboxCall(Request request, int source) {
     this.source = source;
-    op = switch (request.op()) {
-      case "append" -> Op.APPEND;
-      case "markRead" -> Op.MARK_READ;
-      case "delete" -> Op.DELETE;
-      case "list" -> Op.LIST;
-      case "unread" -> Op.UNREAD;
-      default -> throw new IllegalArgumentException("the inbox has no method " + request.op());
-    };
+    op =
+        switch (request.op()) {
+          case "append" -> Op.APPEND;
+          case "markRead" -> Op.MARK_READ;
+          case "delete" -> Op.DELETE;
+          case "list" -> Op.LIST;
+          case "unread" -> Op.UNREAD;
+          default -> throw new IllegalArgumentException("the inbox has no method " + request.op());
+        };
     start = request.startNanos();
     end = request.answered() ? request.endNanos() : Timeline.OPEN;
-    argument = op == Op.UNREAD ? 0 : op == Op.APPEND ? hash(request.args().get(0)) : number(request.args().get(0));
+    argument =
+        op == Op.UNREAD
+            ? 0
+            : op == Op.APPEND ? hash(request.args().get(0)) : number(request.args().get(0));
     Object answer = request.result();
     listed = request.answered() && op == Op.LIST ? listed(answer) : NONE;
-    result = !request.answered() || op == Op.LIST ? 0 : op == Op.DELETE ? flag(answer) : number(answer);
+    result =
+        !request.answered() || op == Op.LIST ? 0 : op == Op.DELETE ? flag(answer) : number(answer);
   }
 
   boolean answered() {

@@ -19,16 +19,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class InboxFacts {
   final int keep;
+
   /** Calls other than appends, by their start. */
   final List<InboxCall> answered = new ArrayList<>();
+
   final List<InboxCall> unanswered = new ArrayList<>();
+
   /** By id, from 1. The last ones may never have been applied. */
   final InboxCall[] appends;
+
   /** By id: it was appended no sooner, and no later, than these times. Both only grow. */
   final long[] earliest;
+
   final long[] latest;
+
   /** The ids that some call may have deleted, sorted, and the first such call of each. */
   final int[] deletable;
+
   private final Map<Integer, InboxCall> deleters = new HashMap<>();
 
   /** The calls must be sorted by their start. */
@@ -36,7 +43,8 @@ final class InboxFacts {
     this.keep = keep;
     List<InboxCall> allAppends = new ArrayList<>();
     for (InboxCall call : calls) {
-      List<InboxCall> kind = call.op == Op.APPEND ? allAppends : call.answered() ? answered : unanswered;
+      List<InboxCall> kind =
+          call.op == Op.APPEND ? allAppends : call.answered() ? answered : unanswered;
       call.number = kind.size();
       kind.add(call);
     }
@@ -72,7 +80,9 @@ final class InboxFacts {
 
   /** The highest id that may have been appended by a time. */
   int possiblyAppended(long time) {
-    return time == Timeline.OPEN ? appends.length - 1 : countBelow(earliest, 1, appends.length, time + 1);
+    return time == Timeline.OPEN
+        ? appends.length - 1
+        : countBelow(earliest, 1, appends.length, time + 1);
   }
 
   /** How many of a sorted range are below the limit. */
@@ -95,7 +105,8 @@ final class InboxFacts {
       if (append.answered()) {
         int id = existing(append.result, append);
         if (appends[id] != null) {
-          throw new Contradiction("P1 lost write: two appends got the id " + id, appends[id], append);
+          throw new Contradiction(
+              "P1 lost write: two appends got the id " + id, appends[id], append);
         }
         appends[id] = append;
         latest[id] = append.end;
@@ -125,7 +136,10 @@ final class InboxFacts {
     for (Map.Entry<Integer, Sighting> seen : sightings.entrySet()) {
       InboxCall append = byBody.getOrDefault(seen.getValue().body, new ArrayDeque<>()).poll();
       if (append == null) {
-        throw new Contradiction("P3 applied twice, or although refused: no append is left to explain message " + seen.getKey(), seen.getValue().list);
+        throw new Contradiction(
+            "P3 applied twice, or although refused: no append is left to explain message "
+                + seen.getKey(),
+            seen.getValue().list);
       }
       appends[seen.getKey()] = append;
       unplaced.remove(append);
@@ -142,7 +156,10 @@ final class InboxFacts {
 
   private int existing(long id, InboxCall witness) throws Contradiction {
     if (id < 1 || id >= appends.length) {
-      throw new Contradiction("P3 applied twice, or although refused: there is a message %s after only %s appends".formatted(id, appends.length - 1), witness);
+      throw new Contradiction(
+          "P3 applied twice, or although refused: there is a message %s after only %s appends"
+              .formatted(id, appends.length - 1),
+          witness);
     }
     return (int) id;
   }
@@ -151,12 +168,16 @@ final class InboxFacts {
     earliest[0] = Long.MIN_VALUE;
     InboxCall lastToStart = null;
     for (int id = 1; id < appends.length; id++) {
-      lastToStart = lastToStart == null || appends[id].start > lastToStart.start ? appends[id] : lastToStart;
+      lastToStart =
+          lastToStart == null || appends[id].start > lastToStart.start ? appends[id] : lastToStart;
       earliest[id] = lastToStart.start;
       if (earliest[id] > latest[id]) {
-        throw new Contradiction(lastToStart.answered()
-            ? "P1 lost write: an append got a lower id than one that was answered before it began"
-            : "P3 applied twice: too few appends had begun to explain the id", appends[id], lastToStart);
+        throw new Contradiction(
+            lastToStart.answered()
+                ? "P1 lost write: an append got a lower id than one that was answered before it began"
+                : "P3 applied twice: too few appends had begun to explain the id",
+            appends[id],
+            lastToStart);
       }
     }
     for (int id = appends.length - 1; id > 0; id--) {

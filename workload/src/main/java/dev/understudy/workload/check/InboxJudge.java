@@ -42,15 +42,20 @@ final class InboxJudge implements Judge {
         return null;
       }
       new InboxBounds(facts).check();
-      OrderSearch<InboxPrefix> search = new OrderSearch<>(new InboxPrefix(facts), SPARE_WORK + 2000L * calls.size());
+      OrderSearch<InboxPrefix> search =
+          new OrderSearch<>(new InboxPrefix(facts), SPARE_WORK + 2000L * calls.size());
       return Finding.of(search.run(), () -> requests.get(search.furthest().mostUrgent().source));
     } catch (Contradiction found) {
-      return Finding.of(String.valueOf(found.getMessage()), Arrays.stream(found.sources).mapToObj(requests::get).toArray(Request[]::new));
+      return Finding.of(
+          String.valueOf(found.getMessage()),
+          Arrays.stream(found.sources).mapToObj(requests::get).toArray(Request[]::new));
     }
   }
 
   /** Only a list can fail: for a negative limit, or a result too large to send. */
   private static boolean mayThrow(Request request, String error) {
-    return request.op().equals("list") && request.args().get(0) instanceof Number limit && (limit.longValue() < 0 || error.contains("the result takes"));
+    return request.op().equals("list")
+        && request.args().get(0) instanceof Number limit
+        && (limit.longValue() < 0 || error.contains("the result takes"));
   }
 }

@@ -7,10 +7,13 @@ import java.util.function.Consumer;
 /** The inbox after some of its calls, in five numbers: messages are read and dropped in order. */
 final class InboxPrefix extends Prefix<InboxPrefix> {
   private final InboxFacts facts;
+
   /** Shared between prefixes, so it is replaced and never changed. */
   private BitSet guessed = new BitSet(0);
+
   /** Whether another order of the same calls could have led to another state. */
   private boolean ambiguous;
+
   private int newest;
   private int readUpTo;
   private int droppedUpTo;
@@ -21,7 +24,11 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
 
   /** The empty inbox. */
   InboxPrefix(InboxFacts facts) {
-    super(new Placed(new Timeline(facts.answered.stream().mapToLong(call -> call.start).toArray(), facts.answered.stream().mapToLong(call -> call.end).toArray())));
+    super(
+        new Placed(
+            new Timeline(
+                facts.answered.stream().mapToLong(call -> call.start).toArray(),
+                facts.answered.stream().mapToLong(call -> call.end).toArray())));
     this.facts = facts;
     placeReads();
   }
@@ -37,7 +44,9 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
     held = shorter.held;
     unread = shorter.unread;
     writesHash = shorter.writesHash;
-    haste = shorter.haste + ((double) writeEnd - shorter.deadline()) / (writeEnd == Timeline.OPEN ? 1e9 : 1);
+    haste =
+        shorter.haste
+            + ((double) writeEnd - shorter.deadline()) / (writeEnd == Timeline.OPEN ? 1e9 : 1);
     switch (write.op) {
       case APPEND -> append();
       case DELETE -> delete(write);
@@ -54,7 +63,9 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
 
   /** The call that this prefix could not get past. */
   InboxCall mostUrgent() {
-    return placed.deadline() == deadline() ? facts.answered.get(placed.mostUrgent()) : facts.appends[newest + 1];
+    return placed.deadline() == deadline()
+        ? facts.answered.get(placed.mostUrgent())
+        : facts.appends[newest + 1];
   }
 
   @Override
@@ -68,9 +79,12 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
       InboxCall call = facts.answered.get(i);
       looked += mayWrite(call) && fits(call) ? offer(call, call.end, longer) : 1;
     }
-    for (int i = guessed.nextClearBit(0); i < facts.unanswered.size() && facts.unanswered.get(i).start <= deadline; i = guessed.nextClearBit(i + 1)) {
+    for (int i = guessed.nextClearBit(0);
+        i < facts.unanswered.size() && facts.unanswered.get(i).start <= deadline;
+        i = guessed.nextClearBit(i + 1)) {
       InboxCall call = facts.unanswered.get(i);
-      boolean changes = call.op == Op.DELETE ? holds(call.argument) : Math.min(call.argument, newest) > readUpTo;
+      boolean changes =
+          call.op == Op.DELETE ? holds(call.argument) : Math.min(call.argument, newest) > readUpTo;
       looked += changes ? offer(call, call.end, longer) : 1;
     }
     return looked;
@@ -81,9 +95,14 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
   boolean isInevitable() {
     long deadline = deadline();
     int next = placed.next(0, Timeline.OPEN);
-    long nextStart = Math.min(next < 0 ? Timeline.OPEN : facts.answered.get(next).start,
-        newest + 1 < facts.appends.length ? facts.earliest[newest + 1] : Timeline.OPEN);
-    return !ambiguous && (next < 0 || next >= placed.limit()) && placed.lastEnd() < nextStart && (newest == 0 || facts.latest[newest] < nextStart)
+    long nextStart =
+        Math.min(
+            next < 0 ? Timeline.OPEN : facts.answered.get(next).start,
+            newest + 1 < facts.appends.length ? facts.earliest[newest + 1] : Timeline.OPEN);
+    return !ambiguous
+        && (next < 0 || next >= placed.limit())
+        && placed.lastEnd() < nextStart
+        && (newest == 0 || facts.latest[newest] < nextStart)
         && (facts.unanswered.isEmpty() || facts.unanswered.get(0).start > deadline)
         && (newest <= facts.keep || facts.deletable.length == 0);
   }
@@ -127,8 +146,10 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
     writesHash += distinguishes ? scramble(call.source) : 0;
     if (call.answered()) {
       placed.add(call.number);
-      ambiguous |= call.op == Op.MARK_READ && call.argument > facts.surelyAppended(call.start)
-          && facts.possiblyAppended(call.end) > facts.surelyAppended(call.start);
+      ambiguous |=
+          call.op == Op.MARK_READ
+              && call.argument > facts.surelyAppended(call.start)
+              && facts.possiblyAppended(call.end) > facts.surelyAppended(call.start);
     } else {
       guessed = (BitSet) guessed.clone();
       guessed.set(call.number);
@@ -147,8 +168,11 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
 
   /** False for a call that changes nothing, here or at any later point. */
   private boolean mayWrite(InboxCall call) {
-    return call.op == Op.DELETE ? call.result == 1
-        : call.op == Op.MARK_READ && call.argument > readUpTo && (newest > readUpTo || facts.possiblyAppended(call.end) > readUpTo);
+    return call.op == Op.DELETE
+        ? call.result == 1
+        : call.op == Op.MARK_READ
+            && call.argument > readUpTo
+            && (newest > readUpTo || facts.possiblyAppended(call.end) > readUpTo);
   }
 
   private boolean fits(InboxCall call) {
@@ -167,7 +191,9 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
     }
     int upTo = (int) mark.argument;
     int marked = upTo - from;
-    for (int i = facts.deletableAbove(from); i < facts.deletable.length && facts.deletable[i] <= upTo; i++) {
+    for (int i = facts.deletableAbove(from);
+        i < facts.deletable.length && facts.deletable[i] <= upTo;
+        i++) {
       marked -= isDeleted(facts.deletable[i]) ? 1 : 0;
     }
     return unread - marked;
@@ -175,7 +201,8 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
 
   /** Bodies need no look here, since an id has the same body in every order. */
   private boolean lists(InboxCall list) {
-    if (list.messages() != Math.min(list.argument, held) || (list.messages() > 0 && list.id(0) > newest)) {
+    if (list.messages() != Math.min(list.argument, held)
+        || (list.messages() > 0 && list.id(0) > newest)) {
       return false;
     }
     int id = newest;

@@ -14,8 +14,8 @@ public interface Invariants {
   }
 
   /**
-   * Whether the service's class can serve as the model of one key. It cannot if an answer depends on
-   * a write's time or randomness, or on another key.
+   * Whether the service's class can serve as the model of one key. It cannot if an answer depends
+   * on a write's time or randomness, or on another key.
    */
   default boolean isOwnModel() {
     return true;

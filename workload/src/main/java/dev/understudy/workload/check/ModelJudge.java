@@ -32,7 +32,8 @@ final class ModelJudge implements Judge {
   private record Step(Request request, Signature method, byte[] command) {
     boolean explains(byte[] result) {
       try {
-        return Objects.equals(method.plainResult(result), request.result()) && request.error() == null;
+        return Objects.equals(method.plainResult(result), request.result())
+            && request.error() == null;
       } catch (ServiceException thrown) {
         return Objects.equals(thrown.getMessage(), request.error());
       }
@@ -55,18 +56,23 @@ final class ModelJudge implements Judge {
   public @Nullable Finding judge(List<Request> requests) {
     List<Step> answered = new ArrayList<>();
     List<Step> unanswered = new ArrayList<>();
-    for (Request request : requests.stream().sorted(Comparator.comparingLong(Request::startNanos)).toList()) {
+    for (Request request :
+        requests.stream().sorted(Comparator.comparingLong(Request::startNanos)).toList()) {
       Signature method = service.description().method(request.op());
       if (request.answered() || (method.write() && request.outcome() == Outcome.UNKNOWN)) {
-        (request.answered() ? answered : unanswered).add(new Step(request, method, command(method, request)));
+        (request.answered() ? answered : unanswered)
+            .add(new Step(request, method, command(method, request)));
       }
     }
-    Timeline timeline = new Timeline(answered.stream().mapToLong(step -> step.request.startNanos()).toArray(),
-        answered.stream().mapToLong(step -> step.request.endNanos()).toArray());
+    Timeline timeline =
+        new Timeline(
+            answered.stream().mapToLong(step -> step.request.startNanos()).toArray(),
+            answered.stream().mapToLong(step -> step.request.endNanos()).toArray());
     Run empty = new Run(answered, unanswered, new Placed(timeline), new ModelStore());
     empty.settle(service.open(empty.store));
     OrderSearch<Run> search = new OrderSearch<>(empty, SPARE_WORK + 100L * requests.size());
-    return Finding.of(search.run(), () -> answered.get(search.furthest().placed.mostUrgent()).request);
+    return Finding.of(
+        search.run(), () -> answered.get(search.furthest().placed.mostUrgent()).request);
   }
 
   /** The service after some of the requests. */
@@ -99,7 +105,9 @@ final class ModelJudge implements Judge {
           tryWrite(answered.get(i), i, longer);
         }
       }
-      for (int i = guessed.nextClearBit(0); i < unanswered.size() && unanswered.get(i).request.startNanos() <= deadline(); i = guessed.nextClearBit(i + 1)) {
+      for (int i = guessed.nextClearBit(0);
+          i < unanswered.size() && unanswered.get(i).request.startNanos() <= deadline();
+          i = guessed.nextClearBit(i + 1)) {
         tried++;
         tryWrite(unanswered.get(i), i, longer);
       }

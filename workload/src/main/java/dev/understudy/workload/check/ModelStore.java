@@ -40,7 +40,8 @@ final class ModelStore implements Store {
 
   @Override
   public Rows rows(String group) {
-    TreeMap<byte[], byte[]> rows = groups.computeIfAbsent(group, name -> new TreeMap<>(Arrays::compareUnsigned));
+    TreeMap<byte[], byte[]> rows =
+        groups.computeIfAbsent(group, name -> new TreeMap<>(Arrays::compareUnsigned));
     return new Rows() {
       @Override
       public byte @Nullable [] get(byte[] key) {
@@ -69,7 +70,9 @@ final class ModelStore implements Store {
       }
 
       private NavigableMap<byte[], byte[]> range(byte[] from, byte[] to) {
-        return Arrays.compareUnsigned(from, to) > 0 ? Collections.emptyNavigableMap() : rows.subMap(from, true, to, true);
+        return Arrays.compareUnsigned(from, to) > 0
+            ? Collections.emptyNavigableMap()
+            : rows.subMap(from, true, to, true);
       }
 
       private long rowHash(byte[] key, byte @Nullable [] value) {

@@ -20,13 +20,19 @@ final class OrderSearch<P extends Prefix<P>> {
   private static final int LEVELS_PER_SAVE = 16;
 
   /** How a search ended. */
-  enum Verdict { ORDERED, IMPOSSIBLE, UNDECIDED }
+  enum Verdict {
+    ORDERED,
+    IMPOSSIBLE,
+    UNDECIDED
+  }
 
   /** The prefixes of one length, and whether they are all that there are. */
   private record Level<P>(int length, List<P> prefixes, boolean complete) {}
 
   private final Comparator<P> likeliestFirst =
-      Comparator.<P>comparingLong(Prefix::deadline).reversed().thenComparingDouble(prefix -> prefix.haste);
+      Comparator.<P>comparingLong(Prefix::deadline)
+          .reversed()
+          .thenComparingDouble(prefix -> prefix.haste);
   private final List<Level<P>> saved = new ArrayList<>();
   private P furthest;
   private long spareWork;
@@ -56,7 +62,10 @@ final class OrderSearch<P extends Prefix<P>> {
         furthest = best.deadline() > furthest.deadline() ? best : furthest;
         if (level.length % LEVELS_PER_SAVE == 0) {
           saved.add(level);
-          width = best.deadline() > stuckAt && level.prefixes.size() < width / 2 + 2 ? NARROWEST : width;
+          width =
+              best.deadline() > stuckAt && level.prefixes.size() < width / 2 + 2
+                  ? NARROWEST
+                  : width;
         }
       } else if (level.complete) {
         return Verdict.IMPOSSIBLE;
@@ -100,7 +109,10 @@ final class OrderSearch<P extends Prefix<P>> {
     if (!complete && !kept.isEmpty() && kept.get(0).isInevitable()) {
       return new Level<>(level.length + 1, List.of(kept.get(0)), true);
     }
-    return new Level<>(level.length + 1, kept.size() <= width ? kept : List.copyOf(kept.subList(0, width)), complete);
+    return new Level<>(
+        level.length + 1,
+        kept.size() <= width ? kept : List.copyOf(kept.subList(0, width)),
+        complete);
   }
 
   /** Sorts, and drops each prefix that has the state of another and only some of its reads. */

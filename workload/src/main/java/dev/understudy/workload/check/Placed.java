@@ -5,12 +5,16 @@ import java.util.BitSet;
 /** The requests of a timeline that a search has put in order. Its size follows those still open. */
 final class Placed {
   private final Timeline timeline;
+
   /** Every request below this one is placed. */
   private int base;
+
   private BitSet bits;
+
   /** So many requests, in the order of their ends, are placed. */
   private int ended;
-private long lastEnd = Long.MIN_VALUE;
+
+  private long lastEnd = Long.MIN_VALUE;
 
   Placed(Timeline timeline) {
     this.timeline = timeline;
@@ -23,7 +27,7 @@ private long lastEnd = Long.MIN_VALUE;
     base = other.base + shift;
     bits = other.bits.get(shift, Math.max(shift, other.bits.length()));
     ended = other.ended;
-lastEnd = other.lastEnd;
+    lastEnd = other.lastEnd;
   }
 
   boolean has(int request) {
@@ -32,7 +36,7 @@ lastEnd = other.lastEnd;
 
   void add(int request) {
     bits.set(request - base);
-lastEnd = Math.max(lastEnd, timeline.ends[request]);
+    lastEnd = Math.max(lastEnd, timeline.ends[request]);
     while (ended < timeline.byEnd.length && has(timeline.byEnd[ended])) {
       ended++;
     }
@@ -55,10 +59,14 @@ lastEnd = Math.max(lastEnd, timeline.ends[request]);
   }
 
   /** The latest end among the placed requests. */
-long lastEnd() { return lastEnd; }
+  long lastEnd() {
+    return lastEnd;
+  }
 
-boolean hasAll(Placed other) {
-    for (int request = next(0, Timeline.OPEN); request >= 0 && request < other.limit(); request = next(request + 1, Timeline.OPEN)) {
+  boolean hasAll(Placed other) {
+    for (int request = next(0, Timeline.OPEN);
+        request >= 0 && request < other.limit();
+        request = next(request + 1, Timeline.OPEN)) {
       if (other.has(request)) {
         return false;
       }

@@ -18,14 +18,23 @@ final class Retries {
     Map<List<Object>, Integer> positions = new HashMap<>();
     for (Request request : requests) {
       boolean named = schema.method(request.op()).write() && !request.id().isEmpty();
-      Integer position = named ? positions.putIfAbsent(List.of(request.id(), request.op(), request.args()), merged.size()) : null;
+      Integer position =
+          named
+              ? positions.putIfAbsent(
+                  List.of(request.id(), request.op(), request.args()), merged.size())
+              : null;
       if (position == null) {
         merged.add(request);
         continue;
       }
       Request earlier = merged.get(position);
-      if (earlier.answered() && request.answered() && !(Objects.equals(earlier.result(), request.result()) && Objects.equals(earlier.error(), request.error()))) {
-        findings.add(Finding.of("P3 applied twice: one request id got two different answers", earlier, request));
+      if (earlier.answered()
+          && request.answered()
+          && !(Objects.equals(earlier.result(), request.result())
+              && Objects.equals(earlier.error(), request.error()))) {
+        findings.add(
+            Finding.of(
+                "P3 applied twice: one request id got two different answers", earlier, request));
       }
       merged.set(position, join(earlier, request));
     }
@@ -34,11 +43,21 @@ final class Retries {
 
   /** From the first attempt's start to the first answer. */
   private static Request join(Request one, Request other) {
-    boolean firstKnowsMore = one.answered() == other.answered()
-        ? one.answered() ? one.endNanos() <= other.endNanos() : one.outcome() == Outcome.UNKNOWN
-        : one.answered();
+    boolean firstKnowsMore =
+        one.answered() == other.answered()
+            ? one.answered() ? one.endNanos() <= other.endNanos() : one.outcome() == Outcome.UNKNOWN
+            : one.answered();
     Request best = firstKnowsMore ? one : other;
-    return new Request(best.client(), best.id(), best.op(), best.key(), best.args(), Math.min(one.startNanos(), other.startNanos()),
-        best.endNanos(), best.outcome(), best.result(), best.error());
+    return new Request(
+        best.client(),
+        best.id(),
+        best.op(),
+        best.key(),
+        best.args(),
+        Math.min(one.startNanos(), other.startNanos()),
+        best.endNanos(),
+        best.outcome(),
+        best.result(),
+        best.error());
   }
 }

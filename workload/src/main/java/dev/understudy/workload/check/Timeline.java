@@ -16,6 +16,11 @@ final class Timeline {
   Timeline(long[] starts, long[] ends) {
     this.starts = starts;
     this.ends = ends;
-    byEnd = IntStream.range(0, ends.length).boxed().sorted(Comparator.comparingLong(i -> ends[i])).mapToInt(i -> i).toArray();
+    byEnd =
+        IntStream.range(0, ends.length)
+            .boxed()
+            .sorted(Comparator.comparingLong(i -> ends[i]))
+            .mapToInt(i -> i)
+            .toArray();
   }
 }

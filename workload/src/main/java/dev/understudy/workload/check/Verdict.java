@@ -20,7 +20,8 @@ public record Verdict(long requests, List<Finding> findings) {
   /** The first few broken promises, and how many more there are. */
   public List<String> violations() {
     List<Finding> certain = findings.stream().filter(Finding::certain).toList();
-    List<String> shown = new ArrayList<>(certain.stream().limit(MOST_SHOWN).map(Finding::toString).toList());
+    List<String> shown =
+        new ArrayList<>(certain.stream().limit(MOST_SHOWN).map(Finding::toString).toList());
     if (certain.size() > MOST_SHOWN) {
       shown.add("and " + (certain.size() - MOST_SHOWN) + " more");
     }
@@ -48,7 +49,10 @@ public record Verdict(long requests, List<Finding> findings) {
   public String toText() {
     List<String> lines = new ArrayList<>();
     violations().forEach(violation -> lines.add("BROKEN: " + violation));
-    findings.stream().filter(finding -> !finding.certain()).limit(MOST_SHOWN).forEach(finding -> lines.add(finding.toString()));
+    findings.stream()
+        .filter(finding -> !finding.certain())
+        .limit(MOST_SHOWN)
+        .forEach(finding -> lines.add(finding.toString()));
     lines.add((ok() ? "ok: " : "FAILED: ") + requests + " requests checked");
     return String.join("\n", lines);
   }

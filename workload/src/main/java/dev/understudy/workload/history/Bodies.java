@@ -16,7 +16,8 @@ public final class Bodies {
   private static final byte MARK = '#';
   private static final int HEAD_BYTES = 8;
   private static final int POOL_BYTES = 1 << 18;
-  private static final String LETTERS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+  private static final String LETTERS =
+      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 
   /** Never changed once made. */
   private static final byte[] POOL = pool();

@@ -25,23 +25,27 @@ public record History(List<RequestLog> logs, Map<String, String> settings) {
   }
 
   /**
-   * Visits each key of a shard with its requests, in no order of time. A list unpacks a request each
-   * time that it is asked for it, so that a hot key takes little memory.
+   * Visits each key of a shard with its requests, in no order of time. A list unpacks a request
+   * each time that it is asked for it, so that a hot key takes little memory.
    */
   public void forEachKey(int shard, BiConsumer<String, List<Request>> visitor) {
     Map<String, List<Place>> byKey = new LinkedHashMap<>();
     logs.forEach(log -> log.collect(shard, byKey));
-    byKey.forEach((key, places) -> visitor.accept(key, new AbstractList<>() {
-      @Override
-      public Request get(int index) {
-        return places.get(index).read(key);
-      }
+    byKey.forEach(
+        (key, places) ->
+            visitor.accept(
+                key,
+                new AbstractList<>() {
+                  @Override
+                  public Request get(int index) {
+                    return places.get(index).read(key);
+                  }
 
-      @Override
-      public int size() {
-        return places.size();
-      }
-    }));
+                  @Override
+                  public int size() {
+                    return places.size();
+                  }
+                }));
   }
 
   /** Visits every request, key by key. */

@@ -26,9 +26,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A history in JSON Lines: one line for each request. */
 public final class HistoryFile {
-  private static final ObjectMapper JSON = JsonMapper.builder()
-      .enable(DeserializationFeature.USE_LONG_FOR_INTS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-      .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE).build();
+  private static final ObjectMapper JSON =
+      JsonMapper.builder()
+          .enable(
+              DeserializationFeature.USE_LONG_FOR_INTS,
+              DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+          .build();
 
   private HistoryFile() {}
 
@@ -62,7 +66,9 @@ public final class HistoryFile {
         JsonNode node = tree(bytes);
         Request request = request(node);
         validator.accept(request);
-        node.path("settings").properties().forEach(entry -> settings.put(entry.getKey(), entry.getValue().asText()));
+        node.path("settings")
+            .properties()
+            .forEach(entry -> settings.put(entry.getKey(), entry.getValue().asText()));
         packed.clear();
         Bodies.pack(bytes, packed);
         log.add(request.key(), packed);
@@ -105,39 +111,59 @@ public final class HistoryFile {
     try {
       return JSON.readTree(line);
     } catch (JsonProcessingException bad) {
-      throw new IllegalArgumentException("this is not one JSON object: " + bad.getOriginalMessage(), bad);
+      throw new IllegalArgumentException(
+          "this is not one JSON object: " + bad.getOriginalMessage(), bad);
     } catch (IOException bad) {
       throw new IllegalArgumentException("this is not JSON: " + bad.getMessage(), bad);
     }
   }
 
   private static Request request(JsonNode line) {
-    Outcome outcome = switch (line.path("outcome").asText()) {
-      case "ok" -> Outcome.OK;
-      case "refused" -> Outcome.REFUSED;
-      case "unknown" -> Outcome.UNKNOWN;
-      default -> throw new IllegalArgumentException("'outcome' must be \"ok\", \"refused\" or \"unknown\"");
-    };
+    Outcome outcome =
+        switch (line.path("outcome").asText()) {
+          case "ok" -> Outcome.OK;
+          case "refused" -> Outcome.REFUSED;
+          case "unknown" -> Outcome.UNKNOWN;
+          default ->
+              throw new IllegalArgumentException(
+                  "'outcome' must be \"ok\", \"refused\" or \"unknown\"");
+        };
     require(line.path("op").isTextual(), "'op' must be the method's name");
-    require(line.path("key").isTextual() || line.path("key").isIntegralNumber(), "'key' must be text");
+    require(
+        line.path("key").isTextual() || line.path("key").isIntegralNumber(), "'key' must be text");
     require(line.path("args").isArray() || !line.hasNonNull("args"), "'args' must be a list");
     long start = time(line, "start_ns");
     long end = outcome != Outcome.OK && !line.hasNonNull("end_ns") ? start : time(line, "end_ns");
     require(start <= end, "'end_ns' is before 'start_ns'");
     List<@Nullable Object> args = new ArrayList<>();
     line.path("args").forEach(arg -> args.add(plain(arg)));
-    return new Request(line.path("client").asInt(), line.path("id").asText(""), line.path("op").asText(), line.path("key").asText(), args,
-        start, end, outcome, line.has("result") ? plain(line.path("result")) : null, line.hasNonNull("error") ? line.path("error").asText() : null);
+    return new Request(
+        line.path("client").asInt(),
+        line.path("id").asText(""),
+        line.path("op").asText(),
+        line.path("key").asText(),
+        args,
+        start,
+        end,
+        outcome,
+        line.has("result") ? plain(line.path("result")) : null,
+        line.hasNonNull("error") ? line.path("error").asText() : null);
   }
 
   private static long time(JsonNode line, String name) {
     JsonNode time = line.path(name);
-    require(time.canConvertToExactIntegral() && time.canConvertToLong() && time.longValue() < Long.MAX_VALUE, "'" + name + "' must be a whole number");
+    require(
+        time.canConvertToExactIntegral()
+            && time.canConvertToLong()
+            && time.longValue() < Long.MAX_VALUE,
+        "'" + name + "' must be a whole number");
     return time.longValue();
   }
 
   private static @Nullable Object plain(JsonNode node) {
-    return node.isTextual() ? node.textValue() : node.isLong() ? (Object) node.longValue() : JSON.convertValue(node, Object.class);
+    return node.isTextual()
+        ? node.textValue()
+        : node.isLong() ? (Object) node.longValue() : JSON.convertValue(node, Object.class);
   }
 
   private static void require(boolean holds, String complaint) {

@@ -13,8 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param endNanos when it was answered or given up
  * @param error what the service threw, in place of a result
  */
-public record Request(int client, String id, String op, String key, List<@Nullable Object> args, long startNanos, long endNanos,
-    Outcome outcome, @Nullable Object result, @Nullable String error) {
+public record Request(
+    int client,
+    String id,
+    String op,
+    String key,
+    List<@Nullable Object> args,
+    long startNanos,
+    long endNanos,
+    Outcome outcome,
+    @Nullable Object result,
+    @Nullable String error) {
   private static final int LONGEST_SHOWN = 60;
 
   public boolean answered() {
@@ -24,9 +33,22 @@ public record Request(int client, String id, String op, String key, List<@Nullab
   /** Short enough for a message. */
   @Override
   public String toString() {
-    String end = !answered() ? outcome.name().toLowerCase(java.util.Locale.ROOT) : error != null ? "threw " + error : String.valueOf(result);
-    return "%s(%s%s) -> %s [client %s, id %s, %s..%s ns]".formatted(op, shorten(key),
-        args.stream().map(arg -> ", " + shorten(String.valueOf(arg))).collect(java.util.stream.Collectors.joining()), shorten(end), client, id, startNanos, endNanos);
+    String end =
+        !answered()
+            ? outcome.name().toLowerCase(java.util.Locale.ROOT)
+            : error != null ? "threw " + error : String.valueOf(result);
+    return "%s(%s%s) -> %s [client %s, id %s, %s..%s ns]"
+        .formatted(
+            op,
+            shorten(key),
+            args.stream()
+                .map(arg -> ", " + shorten(String.valueOf(arg)))
+                .collect(java.util.stream.Collectors.joining()),
+            shorten(end),
+            client,
+            id,
+            startNanos,
+            endNanos);
   }
 
   private static String shorten(String text) {

@@ -45,7 +45,8 @@ public final class RequestLog {
     int needed = packed.length() + 3 * key.length() + 20;
     Encoder last = chunks.isEmpty() ? null : chunks.get(chunks.size() - 1);
     if (last == null || last.array().length - last.length() < needed) {
-      int grown = last == null ? FIRST_CHUNK_BYTES : Math.min(FULL_CHUNK_BYTES, 2 * last.array().length);
+      int grown =
+          last == null ? FIRST_CHUNK_BYTES : Math.min(FULL_CHUNK_BYTES, 2 * last.array().length);
       last = new Encoder(Math.max(grown, needed));
       chunks.add(last);
     }

@@ -21,16 +21,43 @@ import org.jspecify.annotations.Nullable;
 
 /** The outcome of a run. It is immutable. */
 public final class Report {
-  private static final List<String> SUMMED = List.of("acked_writes", "writes_per_s", "reads_per_s", "writes_over_1s", "unanswered", "refused", "requests_checked", "undecided_keys");
+  private static final List<String> SUMMED =
+      List.of(
+          "acked_writes",
+          "writes_per_s",
+          "reads_per_s",
+          "writes_over_1s",
+          "unanswered",
+          "refused",
+          "requests_checked",
+          "undecided_keys");
 
   /** Every part of a load sees the same cluster, so these do not add up. */
-  private static final List<String> OF_CLUSTER = List.of("reconfigurations", "full_copies", "bytes_copied", "under_replicated_s", "manager_messages_per_s");
+  private static final List<String> OF_CLUSTER =
+      List.of(
+          "reconfigurations",
+          "full_copies",
+          "bytes_copied",
+          "under_replicated_s",
+          "manager_messages_per_s");
 
   private static final String LONGEST = "longest_write_wait_ms";
 
   /** The names that {@code [expect]} may use. */
-  public static final List<String> NUMBERS = Stream.of(SUMMED, OF_CLUSTER,
-      List.of(LONGEST, "write_p50_ms", "write_p99_ms", "write_p999_ms", "read_p99_ms", "events", "wall_s")).flatMap(List::stream).toList();
+  public static final List<String> NUMBERS =
+      Stream.of(
+              SUMMED,
+              OF_CLUSTER,
+              List.of(
+                  LONGEST,
+                  "write_p50_ms",
+                  "write_p99_ms",
+                  "write_p999_ms",
+                  "read_p99_ms",
+                  "events",
+                  "wall_s"))
+          .flatMap(List::stream)
+          .toList();
 
   private static final String FOR_MERGE = "for_merge";
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -42,7 +69,13 @@ public final class Report {
   private final Histogram readMicros;
   private final boolean mergeable;
 
-  private Report(ObjectNode values, List<String> broken, Map<String, Double> expect, Histogram writeMicros, Histogram readMicros, boolean mergeable) {
+  private Report(
+      ObjectNode values,
+      List<String> broken,
+      Map<String, Double> expect,
+      Histogram writeMicros,
+      Histogram readMicros,
+      boolean mergeable) {
     this.values = values;
     this.broken = broken;
     this.expect = expect;
@@ -56,17 +89,25 @@ public final class Report {
    *
    * @param mergeable whether its JSON should carry all that {@link #merge} needs
    */
-  public static Report of(Measurements measured, long durationNanos, Map<String, Double> expect, boolean mergeable) {
+  public static Report of(
+      Measurements measured, long durationNanos, Map<String, Double> expect, boolean mergeable) {
     ObjectNode values = JSON.createObjectNode();
     values.put("acked_writes", measured.ackedWrites);
     put(values, "writes_per_s", measured.writesInWindow * 1e9 / durationNanos);
     put(values, "reads_per_s", measured.readsInWindow * 1e9 / durationNanos);
-    putPercentiles(values, measured.writeMicros, measured.readMicros, measured.longestWriteNanos / 1e6);
+    putPercentiles(
+        values, measured.writeMicros, measured.readMicros, measured.longestWriteNanos / 1e6);
     values.put("writes_over_1s", measured.writesOverSecond);
     values.put("unanswered", measured.unanswered);
     values.put("refused", measured.refused);
     OF_CLUSTER.forEach(values::putNull);
-    return new Report(values, List.of(), expect, measured.writeMicros.copy(), measured.readMicros.copy(), mergeable);
+    return new Report(
+        values,
+        List.of(),
+        expect,
+        measured.writeMicros.copy(),
+        measured.readMicros.copy(),
+        mergeable);
   }
 
   /** Whether every promise and expectation held. */
@@ -77,12 +118,15 @@ public final class Report {
   /** The broken promises, then the broken expectations. */
   public List<String> violations() {
     List<String> all = new ArrayList<>(broken);
-    expect.forEach((name, limit) -> {
-      Double value = number(name);
-      if (value == null || value > limit) {
-        all.add("expect: %s is %s, and the limit is %s".formatted(name, value == null ? "null" : plain(value), plain(limit)));
-      }
-    });
+    expect.forEach(
+        (name, limit) -> {
+          Double value = number(name);
+          if (value == null || value > limit) {
+            all.add(
+                "expect: %s is %s, and the limit is %s"
+                    .formatted(name, value == null ? "null" : plain(value), plain(limit)));
+          }
+        });
     return all;
   }
 
@@ -103,14 +147,22 @@ public final class Report {
   }
 
   public Report with(ClusterCounts counts) {
-    return with("reconfigurations", counts.reconfigurations()).with("full_copies", counts.fullCopies())
-        .with("bytes_copied", counts.bytesCopied()).with("under_replicated_s", counts.underReplicatedSeconds())
+    return with("reconfigurations", counts.reconfigurations())
+        .with("full_copies", counts.fullCopies())
+        .with("bytes_copied", counts.bytesCopied())
+        .with("under_replicated_s", counts.underReplicatedSeconds())
         .with("manager_messages_per_s", counts.managerMessagesPerSecond());
   }
 
   /** Adds promises that checkers found broken. */
   public Report withViolations(List<String> more) {
-    return new Report(values, Stream.concat(broken.stream(), more.stream()).toList(), expect, writeMicros, readMicros, mergeable);
+    return new Report(
+        values,
+        Stream.concat(broken.stream(), more.stream()).toList(),
+        expect,
+        writeMicros,
+        readMicros,
+        mergeable);
   }
 
   /** One line. */
@@ -119,8 +171,12 @@ public final class Report {
     violations().forEach(all.putArray("violations")::add);
     all.setAll(values);
     if (mergeable) {
-      ObjectNode extra = all.putObject(FOR_MERGE).put("format", 1).put("broken_promises", broken.size())
-          .put("write_us", encode(writeMicros)).put("read_us", encode(readMicros));
+      ObjectNode extra =
+          all.putObject(FOR_MERGE)
+              .put("format", 1)
+              .put("broken_promises", broken.size())
+              .put("write_us", encode(writeMicros))
+              .put("read_us", encode(readMicros));
       expect.forEach(extra.putObject("expect")::put);
     }
     return all.toString();
@@ -129,7 +185,15 @@ public final class Report {
   /** A table for a person, and the verdict. */
   public String toText() {
     StringBuilder text = new StringBuilder();
-    values.properties().forEach(entry -> text.append("%-24s %s\n".formatted(entry.getKey(), entry.getValue().isNull() ? "-" : entry.getValue().asText())));
+    values
+        .properties()
+        .forEach(
+            entry ->
+                text.append(
+                    "%-24s %s\n"
+                        .formatted(
+                            entry.getKey(),
+                            entry.getValue().isNull() ? "-" : entry.getValue().asText())));
     violations().forEach(violation -> text.append("BROKEN: ").append(violation).append('\n'));
     return text.append(ok() ? "ok" : "FAILED").toString();
   }
@@ -137,10 +201,12 @@ public final class Report {
   /** Reads what {@link #toJson} wrote, or throws {@link IllegalArgumentException}. */
   public static Report fromJson(String json) {
     try {
-      if (!(JSON.readTree(json) instanceof ObjectNode values) || !values.path("violations").isArray()) {
+      if (!(JSON.readTree(json) instanceof ObjectNode values)
+          || !values.path("violations").isArray()) {
         throw new IllegalArgumentException("this is not a report: it has no list of violations");
       }
-      List<String> violations = values.path("violations").valueStream().map(JsonNode::asText).toList();
+      List<String> violations =
+          values.path("violations").valueStream().map(JsonNode::asText).toList();
       JsonNode extra = values.path(FOR_MERGE);
       values.remove(List.of("ok", "violations", FOR_MERGE));
       if (extra.path("format").asInt() != 1) {
@@ -148,10 +214,20 @@ public final class Report {
         return new Report(values, violations, Map.of(), none.writeMicros, none.readMicros, false);
       }
       Map<String, Double> expect = new LinkedHashMap<>();
-      extra.path("expect").properties().forEach(entry -> expect.put(entry.getKey(), entry.getValue().asDouble()));
-      return new Report(values, violations.stream().limit(extra.path("broken_promises").asInt()).toList(), expect,
-          decode(extra.path("write_us").asText()), decode(extra.path("read_us").asText()), true);
-    } catch (JsonProcessingException | DataFormatException | java.nio.BufferUnderflowException bad) {
+      extra
+          .path("expect")
+          .properties()
+          .forEach(entry -> expect.put(entry.getKey(), entry.getValue().asDouble()));
+      return new Report(
+          values,
+          violations.stream().limit(extra.path("broken_promises").asInt()).toList(),
+          expect,
+          decode(extra.path("write_us").asText()),
+          decode(extra.path("read_us").asText()),
+          true);
+    } catch (JsonProcessingException
+        | DataFormatException
+        | java.nio.BufferUnderflowException bad) {
       throw new IllegalArgumentException("this is not a report: " + bad, bad);
     }
   }
@@ -168,14 +244,19 @@ public final class Report {
       all.readMicros.add(part.readMicros);
     }
     SUMMED.forEach(name -> put(values, name, combine(parts, name, Double::sum)));
-    putPercentiles(values, all.writeMicros, all.readMicros, Objects.requireNonNullElse(combine(parts, LONGEST, Math::max), 0.0));
+    putPercentiles(
+        values,
+        all.writeMicros,
+        all.readMicros,
+        Objects.requireNonNullElse(combine(parts, LONGEST, Math::max), 0.0));
     OF_CLUSTER.forEach(name -> put(values, name, combine(parts, name, Math::max)));
     List<String> broken = parts.stream().flatMap(part -> part.broken.stream()).toList();
     return new Report(values, broken, parts.get(0).expect, all.writeMicros, all.readMicros, true);
   }
 
   /** Null if any part has no such number. */
-  private static @Nullable Double combine(List<Report> parts, String name, DoubleBinaryOperator both) {
+  private static @Nullable Double combine(
+      List<Report> parts, String name, DoubleBinaryOperator both) {
     double result = 0;
     for (Report part : parts) {
       Double value = part.number(name);
@@ -187,7 +268,8 @@ public final class Report {
     return result;
   }
 
-  private static void putPercentiles(ObjectNode values, Histogram writes, Histogram reads, double longestMillis) {
+  private static void putPercentiles(
+      ObjectNode values, Histogram writes, Histogram reads, double longestMillis) {
     put(values, "write_p50_ms", percentile(writes, 50, longestMillis));
     put(values, "write_p99_ms", percentile(writes, 99, longestMillis));
     put(values, "write_p999_ms", percentile(writes, 99.9, longestMillis));
@@ -221,6 +303,7 @@ public final class Report {
   }
 
   private static Histogram decode(String text) throws DataFormatException {
-    return Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(Base64.getDecoder().decode(text)), 0);
+    return Histogram.decodeFromCompressedByteBuffer(
+        ByteBuffer.wrap(Base64.getDecoder().decode(text)), 0);
   }
 }

@@ -20,26 +20,45 @@ record Form<T>(Function<JsonNode, T> reader, Function<T, String> writer) {
   /** No time may be longer, so that sums of times cannot overflow. */
   static final long LONGEST_NANOS = Duration.ofDays(3650).toNanos();
 
-  static final Form<Boolean> FLAG = new Form<>(node -> require(node, node.isBoolean(), "true or false").booleanValue(), String::valueOf);
+  static final Form<Boolean> FLAG =
+      new Form<>(
+          node -> require(node, node.isBoolean(), "true or false").booleanValue(), String::valueOf);
   static final Form<Long> TIME = time(0);
   static final Form<Long> SIZE = size(0, 1L << 50);
 
-  static final Form<List<Target>> TARGETS = new Form<>(
-      node -> items(require(node, !node.isArray() || !node.isEmpty(), "a target")).stream().map(item -> Target.parse(text(item))).toList(),
-      targets -> targets.size() == 1 ? quote(targets.get(0)) : targets.stream().map(Form::quote).collect(Collectors.joining(", ", "[", "]")));
+  static final Form<List<Target>> TARGETS =
+      new Form<>(
+          node ->
+              items(require(node, !node.isArray() || !node.isEmpty(), "a target")).stream()
+                  .map(item -> Target.parse(text(item)))
+                  .toList(),
+          targets ->
+              targets.size() == 1
+                  ? quote(targets.get(0))
+                  : targets.stream().map(Form::quote).collect(Collectors.joining(", ", "[", "]")));
 
   static Form<Long> whole(long least, long most) {
-    return new Form<>(node -> {
-      boolean fits = node.isNumber() && node.canConvertToExactIntegral() && node.doubleValue() >= least && node.doubleValue() <= most;
-      return require(node, fits, "a whole number from " + least + " to " + most).longValue();
-    }, String::valueOf);
+    return new Form<>(
+        node -> {
+          boolean fits =
+              node.isNumber()
+                  && node.canConvertToExactIntegral()
+                  && node.doubleValue() >= least
+                  && node.doubleValue() <= most;
+          return require(node, fits, "a whole number from " + least + " to " + most).longValue();
+        },
+        String::valueOf);
   }
 
   static Form<Double> real(double least, double most) {
-    return new Form<>(node -> {
-      boolean fits = node.isNumber() && node.doubleValue() >= least && node.doubleValue() <= most;
-      return require(node, fits, "a number from " + plain(least) + " to " + plain(most)).doubleValue();
-    }, Form::plain);
+    return new Form<>(
+        node -> {
+          boolean fits =
+              node.isNumber() && node.doubleValue() >= least && node.doubleValue() <= most;
+          return require(node, fits, "a number from " + plain(least) + " to " + plain(most))
+              .doubleValue();
+        },
+        Form::plain);
   }
 
   static Form<Long> time(long least) {
@@ -58,27 +77,40 @@ record Form<T>(Function<JsonNode, T> reader, Function<T, String> writer) {
   /** A pair of sizes, the smaller first. One size stands for both. */
   static Form<List<Long>> range(long most) {
     Form<Long> end = size(0, most);
-    return new Form<>(node -> {
-      require(node, !node.isArray() || node.size() == 2, "two sizes, such as [40, 400]");
-      List<Long> ends = items(node).stream().map(end.reader).toList();
-      long low = ends.get(0);
-      long high = ends.get(ends.size() - 1);
-      require(node, low <= high, "the smaller size first");
-      return List.of(low, high);
-    }, List::toString);
+    return new Form<>(
+        node -> {
+          require(node, !node.isArray() || node.size() == 2, "two sizes, such as [40, 400]");
+          List<Long> ends = items(node).stream().map(end.reader).toList();
+          long low = ends.get(0);
+          long high = ends.get(ends.size() - 1);
+          require(node, low <= high, "the smaller size first");
+          return List.of(low, high);
+        },
+        List::toString);
   }
 
   static Form<Map<String, Double>> weights() {
     Form<Double> weight = real(0, 1e9);
-    return new Form<>(node -> {
-      Map<String, Double> weights = new LinkedHashMap<>();
-      require(node, node.isObject(), "weights, such as { append = 60, list = 40 }").properties()
-          .forEach(entry -> weights.put(entry.getKey(), weight.reader.apply(entry.getValue())));
-      require(node, weights.values().stream().anyMatch(each -> each > 0), "at least one weight above 0");
-      return Collections.unmodifiableMap(weights);
-    }, weights -> weights.entrySet().stream()
-        .map(entry -> (entry.getKey().matches("\\w+") ? entry.getKey() : quote(entry.getKey())) + " = " + plain(entry.getValue()))
-        .collect(Collectors.joining(", ", "{ ", " }")));
+    return new Form<>(
+        node -> {
+          Map<String, Double> weights = new LinkedHashMap<>();
+          require(node, node.isObject(), "weights, such as { append = 60, list = 40 }")
+              .properties()
+              .forEach(entry -> weights.put(entry.getKey(), weight.reader.apply(entry.getValue())));
+          require(
+              node,
+              weights.values().stream().anyMatch(each -> each > 0),
+              "at least one weight above 0");
+          return Collections.unmodifiableMap(weights);
+        },
+        weights ->
+            weights.entrySet().stream()
+                .map(
+                    entry ->
+                        (entry.getKey().matches("\\w+") ? entry.getKey() : quote(entry.getKey()))
+                            + " = "
+                            + plain(entry.getValue()))
+                .collect(Collectors.joining(", ", "{ ", " }")));
   }
 
   static String plain(double number) {
@@ -86,11 +118,16 @@ record Form<T>(Function<JsonNode, T> reader, Function<T, String> writer) {
   }
 
   private static Form<Long> quantity(Quantity kind, long least, long most, String bareUnit) {
-    return new Form<>(node -> {
-      long value = kind.parse(node.isNumber() ? node.asText() + bareUnit : text(node));
-      require(node, value >= least && value <= most, "from " + kind.format(least) + " to " + kind.format(most));
-      return value;
-    }, value -> quote(kind.format(value)));
+    return new Form<>(
+        node -> {
+          long value = kind.parse(node.isNumber() ? node.asText() + bareUnit : text(node));
+          require(
+              node,
+              value >= least && value <= most,
+              "from " + kind.format(least) + " to " + kind.format(most));
+          return value;
+        },
+        value -> quote(kind.format(value)));
   }
 
   private static String text(JsonNode node) {

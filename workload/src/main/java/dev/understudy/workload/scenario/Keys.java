@@ -1,23 +1,24 @@
 package dev.understudy.workload.scenario;
 
+import static dev.understudy.workload.scenario.Form.FLAG;
+import static dev.understudy.workload.scenario.Form.LONGEST_NANOS;
+import static dev.understudy.workload.scenario.Form.SIZE;
+import static dev.understudy.workload.scenario.Form.TARGETS;
+import static dev.understudy.workload.scenario.Form.TIME;
+import static dev.understudy.workload.scenario.Form.choice;
+import static dev.understudy.workload.scenario.Form.range;
+import static dev.understudy.workload.scenario.Form.real;
+import static dev.understudy.workload.scenario.Form.size;
+import static dev.understudy.workload.scenario.Form.time;
+import static dev.understudy.workload.scenario.Form.weights;
+import static dev.understudy.workload.scenario.Form.whole;
+
 import dev.understudy.protocol.NodeIds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import static dev.understudy.workload.scenario.Form.FLAG;
-import static dev.understudy.workload.scenario.Form.TIME;
-import static dev.understudy.workload.scenario.Form.SIZE;
-import static dev.understudy.workload.scenario.Form.TARGETS;
-import static dev.understudy.workload.scenario.Form.LONGEST_NANOS;
-import static dev.understudy.workload.scenario.Form.whole;
-import static dev.understudy.workload.scenario.Form.real;
-import static dev.understudy.workload.scenario.Form.time;
-import static dev.understudy.workload.scenario.Form.size;
-import static dev.understudy.workload.scenario.Form.choice;
-import static dev.understudy.workload.scenario.Form.range;
-import static dev.understudy.workload.scenario.Form.weights;
 
 /** Every key of a scenario file, with its limits and default. */
 final class Keys {
@@ -36,7 +37,20 @@ final class Keys {
   static final Key<Long> DISK_SYNC = new Key<>("disk_sync", TIME, MILLISECOND);
   static final Key<Long> DISK_RATE = new Key<>("disk_mb_s", whole(1, 1_000_000), 400L);
   static final Key<Long> BALLAST = new Key<>("ballast", size(0, 1_000_000_000_000L), 0L);
-  static final List<Key<?>> FLEET = List.of(NODES, RACKS, MANAGERS, PARTITIONS, REPLICAS, LOOPS, NETWORK, UPLINK, LATENCY, DISK_SYNC, DISK_RATE, BALLAST);
+  static final List<Key<?>> FLEET =
+      List.of(
+          NODES,
+          RACKS,
+          MANAGERS,
+          PARTITIONS,
+          REPLICAS,
+          LOOPS,
+          NETWORK,
+          UPLINK,
+          LATENCY,
+          DISK_SYNC,
+          DISK_RATE,
+          BALLAST);
 
   static final Key<Long> USERS = new Key<>("users", whole(1, 1_000_000_000), 10_000L);
   static final Key<Double> ZIPF = new Key<>("zipf", real(0, 10), 0.8);
@@ -45,19 +59,24 @@ final class Keys {
   static final Key<Long> IN_FLIGHT = new Key<>("in_flight", whole(1, 10_000_000), 0L);
   static final Key<Long> WARMUP = new Key<>("warmup", TIME, SECOND);
   static final Key<Long> DURATION = new Key<>("duration", time(MILLISECOND), 10 * SECOND);
-  static final Key<List<Long>> BODY_BYTES = new Key<>("body_bytes", range(4_000_000), List.of(20L, 300L));
+  static final Key<List<Long>> BODY_BYTES =
+      new Key<>("body_bytes", range(4_000_000), List.of(20L, 300L));
   static final Key<Map<String, Double>> MIX = new Key<>("mix", weights(), Map.of());
   static final Key<Long> KEEP = new Key<>("keep", whole(1, 1_000_000_000), 1000L);
   static final Key<Long> PRELOAD = new Key<>("preload", whole(0, 100_000_000), 0L);
-  static final List<Key<?>> WORKLOAD = List.of(USERS, ZIPF, CLIENTS, RATE, IN_FLIGHT, WARMUP, DURATION, BODY_BYTES, MIX, KEEP, PRELOAD);
+  static final List<Key<?>> WORKLOAD =
+      List.of(
+          USERS, ZIPF, CLIENTS, RATE, IN_FLIGHT, WARMUP, DURATION, BODY_BYTES, MIX, KEEP, PRELOAD);
 
   static final Key<Long> AT = new Key<>("at", TIME, 0L);
   static final Key<Long> BURST_FOR = new Key<>("for", time(1), SECOND);
   static final Key<Long> BURST_USERS = new Key<>("users", USERS.form(), 1000L);
   static final List<Key<?>> BURST = List.of(AT, BURST_FOR, RATE, BURST_USERS);
 
-  static final Key<Fault.Kind> DO = new Key<>("do", choice("fault", Fault.Kind.values()), Fault.Kind.KILL);
-  static final Key<List<Target>> TARGET = new Key<>("target", TARGETS, List.of(Target.parse("any:1")));
+  static final Key<Fault.Kind> DO =
+      new Key<>("do", choice("fault", Fault.Kind.values()), Fault.Kind.KILL);
+  static final Key<List<Target>> TARGET =
+      new Key<>("target", TARGETS, List.of(Target.parse("any:1")));
   static final Key<Long> FOR = new Key<>("for", TIME, Fault.NEVER);
   static final Key<List<Target>> FROM = new Key<>("from", TARGETS, List.of(Target.parse("all")));
   static final Key<Boolean> ONE_WAY = new Key<>("one_way", FLAG, false);
@@ -67,41 +86,46 @@ final class Keys {
   static final Key<Long> SYNC = new Key<>("sync", TIME, 200 * MILLISECOND);
   static final Key<Long> PPM = new Key<>("ppm", whole(-900_000, 900_000), 500L);
   static final Key<Long> BY = new Key<>("by", time(-LONGEST_NANOS), -3600 * SECOND);
-  static final List<Key<?>> FAULT = List.of(AT, DO, TARGET, FOR, FROM, ONE_WAY, TO, LOSS, DELAY, SYNC, PPM, BY);
+  static final List<Key<?>> FAULT =
+      List.of(AT, DO, TARGET, FOR, FROM, ONE_WAY, TO, LOSS, DELAY, SYNC, PPM, BY);
 
   /** The keys of {@code [settings]}. Their defaults stay with the code that they configure. */
-  static final Map<String, Form<?>> SETTINGS = Collections.unmodifiableMap(new TreeMap<>(Map.ofEntries(
-      Map.entry("heartbeat", time(MILLISECOND)),
-      Map.entry("lease", TIME),
-      Map.entry("grace", TIME),
-      Map.entry("suspicion", time(MILLISECOND)),
-      Map.entry("disk_stall", time(MILLISECOND)),
-      Map.entry("store", choice("store", new String[] {"memory", "disk"})),
-      Map.entry("min_copies", whole(1, 2)),
-      Map.entry("copysets", whole(0, 1000)),
-      Map.entry("id_window", time(MILLISECOND)),
-      Map.entry("segment_bytes", size(1, 1L << 30)),
-      Map.entry("log_bytes", SIZE),
-      Map.entry("checkpoint_bytes", SIZE),
-      Map.entry("copy_delay", TIME),
-      Map.entry("pacing", FLAG),
-      Map.entry("rare_branches", real(0, 1)),
-      Map.entry("message_cpu", TIME))));
+  static final Map<String, Form<?>> SETTINGS =
+      Collections.unmodifiableMap(
+          new TreeMap<>(
+              Map.ofEntries(
+                  Map.entry("heartbeat", time(MILLISECOND)),
+                  Map.entry("lease", TIME),
+                  Map.entry("grace", TIME),
+                  Map.entry("suspicion", time(MILLISECOND)),
+                  Map.entry("disk_stall", time(MILLISECOND)),
+                  Map.entry("store", choice("store", new String[] {"memory", "disk"})),
+                  Map.entry("min_copies", whole(1, 2)),
+                  Map.entry("copysets", whole(0, 1000)),
+                  Map.entry("id_window", time(MILLISECOND)),
+                  Map.entry("segment_bytes", size(1, 1L << 30)),
+                  Map.entry("log_bytes", SIZE),
+                  Map.entry("checkpoint_bytes", SIZE),
+                  Map.entry("copy_delay", TIME),
+                  Map.entry("pacing", FLAG),
+                  Map.entry("rare_branches", real(0, 1)),
+                  Map.entry("message_cpu", TIME))));
 
   private Keys() {}
 
   /** The keys that make sense for one kind of fault. */
   static List<Key<?>> of(Fault.Kind kind) {
     List<Key<?>> keys = new ArrayList<>(List.of(AT, DO, TARGET, FOR));
-    keys.addAll(switch (kind) {
-      case CUT -> List.of(FROM, ONE_WAY);
-      case ROLLBACK -> List.of(TO);
-      case BAD_NETWORK -> List.of(LOSS, DELAY);
-      case SLOW_DISK -> List.of(SYNC);
-      case CLOCK_DRIFT -> List.of(PPM);
-      case CLOCK_JUMP -> List.of(BY);
-      default -> List.<Key<?>>of();
-    });
+    keys.addAll(
+        switch (kind) {
+          case CUT -> List.of(FROM, ONE_WAY);
+          case ROLLBACK -> List.of(TO);
+          case BAD_NETWORK -> List.of(LOSS, DELAY);
+          case SLOW_DISK -> List.of(SYNC);
+          case CLOCK_DRIFT -> List.of(PPM);
+          case CLOCK_JUMP -> List.of(BY);
+          default -> List.<Key<?>>of();
+        });
     return keys;
   }
 }

@@ -7,7 +7,8 @@ import java.util.regex.Pattern;
 
 /** Finds the line of a key in valid TOML, which the parser's tree does not remember. */
 final class Lines {
-  private static final Pattern HEADER = Pattern.compile("\\s*(\\[\\[?)([^\\[\\],]+)\\]\\]?\\s*(#.*)?");
+  private static final Pattern HEADER =
+      Pattern.compile("\\s*(\\[\\[?)([^\\[\\],]+)\\]\\]?\\s*(#.*)?");
   private static final Pattern ASSIGNMENT = Pattern.compile("\\s*([^=#]+)=.*");
 
   private final Map<String, Integer> lines = new HashMap<>();
@@ -22,7 +23,10 @@ final class Lines {
       Matcher assignment = ASSIGNMENT.matcher(line);
       if (header.matches()) {
         String name = bare(header.group(2));
-        table = header.group(1).length() == 1 ? name : name + "." + (counts.merge(name, 1, Integer::sum) - 1);
+        table =
+            header.group(1).length() == 1
+                ? name
+                : name + "." + (counts.merge(name, 1, Integer::sum) - 1);
         note(table, number);
         table += ".";
       } else if (assignment.matches()) {

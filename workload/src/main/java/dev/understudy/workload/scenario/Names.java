@@ -14,9 +14,12 @@ public final class Names {
 
   /** The error for a name that is not among the valid ones. */
   public static ScenarioException unknown(String what, String name, Collection<String> valid) {
-    String typed = name.substring(0, Math.min(name.length(), LONGEST_SHOWN)).toLowerCase(java.util.Locale.ROOT);
+    String typed =
+        name.substring(0, Math.min(name.length(), LONGEST_SHOWN))
+            .toLowerCase(java.util.Locale.ROOT);
     String nearest = Collections.min(valid, Comparator.comparingInt(each -> distance(typed, each)));
-    return new ScenarioException("unknown %s %s; did you mean '%s'?".formatted(what, quote(name), nearest));
+    return new ScenarioException(
+        "unknown %s %s; did you mean '%s'?".formatted(what, quote(name), nearest));
   }
 
   /** The constant whose {@code toString} is the name. */
@@ -30,7 +33,9 @@ public final class Names {
 
   static String quote(Object value) {
     String text = value.toString().replaceAll("\\p{Cntrl}", "?");
-    return "'" + (text.length() > LONGEST_SHOWN ? text.substring(0, LONGEST_SHOWN) + "..." : text) + "'";
+    return "'"
+        + (text.length() > LONGEST_SHOWN ? text.substring(0, LONGEST_SHOWN) + "..." : text)
+        + "'";
   }
 
   /** Edit distance, in which missing letters are cheap, since people shorten names. */

@@ -9,18 +9,38 @@ import java.util.regex.Pattern;
 /** Numbers with units, as people write them: {@code 3s}, {@code 3 s}, {@code 1.5GB}. */
 public final class Quantity {
   /** In nanoseconds. */
-  public static final Quantity TIME = new Quantity("a time such as \"3s\" or \"250us\"", List.of(
-      new Unit("h", 3_600_000_000_000L), new Unit("m", 60_000_000_000L), new Unit("s", 1_000_000_000L),
-      new Unit("ms", 1_000_000), new Unit("us", 1000), new Unit("ns", 1),
-      new Unit("d", 86_400_000_000_000L), new Unit("min", 60_000_000_000L), new Unit("sec", 1_000_000_000L),
-      new Unit("\u00b5s", 1000), new Unit("\u03bcs", 1000)));
+  public static final Quantity TIME =
+      new Quantity(
+          "a time such as \"3s\" or \"250us\"",
+          List.of(
+              new Unit("h", 3_600_000_000_000L),
+              new Unit("m", 60_000_000_000L),
+              new Unit("s", 1_000_000_000L),
+              new Unit("ms", 1_000_000),
+              new Unit("us", 1000),
+              new Unit("ns", 1),
+              new Unit("d", 86_400_000_000_000L),
+              new Unit("min", 60_000_000_000L),
+              new Unit("sec", 1_000_000_000L),
+              new Unit("\u00b5s", 1000),
+              new Unit("\u03bcs", 1000)));
 
   /** In bytes. */
-  public static final Quantity SIZE = new Quantity("a size such as \"60MB\" or \"64KiB\"", List.of(
-      new Unit("TB", 1_000_000_000_000L), new Unit("GiB", 1L << 30), new Unit("GB", 1_000_000_000),
-      new Unit("MiB", 1L << 20), new Unit("MB", 1_000_000), new Unit("KiB", 1024), new Unit("KB", 1000), new Unit("B", 1)));
+  public static final Quantity SIZE =
+      new Quantity(
+          "a size such as \"60MB\" or \"64KiB\"",
+          List.of(
+              new Unit("TB", 1_000_000_000_000L),
+              new Unit("GiB", 1L << 30),
+              new Unit("GB", 1_000_000_000),
+              new Unit("MiB", 1L << 20),
+              new Unit("MB", 1_000_000),
+              new Unit("KiB", 1024),
+              new Unit("KB", 1000),
+              new Unit("B", 1)));
 
-  private static final Pattern FORM = Pattern.compile("\\h*([+-]?[0-9][0-9_]{0,30}(?:\\.[0-9]{1,12})?)\\h*(\\p{L}*)\\h*");
+  private static final Pattern FORM =
+      Pattern.compile("\\h*([+-]?[0-9][0-9_]{0,30}(?:\\.[0-9]{1,12})?)\\h*(\\p{L}*)\\h*");
 
   private record Unit(String name, long worth) {}
 
@@ -42,7 +62,8 @@ public final class Quantity {
       }
       for (Unit unit : units) {
         if (unit.name.toLowerCase(Locale.ROOT).equals(parts.group(2).toLowerCase(Locale.ROOT))) {
-          java.math.BigInteger value = number.multiply(BigDecimal.valueOf(unit.worth)).toBigInteger();
+          java.math.BigInteger value =
+              number.multiply(BigDecimal.valueOf(unit.worth)).toBigInteger();
           if (value.bitLength() >= Long.SIZE) {
             throw new ScenarioException(Names.quote(text) + " is too large");
           }
@@ -50,7 +71,8 @@ public final class Quantity {
         }
       }
     }
-    throw new ScenarioException("expected " + example + ", with its unit, but found " + Names.quote(text));
+    throw new ScenarioException(
+        "expected " + example + ", with its unit, but found " + Names.quote(text));
   }
 
   /** The value in the largest unit that holds it exactly. */

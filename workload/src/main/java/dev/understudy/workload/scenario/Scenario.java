@@ -1,15 +1,15 @@
 package dev.understudy.workload.scenario;
 
-import java.util.Collection;
-import java.io.InputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.charset.StandardCharsets;
-import java.nio.charset.CharacterCodingException;
-import java.time.Duration;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,27 +30,30 @@ public record Scenario(
 
   /** Reads a file, or throws {@link ScenarioException} with the line and the cause. */
   public static Scenario read(Path file) {
-  return read(file, List.of());
-}
-
-/** As {@link #read(Path)}, and refuses a mix that names other operations than these. */
-public static Scenario read(Path file, Collection<String> operations) {
-  try (InputStream in = Files.newInputStream(file)) {
-    ByteBuffer bytes = ByteBuffer.wrap(in.readNBytes(ScenarioReader.MAX_BYTES + 1));
-    if (bytes.remaining() > ScenarioReader.MAX_BYTES) {
-      throw new ScenarioException("a scenario may be at most " + Quantity.SIZE.format(ScenarioReader.MAX_BYTES));
-    }
-    return ScenarioReader.parse(StandardCharsets.UTF_8.newDecoder().decode(bytes).toString(), operations);
-  } catch (CharacterCodingException bad) {
-    throw new ScenarioException(file + ": TOML must be in UTF-8, and this file is not; save it again as UTF-8");
-  } catch (NoSuchFileException absent) {
-    throw new ScenarioException(file + ": there is no such file");
-  } catch (IOException failure) {
-    throw new ScenarioException(file + ": cannot be read: " + failure);
-  } catch (ScenarioException bad) {
-    throw new ScenarioException(file + ": " + bad.getMessage());
+    return read(file, List.of());
   }
-}
+
+  /** As {@link #read(Path)}, and refuses a mix that names other operations than these. */
+  public static Scenario read(Path file, Collection<String> operations) {
+    try (InputStream in = Files.newInputStream(file)) {
+      ByteBuffer bytes = ByteBuffer.wrap(in.readNBytes(ScenarioReader.MAX_BYTES + 1));
+      if (bytes.remaining() > ScenarioReader.MAX_BYTES) {
+        throw new ScenarioException(
+            "a scenario may be at most " + Quantity.SIZE.format(ScenarioReader.MAX_BYTES));
+      }
+      return ScenarioReader.parse(
+          StandardCharsets.UTF_8.newDecoder().decode(bytes).toString(), operations);
+    } catch (CharacterCodingException bad) {
+      throw new ScenarioException(
+          file + ": TOML must be in UTF-8, and this file is not; save it again as UTF-8");
+    } catch (NoSuchFileException absent) {
+      throw new ScenarioException(file + ": there is no such file");
+    } catch (IOException failure) {
+      throw new ScenarioException(file + ": cannot be read: " + failure);
+    } catch (ScenarioException bad) {
+      throw new ScenarioException(file + ": " + bad.getMessage());
+    }
+  }
 
   /** Reads TOML. The empty text gives the defaults. */
   public static Scenario parse(String toml) {

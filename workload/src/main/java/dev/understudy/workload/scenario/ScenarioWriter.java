@@ -89,11 +89,16 @@ final class ScenarioWriter {
   }
 
   @SuppressWarnings("unchecked") // Each value was read by the form that now writes it.
-  private void named(String header, Map<String, ?> values, Function<String, @Nullable Form<?>> forms) {
+  private void named(
+      String header, Map<String, ?> values, Function<String, @Nullable Form<?>> forms) {
     if (!values.isEmpty()) {
       header(header);
     }
-    values.forEach((name, value) -> always(new Key<>(name, (Form<Object>) Objects.requireNonNull(forms.apply(name)), value), value));
+    values.forEach(
+        (name, value) ->
+            always(
+                new Key<>(name, (Form<Object>) Objects.requireNonNull(forms.apply(name)), value),
+                value));
   }
 
   private void header(String text) {

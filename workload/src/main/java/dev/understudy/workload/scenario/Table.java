@@ -22,14 +22,20 @@ final class Table {
 
   Table table(String name) {
     JsonNode child = node.path(name);
-    require(name, child.isObject() || child.isMissingNode(), "this must be a single table, headed [" + name + "]");
+    require(
+        name,
+        child.isObject() || child.isMissingNode(),
+        "this must be a single table, headed [" + name + "]");
     return new Table(child, path + name + ".", place);
   }
 
   List<Table> tables(String name, int most) {
     JsonNode child = node.path(name);
     boolean tables = child.isArray() && child.valueStream().allMatch(JsonNode::isObject);
-    require(name, tables || child.isMissingNode(), "each must be a table headed [[" + name + "]], with double brackets");
+    require(
+        name,
+        tables || child.isMissingNode(),
+        "each must be a table headed [[" + name + "]], with double brackets");
     require(name, child.size() <= most, "there are " + child.size() + ", and the limit is " + most);
     List<Table> all = new ArrayList<>();
     child.forEach(item -> all.add(new Table(item, path + name + "." + all.size() + ".", place)));
@@ -47,7 +53,8 @@ final class Table {
   Table allowNames(String what, Collection<String> valid) {
     for (String name : names()) {
       if (!valid.contains(name)) {
-        throw new ScenarioException(place.apply(path + name) + Names.unknown(what, name, valid).getMessage());
+        throw new ScenarioException(
+            place.apply(path + name) + Names.unknown(what, name, valid).getMessage());
       }
     }
     return this;

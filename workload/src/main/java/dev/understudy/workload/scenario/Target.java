@@ -8,7 +8,7 @@ package dev.understudy.workload.scenario;
 public record Target(Kind kind, String argument) {
   static final String LEADER = "leader";
 
-/** The word before the colon. */
+  /** The word before the colon. */
   public enum Kind {
     NODE,
     RACK,
@@ -32,19 +32,23 @@ public record Target(Kind kind, String argument) {
   /** Reads a target, or throws {@link ScenarioException}. */
   public static Target parse(String text) {
     int colon = text.indexOf(':');
-Kind kind = Names.choose("target", (colon < 0 ? text : text.substring(0, colon)).strip(), Kind.values());
-String argument = colon < 0 ? "" : text.substring(colon + 1).strip();
-boolean number = argument.matches("[0-9]{1,9}");
-String expected = switch (kind) {
-  case NODE, RACK, CLIENT, ANY -> number ? null : kind + ":2";
-  case MANAGER -> number || argument.equals(LEADER) ? null : "manager:0 or manager:leader";
-  case PRIMARY, BACKUP, BACKUPS -> argument.isEmpty() ? kind + ":u42" : null;
-  case NODES, MANAGERS, CLIENTS, ALL -> colon < 0 ? null : kind + ", with no colon";
-};
-if (expected != null) {
-  throw new ScenarioException("expected a target like " + expected + ", but found " + Names.quote(text));
-}
-return new Target(kind, argument);
+    Kind kind =
+        Names.choose(
+            "target", (colon < 0 ? text : text.substring(0, colon)).strip(), Kind.values());
+    String argument = colon < 0 ? "" : text.substring(colon + 1).strip();
+    boolean number = argument.matches("[0-9]{1,9}");
+    String expected =
+        switch (kind) {
+          case NODE, RACK, CLIENT, ANY -> number ? null : kind + ":2";
+          case MANAGER -> number || argument.equals(LEADER) ? null : "manager:0 or manager:leader";
+          case PRIMARY, BACKUP, BACKUPS -> argument.isEmpty() ? kind + ":u42" : null;
+          case NODES, MANAGERS, CLIENTS, ALL -> colon < 0 ? null : kind + ", with no colon";
+        };
+    if (expected != null) {
+      throw new ScenarioException(
+          "expected a target like " + expected + ", but found " + Names.quote(text));
+    }
+    return new Target(kind, argument);
   }
 
   @Override

@@ -50,7 +50,9 @@ public final class Targets {
           machines(
               Role.MANAGER,
               IntStream.of(
-                  argument.equals(Target.LEADER) ? view.managerLeader() : Integer.parseInt(argument)));
+                  argument.equals(Target.LEADER)
+                      ? view.managerLeader()
+                      : Integer.parseInt(argument)));
       case RACK ->
           machines(
               Role.NODE,

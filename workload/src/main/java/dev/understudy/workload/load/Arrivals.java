@@ -1,0 +1,45 @@
+package dev.understudy.workload.load;
+
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** The intended times of an open loop: a Poisson process, whatever the answers do. */
+final class Arrivals {
+  static final long NO_MORE = Long.MAX_VALUE;
+
+  final Supplier<String> operation;
+  final IntSupplier user;
+  private final RandomGenerator random;
+  private final double meanGapNanos;
+  private final long from;
+  private final long until;
+  private double elapsedNanos;
+  private long next;
+
+  Arrivals(
+      RandomGenerator random,
+      double perSecond,
+      long from,
+      long until,
+      Supplier<String> operation,
+      IntSupplier user) {
+    this.random = random;
+    this.meanGapNanos = 1e9 / perSecond;
+    this.from = from;
+    this.until = until;
+    this.operation = operation;
+    this.user = user;
+    advance();
+  }
+
+  /** When the next request is due. */
+  long next() {
+    return next;
+  }
+
+  void advance() {
+    elapsedNanos -= meanGapNanos * StrictMath.log(1 - random.nextDouble());
+    next = elapsedNanos < until - from ? from + (long) elapsedNanos : NO_MORE;
+  }
+}

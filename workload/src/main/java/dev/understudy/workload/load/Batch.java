@@ -1,0 +1,73 @@
+package dev.understudy.workload.load;
+
+import dev.understudy.client.Outcome;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A fixed amount of work, such as the preload, sent as fast as a few open requests allow. */
+final class Batch {
+  private static final int WINDOW = 32;
+  private static final int WIDEST_WINDOW = 1 << 14;
+  private static final long TICK_NANOS = 1_000_000_000;
+
+  private final Environment env;
+  private final Caller caller;
+  private final LongSupplier clock;
+  private final BooleanSupplier sendNext;
+  private final Runnable done;
+  private int window = WINDOW;
+  private long lastAnswer;
+  private boolean exhausted;
+  private @Nullable Timer timer;
+
+  /** The supplier sends the next request, or says that there is none. */
+  Batch(
+      Environment env, Caller caller, LongSupplier clock, BooleanSupplier sendNext, Runnable done) {
+    this.env = env;
+    this.caller = caller;
+    this.clock = clock;
+    this.sendNext = sendNext;
+    this.done = done;
+  }
+
+  void start() {
+    lastAnswer = clock.getAsLong();
+    caller.listen(
+        outcome -> {
+          lastAnswer = outcome == Outcome.OK ? clock.getAsLong() : lastAnswer;
+          fill();
+        });
+    timer = env.schedule(0, this::onTick);
+  }
+
+  private void onTick() {
+    long silence = clock.getAsLong() - lastAnswer;
+    if (silence >= LoadDriver.PATIENCE_NANOS) {
+      finish();
+      return;
+    }
+    // Requests to a partition that is unavailable must not keep the others from being sent.
+    window = silence < TICK_NANOS / 2 ? window : Math.min(WIDEST_WINDOW, 2 * window);
+    timer = env.schedule(TICK_NANOS, this::onTick);
+    fill();
+  }
+
+  private void fill() {
+    while (!exhausted && caller.open() < window && caller.openBytes() < LoadDriver.MAX_OPEN_BYTES) {
+      exhausted = !sendNext.getAsBoolean();
+    }
+    if (exhausted && caller.open() == 0) {
+      finish();
+    }
+  }
+
+  private void finish() {
+    Objects.requireNonNull(timer).cancel();
+    caller.giveUp(clock.getAsLong());
+    done.run();
+  }
+}

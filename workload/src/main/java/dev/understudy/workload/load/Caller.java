@@ -1,0 +1,258 @@
+package dev.understudy.workload.load;
+
+import dev.understudy.api.ServiceException;
+import dev.understudy.client.Callback;
+import dev.understudy.client.Client;
+import dev.understudy.client.Outcome;
+import dev.understudy.client.RequestId;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.Signature;
+import dev.understudy.workload.history.Bodies;
+import dev.understudy.workload.history.Request;
+import dev.understudy.workload.history.RequestLog;
+import dev.understudy.workload.report.Measurements;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one client's requests, and records and measures each of them exactly once. */
+final class Caller {
+  private static final Outcome[] OUTCOMES = Outcome.values();
+  private static final byte[] NOTHING = {};
+
+  final RequestLog log = new RequestLog(this::unpack);
+  final Measurements measurements = new Measurements();
+  final Draw draw;
+
+  /** Other threads read these two for progress. */
+  final AtomicLong ackedWrites = new AtomicLong();
+
+  final AtomicLong longestWriteNanos = new AtomicLong();
+
+  private final Load load;
+  private final int number;
+  private final Client client;
+  private final LongSupplier clock;
+  private final long origin;
+  private final Encoder packed = new Encoder(128);
+  private @Nullable RequestId firstId;
+  private @Nullable Open newest;
+  private Consumer<Outcome> listener = outcome -> {};
+  private long windowStart = Long.MAX_VALUE;
+  private long windowEnd = Long.MAX_VALUE;
+  private int open;
+  private long openBytes;
+
+  /** A request without an answer, in a list of all such. */
+  private final class Open implements Callback {
+    final Call call;
+    final int user;
+    final boolean fills;
+    final long intended;
+    final long start;
+    @Nullable RequestId id;
+    @Nullable Open older;
+    @Nullable Open newer;
+    boolean ended;
+
+    Open(Call call, int user, boolean fills, long intended, long start) {
+      this.call = call;
+      this.user = user;
+      this.fills = fills;
+      this.intended = intended;
+      this.start = start;
+    }
+
+    @Override
+    public void onDone(Outcome outcome, byte[] body) {
+      if (!ended) {
+        end(this, outcome, body, clock.getAsLong());
+        listener.accept(outcome);
+      }
+    }
+  }
+
+  Caller(Load load, int number, Client client, LongSupplier clock, Draw draw) {
+    this.load = load;
+    this.number = number;
+    this.client = client;
+    this.clock = clock;
+    this.draw = draw;
+    origin = clock.getAsLong();
+  }
+
+  /** Requests that are due in this window are measured. */
+  void measure(long start, long end) {
+    windowStart = start;
+    windowEnd = end;
+  }
+
+  /** Sets who hears of each request's end. */
+  void listen(Consumer<Outcome> next) {
+    listener = next;
+  }
+
+  int open() {
+    return open;
+  }
+
+  long openBytes() {
+    return openBytes;
+  }
+
+  void send(String operation, int user, long intended) {
+    send(
+        load.workload.call(operation, draw.of(user)),
+        user,
+        operation.equals(load.filler),
+        intended);
+  }
+
+  void send(Call call, int user, boolean fills, long intended) {
+    Open request = new Open(call, user, fills, intended, clock.getAsLong());
+    request.older = newest;
+    if (newest != null) {
+      newest.newer = request;
+    }
+    newest = request;
+    open++;
+    openBytes += call.command.length;
+    if (call.method.write()) {
+      load.written.add(user);
+      request.id = client.write(call.key, call.command, request);
+      firstId = firstId == null ? request.id : firstId;
+    } else {
+      client.read(call.key, call.command, request);
+    }
+  }
+
+  /** Counts a request that was due, but for which there never was room. */
+  void skip(String operation, int user, long intended, long now) {
+    count(
+        load.workload.call(operation, draw.of(user)).method.write(),
+        Outcome.UNKNOWN,
+        intended,
+        now);
+  }
+
+  /** Records the open requests as of unknown outcome, with their waits so far. */
+  void giveUp(long now) {
+    while (newest != null) {
+      end(newest, Outcome.UNKNOWN, NOTHING, Math.max(now, newest.start));
+    }
+  }
+
+  /** Ends what a client that died left open. Its waits end with its last request. */
+  void abandon() {
+    if (newest != null) {
+      giveUp(newest.start);
+    }
+  }
+
+  private void end(Open request, Outcome outcome, byte[] body, long now) {
+    request.ended = true;
+    if (request.older != null) {
+      request.older.newer = request.newer;
+    }
+    if (request.newer != null) {
+      request.newer.older = request.older;
+    } else {
+      newest = request.older;
+    }
+    request.older = null;
+    request.newer = null;
+    open--;
+    openBytes -= request.call.command.length;
+    count(request.call.method.write(), outcome, request.intended, now);
+    if (request.fills && outcome == Outcome.OK) {
+      draw.remember(request.user, request.call.method, body);
+    }
+    pack(request, outcome, body, now);
+  }
+
+  private void count(boolean write, Outcome outcome, long intended, long now) {
+    if (intended >= windowStart && intended < windowEnd) {
+      measurements.onWait(write, now - intended, outcome == Outcome.OK);
+      if (write && now - intended > longestWriteNanos.getPlain()) {
+        longestWriteNanos.setOpaque(now - intended);
+      }
+    }
+    switch (outcome) {
+      case OK -> {
+        ackedWrites.setOpaque(ackedWrites.getPlain() + (write ? 1 : 0));
+        if (now >= windowStart && now < windowEnd) {
+          measurements.onAnswerInWindow(write);
+        }
+      }
+      case REFUSED -> measurements.onRefused();
+      case UNKNOWN -> measurements.onUnanswered();
+    }
+  }
+
+  private void pack(Open request, Outcome outcome, byte[] body, long now) {
+    packed.clear();
+    packed.putByte(outcome.ordinal()).putVar(request.start - origin).putVar(now - request.start);
+    Bodies.pack(request.call.command, packed);
+    Bodies.pack(outcome == Outcome.OK ? body : NOTHING, packed);
+    RequestId id = request.id;
+    if (id != null) {
+      RequestId first = Objects.requireNonNull(firstId);
+      packed
+          .putVar(id.client() ^ first.client())
+          .putVar(id.sequence())
+          .putSigned(id.issuedMillis() - first.issuedMillis());
+    }
+    log.add(request.call.key, packed);
+  }
+
+  private Request unpack(String key, byte[] array, Decoder in) {
+    Outcome outcome = OUTCOMES[in.getByte()];
+    long start = origin + in.getVar();
+    long end = start + in.getVar();
+    byte[] command = Bodies.unpack(array, in);
+    byte[] body = Bodies.unpack(array, in);
+    Signature method = load.service.description().methodOf(command);
+    List<@Nullable Object> arguments = new ArrayList<>(method.plainArguments(command));
+    arguments.remove(method.keyPosition());
+    String id =
+        method.write() ? unpackId(in) : "read-" + number + "-" + start + "-" + in.position();
+    try {
+      return new Request(
+          number,
+          id,
+          method.name(),
+          key,
+          arguments,
+          start,
+          end,
+          outcome,
+          outcome == Outcome.OK ? method.plainResult(body) : null,
+          null);
+    } catch (ServiceException | MalformedException thrown) {
+      return new Request(
+          number,
+          id,
+          method.name(),
+          key,
+          arguments,
+          start,
+          end,
+          outcome,
+          null,
+          String.valueOf(thrown.getMessage()));
+    }
+  }
+
+  private String unpackId(Decoder in) {
+    RequestId first = Objects.requireNonNull(firstId);
+    return new RequestId(
+            in.getVar() ^ first.client(), in.getVar(), in.getSigned() + first.issuedMillis())
+        .toString();
+  }
+}

@@ -1,0 +1,93 @@
+package dev.understudy.workload.load;
+
+import dev.understudy.api.ServiceException;
+import dev.understudy.service.Signature;
+import dev.understudy.service.TypedMethod;
+import dev.understudy.workload.history.Bodies;
+import dev.understudy.workload.scenario.Traffic;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a workload makes one request from. It is valid only during the call that it is passed to.
+ */
+public final class Draw {
+  private static final int REMEMBERED_USERS = 1024;
+
+  private final Load load;
+  private final RandomGenerator random;
+  private int[] seenUsers = {};
+  private long[] seenResults = {};
+  private int user;
+
+  Draw(Load load, RandomGenerator random) {
+    this.load = load;
+    this.random = random;
+  }
+
+  /** The user's key: {@code u0} is the busiest. */
+  public String key() {
+    long generation = load.generation();
+    return generation == 0
+        ? "u" + load.part.global(user)
+        : "u" + load.part.global(user) + "." + generation;
+  }
+
+  /** The user's key, for a service whose keys are of the type long. */
+  public long keyNumber() {
+    return (load.generation() << 32) + load.part.global(user);
+  }
+
+  /** The only source of randomness that keeps a run replayable. */
+  public RandomGenerator random() {
+    return random;
+  }
+
+  /** The scenario's {@code [workload]} table. */
+  public Traffic traffic() {
+    return load.scenario.workload();
+  }
+
+  /** Text with a length within {@code body_bytes}. It takes little room in a history. */
+  public String body() {
+    int least = traffic().minBodyBytes();
+    return Bodies.draw(random, least + random.nextInt(traffic().maxBodyBytes() - least + 1));
+  }
+
+  /**
+   * The whole number that the workload's {@linkplain Workload#filler filler} last returned to this
+   * client for this user, or 0 if none is remembered.
+   */
+  public long lastFilled() {
+    if (seenUsers.length == 0) {
+      seenUsers = new int[REMEMBERED_USERS];
+      seenResults = new long[REMEMBERED_USERS];
+    }
+    return seenUsers[user % REMEMBERED_USERS] == user ? seenResults[user % REMEMBERED_USERS] : 0;
+  }
+
+  /** A call of one of the service's methods, with Java values for all its parameters. */
+  public Call call(String method, @Nullable Object... arguments) {
+    TypedMethod typed = load.method(method);
+    return new Call(typed.signature(), typed.key(arguments), typed.encode(arguments));
+  }
+
+  Draw of(int partUser) {
+    user = partUser;
+    return this;
+  }
+
+  /** Decodes nothing unless the workload has shown that it wants such results. */
+  void remember(int partUser, Signature method, byte[] result) {
+    if (seenUsers.length > 0) {
+      long filled;
+      try {
+        filled = method.plainResult(result) instanceof Long number ? number : 0;
+      } catch (ServiceException thrown) {
+        filled = 0;
+      }
+      seenUsers[partUser % REMEMBERED_USERS] = partUser;
+      seenResults[partUser % REMEMBERED_USERS] = filled;
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package dev.understudy.workload.load;
+
+import dev.understudy.client.Client;
+import dev.understudy.env.Environment;
+import dev.understudy.inbox.StoredInbox;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Services;
+import dev.understudy.service.TypedMethod;
+import dev.understudy.workload.check.Checker;
+import dev.understudy.workload.check.Verdict;
+import dev.understudy.workload.history.History;
+import dev.understudy.workload.history.HistoryFile;
+import dev.understudy.workload.report.Measurements;
+import dev.understudy.workload.report.Report;
+import dev.understudy.workload.scenario.Scenario;
+import dev.understudy.workload.scenario.ScenarioException;
+import dev.understudy.workload.scenario.Traffic;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A scenario's workload, or one part of it. Each client gets a {@link LoadDriver} on its own loop.
+ * Ask for the report and the history once those loops have stopped or finished their last phase.
+ */
+public final class Load {
+  final Scenario scenario;
+  final BoundService service;
+  final Workload workload;
+  final Part part;
+  final int users;
+  final double rate;
+  final String filler;
+  final Mix mix;
+  final Zipf zipf;
+  final WrittenUsers written;
+
+  private final long seed;
+  private final Map<String, TypedMethod> methods = new HashMap<>();
+
+  /** By client, then by life, so that the order does not depend on threads. */
+  private final Map<Long, LoadDriver> drivers = new ConcurrentSkipListMap<>();
+
+  private final AtomicLong generation = new AtomicLong();
+  private @Nullable Verdict verdict;
+
+  /**
+   * Throws {@link ScenarioException} if the scenario does not fit the workload or the part.
+   *
+   * @param service the one that the cluster hosts, with the same settings
+   */
+  public Load(Scenario scenario, BoundService service, Workload workload, Part part, long seed) {
+    Traffic traffic = scenario.workload();
+    if (traffic.users() < part.count()
+        || (traffic.inFlight() > 0 && traffic.inFlight() < part.count())) {
+      throw new ScenarioException(
+          "users and in_flight must be at least the " + part.count() + " parts");
+    }
+    this.scenario = scenario;
+    this.service = service;
+    this.workload = workload;
+    this.part = part;
+    this.seed = seed;
+    users = part.share(traffic.users());
+    filler = workload.filler();
+    mix = new Mix(traffic.mix(), workload);
+    zipf = new Zipf(traffic.users(), traffic.zipf(), part);
+    rate =
+        traffic.rate()
+            * zipf.total()
+            / new Zipf(traffic.users(), traffic.zipf(), Part.WHOLE).total();
+    written = new WrittenUsers(users);
+    service.contract().methods().forEach(method -> methods.put(method.signature().name(), method));
+  }
+
+  /** The inbox, with the scenario's {@code keep}. */
+  public static BoundService inbox(Scenario scenario) {
+    return Services.bind(
+        StoredInbox.class, Map.of("keep", String.valueOf(scenario.workload().keep())));
+  }
+
+  /** How many clients this part has. */
+  public int clients() {
+    return Math.max(1, part.share(scenario.workload().clients()));
+  }
+
+  /**
+   * The driver of one client. Ask again for a client that has been restarted.
+   *
+   * @param client one that is ready by the first phase, and retries until it is answered
+   * @param clock nanoseconds on a clock that all clients share
+   */
+  public LoadDriver driver(int index, Environment env, Client client, LongSupplier clock) {
+    long life = (long) Objects.checkIndex(index, clients()) << 32;
+    while (drivers.containsKey(life)) {
+      life++;
+    }
+    long stream =
+        new SplittableRandom(seed).nextLong()
+            ^ new SplittableRandom(life + ((long) part.number() << 12)).nextLong();
+    LoadDriver driver =
+        new LoadDriver(this, index, env, client, clock, new SplittableRandom(stream));
+    drivers.put(life, driver);
+    return driver;
+  }
+
+  /** Every request. Those that are still open become unknown. */
+  public History history() {
+    drivers.values().forEach(driver -> driver.caller.abandon());
+    Map<String, String> settings = new TreeMap<>();
+    service.description().settings().stream()
+        .filter(choice -> !choice.isDefault())
+        .forEach(choice -> settings.put(choice.name(), choice.value()));
+    return new History(
+        drivers.values().stream().map(driver -> driver.caller.log).toList(), settings);
+  }
+
+  public void writeHistory(Path file) throws IOException {
+    HistoryFile.write(history(), file);
+  }
+
+  /** Checks every answer, on all cores if there are many. A second call checks nothing again. */
+  public Verdict verdict() {
+    if (verdict == null) {
+      verdict = new Checker(service, workload).check(history());
+    }
+    return verdict;
+  }
+
+  /** What the clients measured, with the verdict. An unanswered request is no violation here. */
+  public Report report() {
+    Verdict checked = verdict();
+    Measurements all = new Measurements();
+    drivers.values().forEach(driver -> all.add(driver.caller.measurements));
+    return Report.of(all, scenario.workload().durationNanos(), scenario.expect(), part.count() > 1)
+        .with("requests_checked", checked.requests())
+        .with("undecided_keys", checked.undecidedKeys())
+        .withViolations(checked.violations());
+  }
+
+  TypedMethod method(String name) {
+    TypedMethod method = methods.get(name);
+    return method != null ? method : service.contract().method(name);
+  }
+
+  /** What sets this load's keys apart from earlier ones, or 0. */
+  long generation() {
+    return generation.get();
+  }
+
+  void setGeneration(long number) {
+    generation.set(number);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.understudy.workload.load;
+
+import dev.understudy.client.Client;
+import dev.understudy.env.Environment;
+import dev.understudy.workload.scenario.Burst;
+import dev.understudy.workload.scenario.Traffic;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * One client's share of a load. Call each phase on the client's loop, in order, and only once every
+ * client has finished the one before. No phase waits for ever.
+ */
+public final class LoadDriver {
+  /** How long open requests are waited for at the end of a phase. */
+  public static final long PATIENCE_NANOS = 30_000_000_000L;
+
+  static final long MAX_OPEN_BYTES = 128 << 20;
+
+  final Caller caller;
+  private final Load load;
+  private final Traffic traffic;
+  private final int index;
+  private final Environment env;
+  private final Client client;
+  private final LongSupplier clock;
+  private final RandomGenerator random;
+
+  LoadDriver(
+      Load load,
+      int index,
+      Environment env,
+      Client client,
+      LongSupplier clock,
+      RandomGenerator random) {
+    this.load = load;
+    this.traffic = load.scenario.workload();
+    this.index = index;
+    this.env = env;
+    this.client = client;
+    this.clock = clock;
+    this.random = random;
+    caller = new Caller(load, load.part.global(index), client, clock, new Draw(load, random));
+  }
+
+  /**
+   * For a cluster that may hold data already: one client does this before all else. Unless the
+   * users are known to be empty, the load takes fresh ones, {@code u0.N} for {@code u0}.
+   */
+  public void claimUsers(Runnable done) {
+    new UserClaim(env, client, load, caller.draw, done).start();
+  }
+
+  public void preload(Runnable done) {
+    long users = (load.users - index + load.clients() - 1L) / load.clients();
+    Iterator<Long> turns =
+        java.util.stream.LongStream.range(0, users * traffic.preload()).iterator();
+    new Batch(
+            env,
+            caller,
+            clock,
+            () -> {
+              if (!turns.hasNext()) {
+                return false;
+              }
+              caller.send(
+                  load.filler,
+                  (int) (turns.next() % users * load.clients() + index),
+                  Long.MIN_VALUE);
+              return true;
+            },
+            done)
+        .start();
+  }
+
+  /** Runs the warm-up from that time on the common clock, then the duration, then the drain. */
+  public void run(long warmupStartNanos, Runnable done) {
+    long zero = warmupStartNanos + traffic.warmupNanos();
+    long end = zero + traffic.durationNanos();
+    // A client that starts again after a fault does not make up for the time that it was down.
+    long from = Math.max(warmupStartNanos, clock.getAsLong());
+    caller.measure(zero, end);
+    List<Arrivals> streams = new ArrayList<>();
+    streams.add(
+        new Arrivals(
+            random,
+            load.rate / load.clients(),
+            from,
+            end,
+            () -> load.mix.draw(random),
+            () -> load.zipf.draw(random)));
+    for (Burst burst : load.scenario.bursts()) {
+      int users = load.part.share(burst.users());
+      long start = zero + burst.atNanos();
+      streams.add(
+          new Arrivals(
+              random,
+              burst.rate() * users / burst.users() / load.clients(),
+              Math.max(from, start),
+              Math.min(end, start + burst.forNanos()),
+              () -> load.filler,
+              () -> random.nextInt(users)));
+    }
+    TimedRun run = new TimedRun(env, caller, clock, streams, end, done);
+    run.keepOpen(
+        new Part(index + 1, load.clients()).share(load.part.share(traffic.inFlight())),
+        now -> caller.send(load.mix.draw(random), load.zipf.draw(random), now));
+    run.start(from);
+  }
+
+  /** Reads back this client's share of all the users that were written. */
+  public void readBack(Runnable done) {
+    Iterator<Integer> users = load.written.share(index, load.clients());
+    new Batch(
+            env,
+            caller,
+            clock,
+            () -> {
+              if (!users.hasNext()) {
+                return false;
+              }
+              int user = users.next();
+              load.workload
+                  .readBack(caller.draw.of(user))
+                  .forEach(call -> caller.send(call, user, false, Long.MIN_VALUE));
+              return true;
+            },
+            done)
+        .start();
+  }
+
+  /** In all phases so far. Any thread may ask. */
+  public long ackedWrites() {
+    return caller.ackedWrites.getOpaque();
+  }
+
+  /** Among the measured writes that have ended. Any thread may ask. */
+  public long longestWriteNanos() {
+    return caller.longestWriteNanos.getOpaque();
+  }
+}
