@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EmulatedProcess implements Environment {
   private static final long TASK_NANOS = 500;
+  private static final int MAX_END_OF_TURN_TASKS = 10_000_000;
   private static final long OFFLOAD_NANOS = 50_000;
 
   /** Keeps far-off timers from overflowing the clock. */
@@ -101,6 +102,11 @@ final class EmulatedProcess implements Environment {
   private void turn() {
     long now = machine.shard.now;
     machine.record(now);
+    World.Breakpoint stop = machine.world.breakpoint;
+    if (stop != null && now >= stop.nanos() && machine.name().equals(stop.machine())) {
+      machine.world.breakpoint = null;
+      stop.task().run();
+    }
     inTurn = true;
     spentNanos = 0;
     try {
@@ -108,7 +114,12 @@ final class EmulatedProcess implements Environment {
         spentNanos += TASK_NANOS;
         ready.remove().run();
       }
-      while (!endOfTurn.isEmpty()) {
+      for (int done = 0; !endOfTurn.isEmpty(); done++) {
+        if (done == MAX_END_OF_TURN_TASKS) {
+          throw new IllegalStateException(
+              "a turn does not end: "
+                  + endOfTurn.element().getClass().getName().split("[$]", -1)[0]);
+        }
         endOfTurn.remove().run();
       }
     } catch (Halted halted) {

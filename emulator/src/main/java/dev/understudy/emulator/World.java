@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Machines, a network between them, and virtual time.
@@ -27,6 +28,7 @@ public final class World implements AutoCloseable {
   final Hardware hardware;
   final Fabric fabric;
   Monitor monitor = new Monitor() {};
+  @Nullable Breakpoint breakpoint;
   boolean tracing;
   boolean takesRareBranches;
 
@@ -39,6 +41,8 @@ public final class World implements AutoCloseable {
       new PriorityQueue<>(Comparator.comparingLong(Action::time).thenComparingLong(Action::order));
   private long actionCount;
   private long now;
+
+  record Breakpoint(String machine, long nanos, Runnable task) {}
 
   private record Action(long time, long order, Runnable task) {}
 
@@ -109,6 +113,11 @@ public final class World implements AutoCloseable {
       machine.rejoin();
       machine.degradeNetwork(0, Duration.ZERO);
     }
+  }
+
+  /** Runs a task inside the named machine's first turn from that time on, before anything else. */
+  public void breakAt(String machine, long nanos, Runnable task) {
+    breakpoint = new Breakpoint(machine, nanos, task);
   }
 
   /** Runs a task between windows, after the delay. */

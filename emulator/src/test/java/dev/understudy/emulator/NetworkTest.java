@@ -76,7 +76,7 @@ class NetworkTest {
     a.machine.degradeNetwork(0.3, ofMillis(2));
     List<String> sent = IntStream.range(0, 200).mapToObj(i -> "m" + i).toList();
     sent.forEach(text -> say(connection, text));
-    world.await(() -> b.heard.size() == sent.size(), ofSeconds(120));
+    world.await(() -> b.heard.size() == sent.size(), ofSeconds(100));
     assertEquals(sent, b.heard);
     assertTrue(world.nanos() > 200_000_000);
   }

@@ -1,0 +1,109 @@
+package dev.understudy.cli;
+
+import dev.understudy.cli.options.OutputOptions;
+import dev.understudy.cli.options.ServiceOptions;
+import dev.understudy.cli.options.TuningOptions;
+import dev.understudy.simulation.Simulation;
+import dev.understudy.simulation.Subject;
+import dev.understudy.simulation.explore.Explorer;
+import dev.understudy.workload.scenario.Scenario;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs scenarios in the emulator. */
+@Command(
+    name = "sim",
+    description = "Run a scenario in the emulator, or explore scenarios drawn from seeds.",
+    sortOptions = false)
+final class SimCommand implements Callable<Integer> {
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "SCENARIO",
+      description = "A scenario file. Exploration adds faults to it.")
+  private @Nullable Path file;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "S",
+      description = "Default: 1. Without a file, it also draws the scenario, as exploration does.")
+  private @Nullable Long seed;
+
+  @Option(
+      names = "--history",
+      paramLabel = "FILE",
+      description = "Write every request and its answer.")
+  private @Nullable Path history;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description =
+          "Default: all cores for exploration and large fleets. Results do not depend on it.")
+  private @Nullable Integer threads;
+
+  @Option(
+      names = "--workload",
+      paramLabel = "CLASS",
+      description = "Your own requests and invariants for the service.")
+  private @Nullable String workload;
+
+  @Mixin private SimTracing tracing = new SimTracing();
+  @Mixin private SimExploration exploration = new SimExploration();
+  @Mixin private ServiceOptions service = new ServiceOptions();
+  @Mixin private TuningOptions tuning = new TuningOptions();
+  @Mixin private OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    Subject subject =
+        Subject.of(
+            service.implementation(),
+            service.settings(),
+            workload == null ? null : service.load(workload));
+    Scenario scenario = file == null ? null : Scenario.read(file);
+    if (threads != null && (threads < 1 || threads > 1024)) {
+      throw new IllegalArgumentException("--threads must be from 1 to 1024");
+    }
+    Explorer explorer = new Explorer(subject, scenario).adjust(tuning::applyTo);
+    if (exploration.isWanted()) {
+      if (seed != null || history != null || tracing.isWanted()) {
+        throw new IllegalArgumentException(
+            "--seed, --history and tracing are for a single run, not for --explore");
+      }
+      List<String> arguments = new ArrayList<>(service.arguments());
+      if (workload != null) {
+        arguments.add("--workload=" + workload);
+      }
+      return exploration.run(
+          threads == null ? explorer : explorer.threads(threads), arguments, output.json());
+    }
+    if (scenario == null && seed == null) {
+      throw new IllegalArgumentException("give a scenario file, or --explore --seeds A..B");
+    }
+    long chosen = seed == null ? 1 : seed;
+    Scenario actual = scenario == null ? explorer.scenario(chosen) : tuning.applyTo(scenario);
+    if (history != null) {
+      // A path that cannot be written should not cost a whole run.
+      Files.writeString(history, "");
+    }
+    Supplier<Simulation> simulation =
+        () -> {
+          Simulation made =
+              new Simulation(actual, subject, chosen)
+                  .history(history)
+                  .progress(System.err::println);
+          return threads == null ? made : made.threads(threads);
+        };
+    return output.print(tracing.run(simulation, actual.fleet().partitions()).report());
+  }
+}

@@ -1,0 +1,65 @@
+package dev.understudy.simulation;
+
+import dev.understudy.client.Client;
+import dev.understudy.client.ClientSettings;
+import dev.understudy.emulator.Machine;
+import dev.understudy.env.Environment;
+import dev.understudy.workload.load.Load;
+import dev.understudy.workload.load.LoadDriver;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The client machines, which go through the workload's phases together. */
+final class Clients {
+  private final List<@Nullable LoadDriver> drivers = new ArrayList<>();
+  private final List<Environment> environments = new ArrayList<>();
+  private final Cluster cluster;
+  private int busy;
+
+  Clients(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Starts them all at once, knowing no route. */
+  void start(int count, Load load) {
+    busy = count;
+    drivers.addAll(Collections.nCopies(count, null));
+    environments.addAll(Collections.nCopies(count, null));
+    ClientSettings settings = ClientSettings.DEFAULTS.withTimeoutNanos(Long.MAX_VALUE);
+    for (int each = 0; each < count; each++) {
+      int index = each;
+      cluster.startClient(
+          (loop, machine, env) -> {
+            environments.set(index, env);
+            Client[] client = new Client[1];
+            Runnable ready =
+                () -> {
+                  drivers.set(index, load.driver(index, env, client[0], machine::trueNanos));
+                  machine.tell(() -> busy--);
+                };
+            client[0] = Client.start(env, cluster.managerAddresses, settings, ready);
+            return Runnable::run;
+          });
+    }
+  }
+
+  /** Has each client begin a phase, which calls back at its end. */
+  void begin(BiConsumer<LoadDriver, Runnable> phase) {
+    busy = drivers.size();
+    for (int index = 0; index < drivers.size(); index++) {
+      LoadDriver driver = Objects.requireNonNull(drivers.get(index));
+      Machine machine = cluster.clients.get(index).loops.get(0);
+      environments
+          .get(index)
+          .schedule(0, () -> phase.accept(driver, () -> machine.tell(() -> busy--)));
+    }
+  }
+
+  boolean areDone() {
+    return busy == 0;
+  }
+}

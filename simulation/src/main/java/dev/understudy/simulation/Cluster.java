@@ -1,0 +1,221 @@
+package dev.understudy.simulation;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.SeededRandom;
+import dev.understudy.emulator.World;
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.log.LogSettings;
+import dev.understudy.manager.ClusterPlan;
+import dev.understudy.manager.Manager;
+import dev.understudy.manager.ManagerOptions;
+import dev.understudy.node.Node;
+import dev.understudy.node.NodeOptions;
+import dev.understudy.node.Timing;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Route;
+import dev.understudy.simulation.check.Conditions;
+import dev.understudy.state.StateSettings;
+import dev.understudy.state.disk.EmulatedStore;
+import dev.understudy.workload.scenario.Fault;
+import dev.understudy.workload.scenario.Fleet;
+import dev.understudy.workload.scenario.Machine.Role;
+import dev.understudy.workload.scenario.Scenario;
+import dev.understudy.workload.scenario.Targets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A scenario's managers, nodes and client machines in a world, running the product's own code. */
+final class Cluster implements Targets.View, Conditions {
+  final List<Host> managers = new ArrayList<>();
+  final List<Host> nodes = new ArrayList<>();
+  final List<Host> clients = new ArrayList<>();
+  final List<Address> managerAddresses;
+
+  private final World world;
+  private final Scenario scenario;
+  private final Watch watch;
+  private final @Nullable Manager[] running;
+  private final Map<String, Host> byMachine = new HashMap<>();
+  private final List<Host> joiners = new ArrayList<>();
+  private final ClusterPlan plan;
+  private int lastLeader = -1;
+
+  Cluster(World world, Scenario scenario, Watch watch) {
+    this.world = world;
+    this.scenario = scenario;
+    this.watch = watch;
+    Fleet fleet = scenario.fleet();
+    running = new Manager[fleet.managers()];
+    for (int id = 0; id < fleet.managers(); id++) {
+      int manager = id;
+      managers.add(
+          host(
+              "manager:" + id,
+              Machine.NO_RACK,
+              1,
+              (loop, machine, env) -> startManager(manager, machine, env)));
+    }
+    managerAddresses = managers.stream().map(host -> host.loops.get(0).address()).toList();
+    Timing timing = Tuning.timing(scenario.settings());
+    LogSettings log = Tuning.log(scenario.settings());
+    StateSettings state = Tuning.state(scenario.settings()).withBallastBytes(fleet.ballastBytes());
+    for (int index = 0; index < fleet.nodes(); index++) {
+      int node = index;
+      Host.Program program =
+          (loop, machine, env) ->
+              startNode(
+                  new NodeOptions(
+                      NodeIds.of(node, loop),
+                      machine.rack(),
+                      machine.address(),
+                      managerAddresses,
+                      timing,
+                      log,
+                      state),
+                  machine,
+                  env);
+      nodes.add(host("node:" + node, fleet.rackOf(node), fleet.loops(), program));
+    }
+    Targets targets = new Targets(scenario, this, new SeededRandom(0));
+    for (Fault fault : scenario.faults()) {
+      if (fault.kind() == Fault.Kind.JOIN) {
+        targets.resolve(fault.target()).stream()
+            .map(this::host)
+            .filter(nodes::contains)
+            .filter(host -> !joiners.contains(host))
+            .forEach(joiners::add);
+      }
+    }
+    int firstNodes = fleet.nodes() - joiners.size();
+    plan =
+        Tuning.plan(
+            scenario.settings(), fleet.partitions(), fleet.replicas(), firstNodes * fleet.loops());
+  }
+
+  void start() {
+    managers.forEach(Host::release);
+    nodes.stream().filter(node -> !joiners.contains(node)).forEach(Host::release);
+  }
+
+  void join(Host node) {
+    if (joiners.remove(node)) {
+      node.release();
+    }
+  }
+
+  void startClient(Host.Program program) {
+    Host client = host("client:" + clients.size(), Machine.NO_RACK, 1, program);
+    clients.add(client);
+    client.release();
+  }
+
+  private Host host(String name, int rack, int loops, Host.Program program) {
+    List<Machine> machines = new ArrayList<>();
+    for (int loop = 0; loop < loops; loop++) {
+      machines.add(world.add(loop == 0 ? name : name + "." + loop, rack));
+    }
+    Host host = new Host(world, name, machines, program, up -> watch.onRunning(name, up));
+    machines.forEach(machine -> byMachine.put(machine.name(), host));
+    return host;
+  }
+
+  private Consumer<Runnable> startManager(int id, Machine machine, Environment env) {
+    // An operator creates a cluster once, and never on the disk of a manager that has been lost.
+    ClusterPlan init = managers.get(id).damaged ? null : plan;
+    ManagerOptions options =
+        new ManagerOptions(
+            id, machine.address(), managerAddresses, init, Tuning.policy(scenario.settings()));
+    Manager manager = Manager.start(env, options, watch.observer(NodeIds.NONE, machine, env));
+    running[id] = manager;
+    return manager::leave;
+  }
+
+  private Consumer<Runnable> startNode(NodeOptions options, Machine machine, Environment env) {
+    boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
+    Node node =
+        Node.start(
+            env,
+            options,
+            watch.service(machine),
+            onDisk ? new EmulatedStore() : null,
+            watch.observer(options.node(), machine, env));
+    return node::leave;
+  }
+
+  Host host(dev.understudy.workload.scenario.Machine machine) {
+    List<Host> hosts =
+        machine.role() == Role.NODE ? nodes : machine.role() == Role.MANAGER ? managers : clients;
+    return hosts.get(machine.index());
+  }
+
+  @Nullable Host hostOf(Machine machine) {
+    return byMachine.get(machine.name());
+  }
+
+  /** Whether a disk has been given cause for an alarm, on any machine. */
+  boolean mayAlarm() {
+    return nodes.stream().anyMatch(host -> host.mayHalt)
+        || managers.stream().anyMatch(host -> host.mayHalt);
+  }
+
+  boolean isClient(Host host) {
+    return clients.contains(host);
+  }
+
+  void note(String process, String text) {
+    watch.note(process, text);
+  }
+
+  /** A leader that has been frozen or cut off may not know yet that another has followed it. */
+  @Override
+  public int managerLeader() {
+    for (int id = 0; id < running.length; id++) {
+      Manager manager = running[id];
+      if (manager != null
+          && !managers.get(id).isOut()
+          && managers.get(id).isRunning()
+          && manager.isLeader()) {
+        lastLeader = id;
+      }
+    }
+    return lastLeader;
+  }
+
+  @Override
+  public @Nullable Route route(int partition) {
+    Config config = watch.checkers.configurations().of(partition);
+    return config == null ? null : config.route();
+  }
+
+  @Override
+  public boolean isHealthy(int node) {
+    return nodes.get(NodeIds.machine(node)).isHealthy();
+  }
+
+  @Override
+  public boolean wasDamaged(int node) {
+    return nodes.get(NodeIds.machine(node)).damaged;
+  }
+
+  @Override
+  public boolean isOut(int node) {
+    return nodes.get(NodeIds.machine(node)).isOut();
+  }
+
+  @Override
+  public boolean hasManagerQuorum() {
+    return managers.stream().filter(host -> host.isHealthy() && !host.damaged).count()
+        > managers.size() / 2;
+  }
+
+  @Override
+  public boolean hasEnoughNodes() {
+    return nodes.stream().filter(Host::isHealthy).count() >= plan.minCopies();
+  }
+}

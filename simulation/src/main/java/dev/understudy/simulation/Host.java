@@ -1,0 +1,188 @@
+package dev.understudy.simulation;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.World;
+import dev.understudy.env.Environment;
+import dev.understudy.workload.scenario.Fault;
+import dev.understudy.workload.scenario.Fault.Kind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One process of a scenario and the faults that are on it. Each of its loops is an emulated machine
+ * of its own, and they all fail together. A supervisor restarts a process that stops itself.
+ */
+final class Host {
+  private static final Duration FIRST_RESTART = Duration.ofSeconds(1);
+  private static final int MAX_RESTART_DOUBLINGS = 5;
+  private static final Duration LEAVE_LIMIT = Duration.ofSeconds(30);
+
+  final String name;
+  final List<Machine> loops;
+  final List<Fault> faults = new ArrayList<>();
+  boolean damaged;
+
+  /** Whether its disk has ever given it a reason to stop. */
+  boolean mayHalt;
+
+  private final World world;
+  private final Program program;
+  private final Consumer<Boolean> onRunning;
+  private final List<Consumer<Runnable>> farewells = new ArrayList<>();
+  private int holds = 1;
+  private int life;
+  private int halts;
+  private int leaving;
+
+  /** What runs on each loop. */
+  interface Program {
+    /** Starts it, and gives the way to ask it for a planned stop. */
+    Consumer<Runnable> start(int loop, Machine machine, Environment env);
+  }
+
+  /** The process starts at the first {@link #release}. */
+  Host(
+      World world, String name, List<Machine> loops, Program program, Consumer<Boolean> onRunning) {
+    this.world = world;
+    this.name = name;
+    this.loops = loops;
+    this.program = program;
+    this.onRunning = onRunning;
+    loops.forEach(loop -> farewells.add(Runnable::run));
+  }
+
+  /** Stops the process in the given way, and keeps it down until a matching {@link #release}. */
+  void hold(Consumer<Machine> stop) {
+    holds++;
+    stop(stop);
+  }
+
+  void release() {
+    holds--;
+    startIfFree();
+  }
+
+  /** A planned stop, which ends in a hold. */
+  void leave(Runnable then) {
+    boolean[] stopped = {false};
+    Runnable stop =
+        () -> {
+          if (!stopped[0]) {
+            stopped[0] = true;
+            hold(Machine::kill);
+            then.run();
+          }
+        };
+    if (!isRunning() || leaving > 0) {
+      stop.run();
+      return;
+    }
+    leaving = loops.size();
+    world.after(LEAVE_LIMIT, stop);
+    for (int loop = 0; loop < loops.size(); loop++) {
+      Machine machine = loops.get(loop);
+      farewells.get(loop).accept(() -> machine.tell(() -> onLeft(stop)));
+    }
+  }
+
+  private void onLeft(Runnable stop) {
+    if (--leaving == 0) {
+      world.after(Duration.ZERO, stop);
+    }
+  }
+
+  void onHalted() {
+    stop(Machine::kill);
+    int halted = life;
+    world.after(
+        FIRST_RESTART.multipliedBy(1L << Math.min(halts++, MAX_RESTART_DOUBLINGS)),
+        () -> {
+          if (life == halted) {
+            startIfFree();
+          }
+        });
+  }
+
+  /** Whoever ends a fault also restarts a process that it had stopped. */
+  void revive() {
+    halts = 0;
+    startIfFree();
+  }
+
+  boolean isRunning() {
+    return loops.get(0).isRunning();
+  }
+
+  boolean isHealthy() {
+    return isRunning()
+        && halts == 0
+        && faults.stream()
+            .allMatch(fault -> fault.kind() == Kind.CLOCK_JUMP || fault.kind() == Kind.CLOCK_DRIFT);
+  }
+
+  boolean isOut() {
+    return (!isRunning() && halts == 0)
+        || has(Kind.PAUSE)
+        || has(Kind.ISOLATE)
+        || has(Kind.STALL_DISK);
+  }
+
+  private boolean has(Kind kind) {
+    return faults.stream().anyMatch(fault -> fault.kind() == kind);
+  }
+
+  /** Sets the machines as the lasting faults demand. Where two overlap, the later one counts. */
+  void applyFaults() {
+    for (Machine machine : loops) {
+      machine.rejoin();
+      machine.degradeNetwork(0, Duration.ZERO);
+      machine.clock().drift(0);
+      machine.drive().heal();
+      if (!has(Kind.PAUSE)) {
+        machine.resume();
+      }
+      faults.forEach(fault -> apply(fault, machine));
+    }
+  }
+
+  private static void apply(Fault fault, Machine machine) {
+    switch (fault.kind()) {
+      case PAUSE -> machine.pause();
+      case ISOLATE -> machine.isolate();
+      case BAD_NETWORK ->
+          machine.degradeNetwork(fault.loss(), Duration.ofNanos(fault.delayNanos()));
+      case SLOW_DISK -> machine.drive().slow(Duration.ofNanos(fault.syncNanos()));
+      case STALL_DISK -> machine.drive().stall(true);
+      case FULL_DISK -> machine.drive().fill(true);
+      case CLOCK_DRIFT -> machine.clock().drift(fault.ppm());
+      default -> {}
+    }
+  }
+
+  private void stop(Consumer<Machine> how) {
+    life++;
+    leaving = 0;
+    loops.forEach(how);
+    onRunning.accept(false);
+  }
+
+  private void startIfFree() {
+    if (holds > 0 || isRunning()) {
+      return;
+    }
+    life++;
+    for (int each = 0; each < loops.size(); each++) {
+      int loop = each;
+      Machine machine = loops.get(loop);
+      Environment env = machine.start();
+      Consumer<Runnable> notStarted = Runnable::run;
+      List<Consumer<Runnable>> farewell = new ArrayList<>(List.of(notStarted));
+      env.schedule(0, () -> farewell.set(0, program.start(loop, machine, env)));
+      farewells.set(loop, mayStop -> env.schedule(0, () -> farewell.get(0).accept(mayStop)));
+    }
+    applyFaults();
+    onRunning.accept(true);
+  }
+}

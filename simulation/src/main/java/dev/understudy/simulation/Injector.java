@@ -1,0 +1,242 @@
+package dev.understudy.simulation;
+
+import dev.understudy.emulator.Drive;
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.World;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.workload.scenario.Fault;
+import dev.understudy.workload.scenario.Fault.Kind;
+import dev.understudy.workload.scenario.Target;
+import dev.understudy.workload.scenario.Targets;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Fires a scenario's faults and undoes them. */
+final class Injector {
+  private static final int FLIPPED_BITS = 3;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Operations operations;
+  private final Targets targets;
+  private final Listener listener;
+  private final Map<Long, List<Drive.Snapshot>> snapshots = new HashMap<>();
+  private final ArrayDeque<Runnable> replacements = new ArrayDeque<>();
+
+  /** Hears of each fault, and of its end. */
+  interface Listener {
+    void onFault(Fault fault, List<Host> hit);
+
+    void onUndone(Fault fault, List<Host> hit);
+  }
+
+  Injector(World world, Cluster cluster, Targets targets, Listener listener) {
+    this.world = world;
+    this.cluster = cluster;
+    this.targets = targets;
+    this.listener = listener;
+    operations = new Operations(world, cluster.managerAddresses);
+  }
+
+  /** Schedules the faults, whose times count from the end of the delay. */
+  void schedule(List<Fault> faults, Duration delay) {
+    for (Fault fault : faults) {
+      if (fault.kind() == Kind.ROLLBACK) {
+        world.after(
+            delay.plusNanos(Math.min(fault.toNanos(), fault.atNanos())),
+            () -> snapshot(fault.toNanos()));
+      }
+      world.after(delay.plusNanos(fault.atNanos()), () -> fire(fault));
+    }
+  }
+
+  /** Which machines a rollback hits is known only when it fires, so every disk is kept. */
+  private void snapshot(long scenarioNanos) {
+    snapshots.computeIfAbsent(
+        scenarioNanos,
+        key -> world.machines().stream().map(machine -> machine.drive().snapshot()).toList());
+  }
+
+  private void fire(Fault fault) {
+    List<Host> hit = resolve(fault.target());
+    listener.onFault(fault, hit);
+    List<Runnable> undo = new ArrayList<>();
+    if (fault.kind() == Kind.CUT) {
+      undo.add(cut(fault, hit, resolve(fault.from())));
+    } else {
+      hit.forEach(
+          host -> undo.add(cluster.isClient(host) ? hitClient(fault, host) : hit(fault, host)));
+    }
+    boolean endsByItself = fault.kind() == Kind.RESTART;
+    if (fault.forNanos() != Fault.NEVER || endsByItself) {
+      world.after(
+          Duration.ofNanos(Math.max(0, fault.forNanos())),
+          () -> {
+            undo.forEach(Runnable::run);
+            listener.onUndone(fault, hit);
+          });
+    }
+  }
+
+  private List<Host> resolve(List<Target> target) {
+    return targets.resolve(target).stream().map(cluster::host).toList();
+  }
+
+  /** Injects a fault, and gives its undo. */
+  private Runnable hit(Fault fault, Host host) {
+    return switch (fault.kind()) {
+      case KILL -> stop(host, Machine::kill);
+      case POWER_LOSS -> stop(host, Machine::powerLoss);
+      case WIPE -> stop(damage(host), Machine::wipe);
+      case ROLLBACK -> {
+        List<Drive.Snapshot> disks = Objects.requireNonNull(snapshots.get(fault.toNanos()));
+        yield stop(damage(host), machine -> machine.rollback(disks.get(machine.index())));
+      }
+      case RESTART -> {
+        Duration absence = Duration.ofNanos(Math.max(0, fault.forNanos()));
+        host.leave(() -> world.after(absence, host::release));
+        yield () -> {};
+      }
+      case CORRUPT_DISK -> {
+        damage(host).loops.forEach(this::corrupt);
+        yield host::revive;
+      }
+      case CLOCK_JUMP -> {
+        jump(host, fault.byNanos());
+        yield () -> jump(host, -fault.byNanos());
+      }
+      case JOIN -> {
+        cluster.join(host);
+        yield () -> {};
+      }
+      case DRAIN -> drain(host);
+      case REPLACE_MANAGER -> {
+        queueReplacement(host);
+        yield () -> {};
+      }
+      case CUT, PAUSE, ISOLATE, BAD_NETWORK, SLOW_DISK, STALL_DISK, FULL_DISK, CLOCK_DRIFT ->
+          mark(fault, host);
+    };
+  }
+
+  /**
+   * A client keeps its open requests, so one that is stopped only freezes, and then retries them.
+   */
+  private Runnable hitClient(Fault fault, Host host) {
+    return switch (fault.kind()) {
+      case KILL, POWER_LOSS, WIPE, ROLLBACK, RESTART -> {
+        Runnable thaw = mark(Fault.of(0, Kind.PAUSE, List.of(), 0), host);
+        Runnable rejoin = mark(Fault.of(0, Kind.ISOLATE, List.of(), 0), host);
+        yield () -> {
+          rejoin.run();
+          thaw.run();
+        };
+      }
+      case DRAIN, JOIN, REPLACE_MANAGER -> () -> {};
+      default -> hit(fault, host);
+    };
+  }
+
+  private static Runnable stop(Host host, Consumer<Machine> how) {
+    host.hold(how);
+    return host::release;
+  }
+
+  private static Host damage(Host host) {
+    host.damaged = true;
+    host.mayHalt = true;
+    return host;
+  }
+
+  private void corrupt(Machine machine) {
+    for (int flip = 0; flip < FLIPPED_BITS; flip++) {
+      cluster.note(machine.name(), "flipped a bit in " + machine.drive().corrupt());
+    }
+  }
+
+  private static void jump(Host host, long nanos) {
+    host.loops.forEach(machine -> machine.clock().jump(Duration.ofNanos(nanos)));
+  }
+
+  private static Runnable mark(Fault fault, Host host) {
+    host.mayHalt |= fault.kind() == Kind.FULL_DISK;
+    host.faults.add(fault);
+    host.applyFaults();
+    return () -> {
+      host.faults.remove(fault);
+      host.applyFaults();
+      host.revive();
+    };
+  }
+
+  private Runnable cut(Fault fault, List<Host> senders, List<Host> others) {
+    List<Host> receivers = others.stream().filter(host -> !senders.contains(host)).toList();
+    Runnable heal =
+        fault.oneWay()
+            ? world.cutOneWay(machines(senders), machines(receivers))
+            : world.cut(machines(senders), machines(receivers));
+    List<Runnable> marks = new ArrayList<>();
+    senders.forEach(host -> marks.add(mark(fault, host)));
+    receivers.forEach(host -> marks.add(mark(fault, host)));
+    return () -> {
+      heal.run();
+      marks.forEach(Runnable::run);
+    };
+  }
+
+  private static List<Machine> machines(List<Host> hosts) {
+    return hosts.stream().flatMap(host -> host.loops.stream()).toList();
+  }
+
+  private Runnable drain(Host host) {
+    int node = cluster.nodes.indexOf(host);
+    if (node < 0) {
+      return () -> {};
+    }
+    boolean[] wanted = {true};
+    operations.repeat(
+        new OperatorMessage.Drain(node), () -> wanted[0], () -> cluster.note(host.name, "drained"));
+    return () -> {
+      wanted[0] = false;
+      operations.repeat(new OperatorMessage.Undrain(node), () -> true, () -> {});
+    };
+  }
+
+  /** A careful operator replaces one manager at a time. */
+  private void queueReplacement(Host host) {
+    int id = cluster.managers.indexOf(host);
+    if (id < 0) {
+      return;
+    }
+    replacements.add(
+        () ->
+            operations.repeat(
+                new OperatorMessage.RemoveManager(id), () -> true, () -> replace(id, host)));
+    if (replacements.size() == 1) {
+      replacements.element().run();
+    }
+  }
+
+  private void replace(int id, Host host) {
+    boolean wasDamaged = host.damaged;
+    damage(host).hold(Machine::wipe);
+    host.release();
+    operations.repeat(
+        new OperatorMessage.AddManager(id, cluster.managerAddresses.get(id)),
+        () -> true,
+        () -> {
+          cluster.note(host.name, "replaced");
+          host.damaged = wasDamaged;
+          replacements.remove();
+          if (!replacements.isEmpty()) {
+            replacements.element().run();
+          }
+        });
+  }
+}

@@ -1,0 +1,72 @@
+package dev.understudy.simulation;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Monitor;
+import dev.understudy.emulator.World;
+import dev.understudy.env.Environment;
+import java.time.Duration;
+import java.util.Arrays;
+
+/**
+ * Judges how processes end and what they complain of: without a damaged disk there is no excuse.
+ */
+final class Mishaps implements Monitor {
+  private static final int STACK_FRAMES = 6;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Watch watch;
+  private final boolean tracing;
+
+  Mishaps(World world, Cluster cluster, Watch watch, boolean tracing) {
+    this.world = world;
+    this.cluster = cluster;
+    this.watch = watch;
+    this.tracing = tracing;
+  }
+
+  @Override
+  public boolean tracing() {
+    return tracing;
+  }
+
+  @Override
+  public void onTrace(long nanos, Machine machine, int partition, String event) {
+    watch.line(nanos, machine.name(), partition, event);
+  }
+
+  @Override
+  public void onLog(long nanos, Machine machine, Environment.Level level, String message) {
+    watch.note(nanos, machine.name(), level + " " + message);
+    if (level == Environment.Level.ALARM && !cluster.mayAlarm()) {
+      watch.verdicts.broken("alarm", -1, machine + ": " + message);
+    }
+  }
+
+  @Override
+  public void onHalt(long nanos, Machine machine, String reason) {
+    watch.note(nanos, machine.name(), "HALT " + reason);
+    Host host = cluster.hostOf(machine);
+    if (host != null && host.mayHalt) {
+      world.after(Duration.ZERO, host::onHalted);
+    } else {
+      watch.verdicts.broken("halt", -1, machine + ": " + reason);
+    }
+  }
+
+  @Override
+  public void onCrash(long nanos, Machine machine, Throwable thrown) {
+    StringBuilder text = new StringBuilder(machine + ": " + thrown);
+    Arrays.stream(thrown.getStackTrace())
+        .filter(frame -> frame.getModuleName() == null)
+        .limit(STACK_FRAMES)
+        .forEach(
+            frame ->
+                text.append(" < ")
+                    .append(frame.getFileName())
+                    .append(':')
+                    .append(frame.getLineNumber()));
+    watch.note(nanos, machine.name(), "CRASH " + thrown);
+    watch.verdicts.broken("crash", -1, text.toString());
+  }
+}

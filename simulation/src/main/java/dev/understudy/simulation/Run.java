@@ -1,0 +1,259 @@
+package dev.understudy.simulation;
+
+import dev.understudy.emulator.SeededRandom;
+import dev.understudy.emulator.World;
+import dev.understudy.service.BoundService;
+import dev.understudy.simulation.check.BackInTime;
+import dev.understudy.simulation.check.Violation;
+import dev.understudy.simulation.trace.Timeline;
+import dev.understudy.simulation.trace.Trace;
+import dev.understudy.workload.load.Load;
+import dev.understudy.workload.load.LoadDriver;
+import dev.understudy.workload.load.Part;
+import dev.understudy.workload.report.Report;
+import dev.understudy.workload.scenario.Fault;
+import dev.understudy.workload.scenario.Scenario;
+import dev.understudy.workload.scenario.Targets;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The course of one simulation: start-up, the workload under faults, the read-back, the report. */
+final class Run implements Injector.Listener {
+  private static final Duration START_LIMIT = Duration.ofMinutes(2);
+  private static final Duration PRELOAD_LIMIT = Duration.ofDays(1);
+
+  /** The workload ends its own phases, unless a client has been frozen for good. */
+  private static final Duration OVERTIME = Duration.ofMinutes(10);
+
+  private static final Duration HANDOVER = Duration.ofMillis(500);
+  private static final long PROGRESS_NANOS = 5_000_000_000L;
+
+  private final Simulation options;
+  private final Scenario scenario;
+  private final World world;
+  private final long startedAt = System.nanoTime();
+  private final @Nullable Timeline timeline;
+  private final Watch watch;
+  private final Cluster cluster;
+  private final Clients clients;
+  private final Load load;
+  private final Meter meter;
+  private final Map<Fault, ArrayDeque<List<LongConsumer>>> drawnFaults = new HashMap<>();
+  private long reportedAt = startedAt;
+  private long zero;
+  private long drainedAt;
+  private long disturbedAt;
+  private int disturbances;
+
+  Run(Simulation options, World world) {
+    this.options = options;
+    this.world = world;
+    scenario = options.scenario;
+    timeline = options.timeline == null ? null : new Timeline();
+    BoundService service = options.subject.service(scenario);
+    watch =
+        new Watch(
+            world, scenario.fleet(), service, !options.subject.isInbox(), options.trace, timeline);
+    cluster = new Cluster(world, scenario, watch);
+    clients = new Clients(cluster);
+    load = new Load(scenario, service, options.subject.workload(service), Part.WHOLE, options.seed);
+    meter = new Meter(world, cluster, watch);
+    world.monitor(new Mishaps(world, cluster, watch, options.trace != null));
+    world.takeRareBranches(
+        scenario.settings().share("rare_branches", 0)
+            > new SeededRandom(options.seed).nextDouble());
+    Trace.Place place = options.breakpoint;
+    if (place != null) {
+      world.breakAt(place.process(), place.nanos(), () -> Breakpoint.reached(place, this::tell));
+    }
+  }
+
+  Result toEnd() throws IOException {
+    boolean finished = start() && drive();
+    Report report = load.report().with(meter.counts());
+    Double unanswered = report.number("unanswered");
+    if (finished && unanswered != null && unanswered > 0 && owesEveryAnswer()) {
+      watch.verdicts.broken("P4", -1, unanswered.longValue() + " requests were never answered");
+    }
+    List<Violation> violations = watch.verdicts.violations();
+    report =
+        meter.addTo(report.withViolations(violations.stream().map(Violation::toString).toList()));
+    report =
+        report
+            .with("seed", options.seed)
+            .with("trace_hash", HexFormat.of().toHexDigits(world.traceHash()))
+            .with("events", world.events())
+            .with("wall_s", (System.nanoTime() - startedAt) / 1_000_000 / 1000.0);
+    if (options.history != null) {
+      load.writeHistory(options.history);
+    }
+    if (timeline != null && options.timeline != null) {
+      violations.forEach(
+          broken -> timeline.onViolation(broken.nanos(), broken.partition(), broken.toString()));
+      NotableRequests.draw(load, scenario.fleet().partitions(), timeline);
+      timeline.write(
+          options.timeline,
+          "Seed " + options.seed + (report.ok() ? ": all held" : ": failed"),
+          zero,
+          world.nanos());
+    }
+    if (violations.isEmpty()) {
+      return new Result(
+          report,
+          report.ok() ? "" : "history",
+          report.ok() ? "" : report.violations().get(0),
+          world.nanos() - zero,
+          world.coverage());
+    }
+    return new Result(
+        report,
+        violations.get(0).rule(),
+        violations.get(0).toString(),
+        violations.get(0).nanos() - zero,
+        world.coverage());
+  }
+
+  private boolean start() {
+    cluster.start();
+    if (!await(
+        watch.checkers::allHaveStarted, START_LIMIT, "the partitions did not all begin to serve")) {
+      return false;
+    }
+    meter.onClusterStarted();
+    clients.start(scenario.workload().clients(), load);
+    if (!await(clients::areDone, START_LIMIT, "the clients did not all get their routes")) {
+      return false;
+    }
+    meter.onClientsStarted();
+    clients.begin(LoadDriver::preload);
+    return await(clients::areDone, PRELOAD_LIMIT, "the preload did not end");
+  }
+
+  private boolean drive() {
+    long start = world.nanos();
+    Duration warmup = Duration.ofNanos(scenario.workload().warmupNanos());
+    Duration whole = warmup.plusNanos(scenario.workload().durationNanos());
+    zero = start + warmup.toNanos();
+    meter.begin();
+    world.after(whole, meter::end);
+    Targets targets = new Targets(scenario, cluster, new SeededRandom(~options.seed));
+    new Injector(world, cluster, targets, this).schedule(scenario.faults(), warmup);
+    clients.begin((driver, done) -> driver.run(start, done));
+    world.runUntil(
+        () -> mustStop() || (clients.areDone() && world.nanos() >= start + whole.toNanos()),
+        whole.plus(OVERTIME));
+    if (mustStop() || !clients.areDone()) {
+      return false;
+    }
+    drainedAt = world.nanos();
+    clients.begin(LoadDriver::readBack);
+    world.runUntil(() -> mustStop() || clients.areDone(), OVERTIME);
+    return !mustStop();
+  }
+
+  private boolean owesEveryAnswer() {
+    return drainedAt - disturbedAt >= BackInTime.LIMIT.toNanos()
+        && cluster.clients.stream().allMatch(Host::isHealthy)
+        && watch.checkers.backInTime().coversAll(cluster);
+  }
+
+  private boolean await(BooleanSupplier condition, Duration limit, String otherwise) {
+    if (!world.runUntil(() -> mustStop() || condition.getAsBoolean(), limit)) {
+      watch.verdicts.broken("start-up", -1, otherwise);
+    }
+    return !mustStop();
+  }
+
+  private boolean mustStop() {
+    if (options.progress != null && System.nanoTime() - reportedAt > PROGRESS_NANOS) {
+      reportedAt = System.nanoTime();
+      tell(
+          String.format(
+              java.util.Locale.ROOT,
+              "%.2f s emulated, %,d events",
+              world.nanos() / 1e9,
+              world.events()));
+    }
+    return !watch.verdicts.isClean() || (options.trace != null && options.trace.stop() != null);
+  }
+
+  private void tell(String text) {
+    if (options.progress != null) {
+      options.progress.accept(text);
+    }
+  }
+
+  @Override
+  public void onFault(Fault fault, List<Host> hit) {
+    List<LongConsumer> ends = new ArrayList<>();
+    String text = describe(fault);
+    for (Host host : hit) {
+      watch.line(world.nanos(), host.name, -1, "FAULT " + text);
+      if (timeline != null) {
+        ends.add(timeline.onFault(world.nanos(), host.name, text));
+      }
+    }
+    if (fault.kind() == Fault.Kind.CORRUPT_DISK
+        || fault.kind() == Fault.Kind.JOIN
+        || fault.kind() == Fault.Kind.REPLACE_MANAGER) {
+      ends.forEach(end -> end.accept(world.nanos()));
+    }
+    drawnFaults.computeIfAbsent(fault, key -> new ArrayDeque<>()).add(ends);
+    meter.onFault();
+    onDisturbance();
+  }
+
+  @Override
+  public void onUndone(Fault fault, List<Host> hit) {
+    hit.forEach(host -> watch.line(world.nanos(), host.name, -1, "FAULT ENDS " + describe(fault)));
+    Objects.requireNonNull(drawnFaults.get(fault))
+        .remove()
+        .forEach(end -> end.accept(world.nanos()));
+    onDisturbance();
+  }
+
+  private static String describe(Fault fault) {
+    return fault.kind()
+        + switch (fault.kind()) {
+          case CUT -> (fault.oneWay() ? " one way to " : " from ") + fault.from();
+          case BAD_NETWORK ->
+              " loss " + fault.loss() + " delay " + fault.delayNanos() / 1_000_000 + " ms";
+          case SLOW_DISK -> " sync " + fault.syncNanos() / 1_000_000 + " ms";
+          case ROLLBACK -> " to " + fault.toNanos() / 1_000_000 + " ms";
+          case CLOCK_DRIFT -> " " + fault.ppm() + " ppm";
+          case CLOCK_JUMP -> " by " + fault.byNanos() / 1_000_000 + " ms";
+          default -> "";
+        };
+  }
+
+  /** P4 is judged 15 s on, unless something else has happened by then. */
+  private void onDisturbance() {
+    int disturbance = ++disturbances;
+    disturbedAt = world.nanos();
+    BackInTime back = watch.checkers.backInTime();
+    world.after(
+        BackInTime.LIMIT.minus(HANDOVER),
+        () -> {
+          Set<Integer> stuck =
+              disturbance == disturbances ? back.stuck(cluster).keySet() : Set.of();
+          world.after(
+              HANDOVER,
+              () -> {
+                if (disturbance == disturbances && !stuck.isEmpty()) {
+                  back.judge(cluster, stuck);
+                }
+              });
+        });
+  }
+}

@@ -1,0 +1,57 @@
+package dev.understudy.simulation;
+
+import dev.understudy.inbox.StoredInbox;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Services;
+import dev.understudy.workload.load.Workload;
+import dev.understudy.workload.scenario.Scenario;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The service under test, and the workload that calls it. Runs may share one. */
+public final class Subject {
+  private final Class<?> implementation;
+  private final Map<String, String> settings;
+  private final @Nullable Workload workload;
+
+  /** Binding uses reflection, which would otherwise be a good part of a short run. */
+  private final Map<Map<String, String>, BoundService> bound = new ConcurrentHashMap<>();
+
+  private Subject(
+      Class<?> implementation, Map<String, String> settings, @Nullable Workload workload) {
+    this.implementation = implementation;
+    this.settings = new TreeMap<>(settings);
+    this.workload = workload;
+  }
+
+  public static Subject inbox() {
+    return new Subject(StoredInbox.class, Map.of(), null);
+  }
+
+  /** Without a {@link Workload} class, requests are drawn from the methods' types. */
+  public static Subject of(
+      Class<?> implementation, Map<String, String> settings, @Nullable Class<?> workload) {
+    return new Subject(
+        implementation,
+        settings,
+        workload == null ? null : Workload.named(workload.getName(), workload.getClassLoader()));
+  }
+
+  public boolean isInbox() {
+    return implementation == StoredInbox.class;
+  }
+
+  BoundService service(Scenario scenario) {
+    Map<String, String> all = new TreeMap<>(settings);
+    if (isInbox()) {
+      all.putIfAbsent("keep", String.valueOf(scenario.workload().keep()));
+    }
+    return bound.computeIfAbsent(all, chosen -> Services.bind(implementation, chosen));
+  }
+
+  Workload workload(BoundService service) {
+    return workload == null ? Workload.of(service) : workload;
+  }
+}

@@ -1,0 +1,207 @@
+package dev.understudy.simulation;
+
+import dev.understudy.client.RequestId;
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.World;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Write;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Service;
+import dev.understudy.service.Signature;
+import dev.understudy.simulation.check.Checkers;
+import dev.understudy.simulation.check.SameEffects;
+import dev.understudy.simulation.check.Verdicts;
+import dev.understudy.simulation.trace.Timeline;
+import dev.understudy.simulation.trace.Trace;
+import dev.understudy.workload.scenario.Fleet;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Passes what processes do on to the checkers, the report's counts, the trace and the timeline. */
+final class Watch {
+  final Verdicts verdicts;
+  final Checkers checkers;
+  final LongAdder copies = new LongAdder();
+  final LongAdder copiedBytes = new LongAdder();
+  final LongAdder managerMessages = new LongAdder();
+
+  private final World world;
+  private final BoundService service;
+  private final @Nullable SameEffects effects;
+  private final @Nullable Trace trace;
+  private final @Nullable Timeline timeline;
+
+  Watch(
+      World world,
+      Fleet fleet,
+      BoundService service,
+      boolean checkEffects,
+      @Nullable Trace trace,
+      @Nullable Timeline timeline) {
+    this.world = world;
+    this.service = service;
+    this.trace = trace;
+    this.timeline = timeline;
+    verdicts = new Verdicts(world::nanos);
+    checkers =
+        new Checkers(
+            fleet.partitions(),
+            Math.min(fleet.replicas(), fleet.nodes()),
+            this::describe,
+            world::nanos,
+            verdicts);
+    effects = checkEffects ? new SameEffects(service, this::describe, verdicts) : null;
+  }
+
+  Service service(Machine machine) {
+    return effects == null ? service : effects.watched(machine.name(), machine::tell);
+  }
+
+  Observer observer(int node, Machine machine, Environment env) {
+    return new Witness(checkers.observer(node, machine::tell), machine, env);
+  }
+
+  void onRunning(String process, boolean running) {
+    line(world.nanos(), process, -1, running ? "started" : "stopped");
+    if (timeline != null) {
+      timeline.onRunning(world.nanos(), process, running);
+    }
+  }
+
+  /** Something rare enough for the timeline too. */
+  void note(String process, String text) {
+    note(world.nanos(), process, text);
+  }
+
+  void note(long nanos, String process, String text) {
+    line(nanos, process, -1, text);
+    if (timeline != null) {
+      timeline.onNote(nanos, process, -1, text);
+    }
+  }
+
+  void line(long nanos, String process, int partition, String text) {
+    if (trace != null) {
+      trace.add(nanos, process, partition, text);
+    }
+  }
+
+  private String describe(Entry entry) {
+    Write write = entry.write();
+    return write == null
+        ? "the opening of a term"
+        : describe(write.command())
+            + " with id "
+            + new RequestId(write.client(), write.sequence(), write.issuedMillis());
+  }
+
+  private String describe(byte[] command) {
+    Signature method = service.description().methodOf(command);
+    String arguments = method.plainArguments(command).toString();
+    return method.name()
+        + "("
+        + Trace.shorten(arguments.substring(1, arguments.length() - 1))
+        + ")";
+  }
+
+  private final class Witness implements Observer {
+    private final Observer checks;
+    private final Machine machine;
+    private final Environment env;
+
+    Witness(Observer checks, Machine machine, Environment env) {
+      this.checks = checks;
+      this.machine = machine;
+      this.env = env;
+    }
+
+    @Override
+    public void onConfigured(Config config) {
+      checks.onConfigured(config);
+      if (env.tracing()) {
+        env.trace(config.partition(), "configured " + Timeline.describe(config));
+      }
+      if (timeline != null) {
+        draw((lanes, nanos) -> lanes.onConfigured(nanos, machine.name(), config));
+      }
+    }
+
+    @Override
+    public void onLogged(int partition, long index, long term) {
+      checks.onLogged(partition, index, term);
+      if (env.tracing()) {
+        env.trace(partition, "synced through " + index + " of term " + term);
+      }
+    }
+
+    @Override
+    public void onCommitted(Config config, long index, long entryTerm) {
+      if (env.tracing()) {
+        env.trace(config.partition(), "committed through " + index + " of term " + entryTerm);
+      }
+      checks.onCommitted(config, index, entryTerm);
+    }
+
+    @Override
+    public void onRead(int partition, long term, long index, boolean leased) {
+      if (env.tracing()) {
+        env.trace(
+            partition,
+            "read at " + index + " in term " + term + (leased ? " on leases" : " after a round"));
+      }
+      checks.onRead(partition, term, index, leased);
+    }
+
+    @Override
+    public void onApplied(int partition, Entry entry, CallMessage.Status status, byte[] result) {
+      if (env.tracing()) {
+        env.trace(partition, "applied " + entry.index() + ", " + describe(entry) + ": " + status);
+      }
+      checks.onApplied(partition, entry, status, result);
+    }
+
+    @Override
+    public void onRole(int partition, long term, String role) {
+      if (env.tracing()) {
+        env.trace(partition, "is " + role + " in term " + term);
+      }
+      if (timeline != null) {
+        draw((lanes, nanos) -> lanes.onRole(nanos, machine.name(), partition, role));
+      }
+    }
+
+    @Override
+    public void onLease(int peer, long untilNanos) {
+      if (timeline != null) {
+        long left = untilNanos - env.nanos();
+        draw(
+            (lanes, nanos) ->
+                lanes.onLease(nanos, nanos + left, machine.name(), NodeIds.processName(peer)));
+      }
+    }
+
+    @Override
+    public void onCopied(int partition, long bytes) {
+      copies.increment();
+      copiedBytes.add(bytes);
+      env.trace(partition, "received a full copy of " + bytes + " bytes");
+    }
+
+    @Override
+    public void onManagerMessages(int count) {
+      managerMessages.add(count);
+    }
+
+    private void draw(BiConsumer<Timeline, Long> drawing) {
+      long nanos = machine.trueNanos();
+      machine.tell(() -> drawing.accept(Objects.requireNonNull(timeline), nanos));
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.understudy.simulation.check;
+
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import java.time.Duration;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P4: 15 s after the last failure, each partition that has an intact replica takes writes, provided
+ * that a majority of the managers can be reached.
+ */
+public final class BackInTime {
+  public static final Duration LIMIT = Duration.ofSeconds(15);
+
+  private final Configurations configurations;
+  private final OnePrimary primaries;
+  private final Verdicts verdicts;
+
+  BackInTime(Configurations configurations, OnePrimary primaries, Verdicts verdicts) {
+    this.configurations = configurations;
+    this.primaries = primaries;
+    this.verdicts = verdicts;
+  }
+
+  /** The partitions that P4 covers and that could not commit a write now, with the reasons. */
+  public TreeMap<Integer, String> stuck(Conditions conditions) {
+    TreeMap<Integer, String> stuck = new TreeMap<>();
+    if (conditions.hasManagerQuorum() && conditions.hasEnoughNodes()) {
+      for (int partition = 0; partition < configurations.partitions(); partition++) {
+        Config config = configurations.of(partition);
+        String obstacle = config == null ? null : obstacle(config, conditions);
+        if (config != null && obstacle != null && hasIntactReplica(config, conditions)) {
+          stuck.put(partition, obstacle + " in " + config);
+        }
+      }
+    }
+    return stuck;
+  }
+
+  /**
+   * Blames the partitions that are stuck now and were so a moment ago, unlike one in a handover.
+   */
+  public void judge(Conditions conditions, Set<Integer> stuckBefore) {
+    stuck(conditions)
+        .forEach(
+            (partition, reason) -> {
+              if (stuckBefore.contains(partition)) {
+                verdicts.broken("P4", partition, "15 s after the last fault, " + reason);
+              }
+            });
+  }
+
+  /** Whether every partition is owed service. */
+  public boolean coversAll(Conditions conditions) {
+    for (int partition = 0; partition < configurations.partitions(); partition++) {
+      Config config = configurations.of(partition);
+      if (config == null || !hasIntactReplica(config, conditions)) {
+        return false;
+      }
+    }
+    return conditions.hasManagerQuorum() && conditions.hasEnoughNodes();
+  }
+
+  private static boolean hasIntactReplica(Config config, Conditions conditions) {
+    for (Member member : config.members()) {
+      if (conditions.isHealthy(member.node()) && !conditions.wasDamaged(member.node())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable String obstacle(Config config, Conditions conditions) {
+    if (!primaries.hasCommittedIn(config.partition(), config.term())) {
+      return "no primary has committed";
+    }
+    for (Member member : config.members()) {
+      if (conditions.isOut(member.node())) {
+        return NodeIds.processName(member.node()) + " is out but still a member";
+      }
+    }
+    Config.StandIn standIn = config.standIn();
+    if (standIn != null
+        && (standIn.cover() == Config.Cover.PENDING || conditions.isOut(standIn.member().node()))) {
+      return "the stand-in takes no writes";
+    }
+    return null;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.understudy.simulation.check;
+
+import dev.understudy.emulator.SeededRandom;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Write;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.zip.CRC32C;
+
+/**
+ * Feeds what every process does to the checkers. An observer digests on its machine's thread, and
+ * leaves the judging to the world's, so a verdict does not depend on the number of threads.
+ */
+public final class Checkers {
+  private final Configurations configurations;
+  private final SavedEverywhere saved;
+  private final OnePrimary primaries;
+  private final EqualReplicas replicas;
+  private final AppliedOnce once;
+  private final BackInTime back;
+
+  public Checkers(
+      int partitions,
+      int replicaCount,
+      Function<Entry, String> describe,
+      LongSupplier clock,
+      Verdicts verdicts) {
+    configurations = new Configurations(partitions, replicaCount, clock, verdicts);
+    saved = new SavedEverywhere(configurations, replicaCount, verdicts);
+    primaries = new OnePrimary(partitions, verdicts);
+    replicas = new EqualReplicas(partitions, describe, verdicts);
+    once = new AppliedOnce(partitions, describe, verdicts);
+    back = new BackInTime(configurations, primaries, verdicts);
+  }
+
+  public Configurations configurations() {
+    return configurations;
+  }
+
+  public BackInTime backInTime() {
+    return back;
+  }
+
+  /** Whether every partition has committed an entry. */
+  public boolean allHaveStarted() {
+    return primaries.allHaveStarted();
+  }
+
+  /**
+   * The observer for one node or manager.
+   *
+   * @param judge runs an action on the world's thread
+   */
+  public Observer observer(int node, Consumer<Runnable> judge) {
+    return new Feed(node, judge);
+  }
+
+  private final class Feed implements Observer {
+    private final int node;
+    private final Consumer<Runnable> judge;
+    private final CRC32C checksum = new CRC32C();
+
+    Feed(int node, Consumer<Runnable> judge) {
+      this.node = node;
+      this.judge = judge;
+    }
+
+    @Override
+    public void onConfigured(Config config) {
+      judge.accept(() -> configurations.onConfigured(config));
+    }
+
+    @Override
+    public void onLogged(int partition, long index, long term) {
+      judge.accept(() -> saved.onLogged(node, partition, index, term));
+    }
+
+    @Override
+    public void onCommitted(Config config, long index, long entryTerm) {
+      judge.accept(
+          () -> {
+            saved.onCommitted(config, index, entryTerm);
+            primaries.onCommitted(node, config, index, entryTerm);
+          });
+    }
+
+    @Override
+    public void onRead(int partition, long term, long index, boolean leased) {
+      if (leased) {
+        judge.accept(() -> primaries.onLeasedRead(node, partition, term));
+      }
+    }
+
+    @Override
+    public void onApplied(int partition, Entry entry, CallMessage.Status status, byte[] result) {
+      Write write = entry.write();
+      long id =
+          write == null
+              ? 0
+              : SeededRandom.mix(
+                  SeededRandom.mix(write.client(), write.sequence()), write.issuedMillis());
+      long stamp = SeededRandom.mix(SeededRandom.mix(entry.term(), entry.wallMillis()), id);
+      int entryDigest = (int) stamp ^ (write == null ? 0 : digest(write.command()));
+      int resultDigest = digest(result) + status.ordinal();
+      boolean executed = write != null && status == CallMessage.Status.OK;
+      judge.accept(
+          () -> {
+            if (replicas.onApplied(node, partition, entry, entryDigest, resultDigest) && executed) {
+              once.onExecuted(partition, entry, id, resultDigest);
+            }
+          });
+    }
+
+    private int digest(byte[] bytes) {
+      checksum.reset();
+      checksum.update(bytes, 0, bytes.length);
+      return (int) checksum.getValue();
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package dev.understudy.simulation.check;
+
+/** What the faults have done to the machines, which decides where a promise applies. */
+public interface Conditions {
+  /** Whether the node runs, and no fault is on it now. */
+  boolean isHealthy(int node);
+
+  /** Whether the node's disk has ever been wiped, rolled back or corrupted. */
+  boolean wasDamaged(int node);
+
+  /** Whether the node is stopped, frozen, cut off from all, or cannot write. */
+  boolean isOut(int node);
+
+  /** Whether a majority of the managers is healthy, on disks that were never damaged. */
+  boolean hasManagerQuorum();
+
+  /** Whether a write has the disks that it needs: two, unless one copy is allowed. */
+  boolean hasEnoughNodes();
+}

@@ -1,0 +1,62 @@
+package dev.understudy.simulation.check;
+
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.NodeIds;
+
+/** P2: no primary reads on its leases once a successor has committed, and no commit is undone. */
+final class OnePrimary {
+  private final long[] newestTerm;
+  private final long[] firstIndexOfTerm;
+  private final long[] committedIndex;
+  private final Verdicts verdicts;
+  private int started;
+
+  OnePrimary(int partitions, Verdicts verdicts) {
+    newestTerm = new long[partitions];
+    firstIndexOfTerm = new long[partitions];
+    committedIndex = new long[partitions];
+    this.verdicts = verdicts;
+  }
+
+  void onCommitted(int node, Config config, long index, long entryTerm) {
+    int partition = config.partition();
+    if (entryTerm > newestTerm[partition]) {
+      if (index <= committedIndex[partition] && config.forcedAt() <= newestTerm[partition]) {
+        verdicts.broken(
+            "P1",
+            partition,
+            "%s began its term at entry %s, although %s had been committed"
+                .formatted(NodeIds.processName(node), index, committedIndex[partition]));
+      }
+      started += newestTerm[partition] == 0 ? 1 : 0;
+      newestTerm[partition] = entryTerm;
+      firstIndexOfTerm[partition] = index;
+      committedIndex[partition] = index;
+    } else if (entryTerm == newestTerm[partition]) {
+      committedIndex[partition] = Math.max(index, committedIndex[partition]);
+    } else if (config.term() < newestTerm[partition] && index >= firstIndexOfTerm[partition]) {
+      verdicts.broken(
+          "P2",
+          partition,
+          "%s, deposed, committed entry %s, which its successor lacks"
+              .formatted(NodeIds.processName(node), index));
+    }
+  }
+
+  void onLeasedRead(int node, int partition, long term) {
+    if (term < newestTerm[partition]) {
+      verdicts.broken(
+          "P2",
+          partition,
+          NodeIds.processName(node) + " served a read after its successor had committed");
+    }
+  }
+
+  boolean hasCommittedIn(int partition, long term) {
+    return newestTerm[partition] == term;
+  }
+
+  boolean allHaveStarted() {
+    return started == newestTerm.length;
+  }
+}

@@ -1,0 +1,180 @@
+package dev.understudy.simulation.check;
+
+import dev.understudy.api.Rows;
+import dev.understudy.api.Store;
+import dev.understudy.emulator.SeededRandom;
+import dev.understudy.service.Service;
+import dev.understudy.service.StateMachine;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A service must change its state alike on every replica, also where no result shows it yet. This
+ * wraps one, digests what each write does to the state, and names the first write that differs.
+ */
+public final class SameEffects {
+  /** A heap state is saved after each write. One that is larger is saved after only some. */
+  private static final int SAVED_BYTES_PER_WRITE = 64 << 10;
+
+  private final Map<Long, Long> effects = new HashMap<>();
+  private final Service service;
+  private final Function<byte[], String> describe;
+  private final Verdicts verdicts;
+
+  public SameEffects(Service service, Function<byte[], String> describe, Verdicts verdicts) {
+    this.service = service;
+    this.describe = describe;
+    this.verdicts = verdicts;
+  }
+
+  /** The service for one process. The judge runs an action on the world's thread. */
+  public Service watched(String process, Consumer<Runnable> judge) {
+    return new Service() {
+      @Override
+      public boolean usesStore() {
+        return service.usesStore();
+      }
+
+      @Override
+      public StateMachine open(Store store) {
+        return new Watched(store, process, judge);
+      }
+
+      @Override
+      public byte[] schema() {
+        return service.schema();
+      }
+
+      @Override
+      public Gate gate(byte[] enabledSchema, int partitions) {
+        return service.gate(enabledSchema, partitions);
+      }
+    };
+  }
+
+  private void compare(String process, byte[] command, long write, long effect) {
+    Long known = effects.putIfAbsent(write, effect);
+    if (known != null && known != effect) {
+      verdicts.broken(
+          "divergence",
+          -1,
+          "replicas first differ at "
+              + describe.apply(command)
+              + ", which left another state on "
+              + process
+              + ". Does the service read the real clock, or use randomness or a static field of its own?");
+    }
+  }
+
+  /** Sums bytes in any order, because equal hash maps may list their entries differently. */
+  private static final class Digest extends OutputStream {
+    long sum;
+    long bytes;
+
+    @Override
+    public void write(int value) {
+      sum += SeededRandom.mix(0, value & 0xFF);
+      bytes++;
+    }
+  }
+
+  private final class Watched implements StateMachine {
+    private final StateMachine machine;
+    private final String process;
+    private final Consumer<Runnable> judge;
+    private long changes;
+    private long savedBytes;
+
+    Watched(Store store, String process, Consumer<Runnable> judge) {
+      machine = service.open(group -> new WatchedRows(store.rows(group), group.hashCode()));
+      this.process = process;
+      this.judge = judge;
+    }
+
+    @Override
+    public byte[] write(byte[] command, long wallMillis, long seed) {
+      changes = 0;
+      byte[] result = machine.write(command, wallMillis, seed);
+      long write = SeededRandom.mix(SeededRandom.mix(seed, wallMillis), Arrays.hashCode(command));
+      if (write % (1 + savedBytes / SAVED_BYTES_PER_WRITE) == 0) {
+        long effect = changes + heapDigest();
+        judge.accept(() -> compare(process, command, write, effect));
+      }
+      return result;
+    }
+
+    private long heapDigest() {
+      Digest digest = new Digest();
+      try {
+        machine.save(new DataOutputStream(digest));
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+      savedBytes = digest.bytes;
+      return digest.sum;
+    }
+
+    @Override
+    public byte[] read(byte[] command) {
+      return machine.read(command);
+    }
+
+    @Override
+    public void save(DataOutput out) throws IOException {
+      machine.save(out);
+    }
+
+    @Override
+    public void load(DataInput in) throws IOException {
+      machine.load(in);
+    }
+
+    private final class WatchedRows implements Rows {
+      private final Rows rows;
+      private final int group;
+
+      WatchedRows(Rows rows, int group) {
+        this.rows = rows;
+        this.group = group;
+      }
+
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        return rows.get(key);
+      }
+
+      @Override
+      public void put(byte[] key, byte[] value) {
+        changes +=
+            SeededRandom.mix(SeededRandom.mix(group, Arrays.hashCode(key)), Arrays.hashCode(value));
+        rows.put(key, value);
+      }
+
+      @Override
+      public void delete(byte[] key) {
+        changes += SeededRandom.mix(group, Arrays.hashCode(key));
+        rows.delete(key);
+      }
+
+      @Override
+      public void ascend(byte[] from, byte[] to, Visitor visitor) {
+        rows.ascend(from, to, visitor);
+      }
+
+      @Override
+      public void descend(byte[] from, byte[] to, Visitor visitor) {
+        rows.descend(from, to, visitor);
+      }
+    }
+  }
+}

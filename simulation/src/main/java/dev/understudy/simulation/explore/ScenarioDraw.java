@@ -1,0 +1,115 @@
+package dev.understudy.simulation.explore;
+
+import dev.understudy.emulator.SeededRandom;
+import dev.understudy.workload.scenario.Burst;
+import dev.understudy.workload.scenario.Fault;
+import dev.understudy.workload.scenario.Scenario;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Draws a small fleet, settings, a workload and faults from a seed. Each choice is often extreme,
+ * because a bug that needs a tiny segment and a hot key never shows at middling values.
+ */
+final class ScenarioDraw {
+  /** After the faults, long enough for P4 to be judged. */
+  private static final long LIVENESS_MILLIS = 16_000;
+
+  private final Dice dice;
+  private Scenario scenario;
+
+  private ScenarioDraw(long seed, Scenario base) {
+    dice = new Dice(SeededRandom.mix(seed, 1));
+    scenario = base;
+  }
+
+  /** A base scenario keeps its fleet, workload and own faults, and gets more faults drawn. */
+  static Scenario draw(long seed, @Nullable Scenario base, boolean inbox) {
+    ScenarioDraw draw = new ScenarioDraw(seed, base == null ? Scenario.parse("") : base);
+    long stormMillis = draw.dice.pick(3000, 6000, 12_000, 20_000);
+    if (base == null) {
+      draw.fleet();
+      draw.settings();
+      draw.workload(stormMillis, inbox);
+    } else {
+      stormMillis = Math.max(1000, base.workload().durationNanos() / 1_000_000 - LIVENESS_MILLIS);
+    }
+    Scenario drawn = draw.scenario;
+    List<Fault> faults = new ArrayList<>(drawn.faults());
+    faults.addAll(new FaultDraw(draw.dice, drawn, stormMillis).faults());
+    // A file's limits are for its own faults. The promises hold under any.
+    return new Scenario(
+        drawn.fleet(), drawn.workload(), drawn.settings(), drawn.bursts(), faults, Map.of());
+  }
+
+  private void fleet() {
+    int nodes = dice.pick(3, 3, 4, 4, 5, 5, 6, 7, 9);
+    set("fleet.racks", 1);
+    set("fleet.nodes", nodes);
+    set("fleet.racks", dice.pick(1, 3, 3, nodes));
+    set("fleet.managers", dice.pick(3, 3, 3, 3, 5, 1));
+    set("fleet.partitions", dice.pick(1, 2, 3, 6, 12));
+    set("fleet.replicas", Math.min(nodes, dice.pick(3, 3, 3, 3, 3, 2, 4)));
+    set("fleet.loops", nodes <= 4 && dice.oneIn(8) ? 2 : 1);
+    set("fleet.latency", dice.pick("50us", "250us", "250us", "2ms", "10ms"));
+    set("fleet.disk_sync", dice.pick("100us", "1ms", "1ms", "5ms", "25ms"));
+    set("fleet.ballast", dice.pick("0B", "0B", "1MB", "30MB"));
+  }
+
+  private void settings() {
+    set("settings.store", dice.pick("memory", "disk"));
+    set("settings.rare_branches", dice.pick(0.0, 1.0, 1.0));
+    set("settings.copy_delay", dice.pick("500ms", "3s", "60s"));
+    if (dice.oneIn(6)) {
+      set("settings.min_copies", 2);
+    }
+    if (!dice.oneIn(3)) {
+      int segmentKb = dice.pick(2, 8, 32);
+      set("settings.segment_bytes", segmentKb + "KB");
+      set("settings.checkpoint_bytes", segmentKb * dice.pick(1, 4) + "KB");
+      set("settings.log_bytes", segmentKb * dice.pick(4, 16, 1000) + "KB");
+    }
+    if (dice.oneIn(3)) {
+      set("settings.id_window", dice.pick("1s", "5s"));
+    }
+    switch (dice.below(6)) {
+      case 0 -> set("settings.lease", "0s");
+      case 1 -> timing("50ms", "150ms", "200ms", "200ms");
+      // Suspicion that is shorter than the lease leaves only the grace to keep reads safe.
+      case 2 -> timing("100ms", "1500ms", "1700ms", "300ms");
+      default -> {}
+    }
+  }
+
+  private void timing(String heartbeat, String lease, String grace, String suspicion) {
+    set("settings.heartbeat", heartbeat);
+    set("settings.lease", lease);
+    set("settings.grace", grace);
+    set("settings.suspicion", suspicion);
+  }
+
+  private void workload(long stormMillis, boolean inbox) {
+    int users = dice.pick(1, 4, 20, 100);
+    set("workload.users", users);
+    set("workload.zipf", dice.pick(0.0, 0.9));
+    set("workload.clients", dice.pick(1, 2, 3, 4));
+    set("workload.rate", dice.pick(10, 40, 40, 100, 250));
+    set("workload.warmup", dice.pick("0s", "1s", "2s"));
+    set("workload.duration", Duration.ofMillis(stormMillis + LIVENESS_MILLIS));
+    set("workload.body_bytes", List.of(16, dice.pick(16, 100, 100, 3000)));
+    if (inbox) {
+      set("workload.keep", dice.pick(3, 20, 1000));
+    }
+    if (dice.oneIn(5)) {
+      long at = dice.below((int) stormMillis) * 1_000_000L;
+      scenario = scenario.withBursts(List.of(new Burst(at, 200_000_000L, 3000, users)));
+    }
+  }
+
+  private void set(String key, Object value) {
+    scenario = scenario.with(key, value);
+  }
+}

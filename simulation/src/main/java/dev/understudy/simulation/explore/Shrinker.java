@@ -1,0 +1,169 @@
+package dev.understudy.simulation.explore;
+
+import dev.understudy.simulation.Result;
+import dev.understudy.workload.scenario.Fault;
+import dev.understudy.workload.scenario.Scenario;
+import dev.understudy.workload.scenario.Target;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a failing scenario smaller while it still breaks the same rule.
+ *
+ * <p>Any change shifts every later event, so a smaller scenario may need another seed to hit the
+ * same race. Each candidate therefore gets a few, tried side by side.
+ */
+final class Shrinker {
+  private static final long SECOND = 1_000_000_000;
+  private static final int SEEDS_PER_CANDIDATE = 4;
+
+  private final Function<Attempt, Result> run;
+  private final String rule;
+  private int runsLeft;
+  private Attempt best;
+  private Result result;
+
+  /** A scenario with the seed to run it with. */
+  record Attempt(Scenario scenario, long seed) {}
+
+  Shrinker(Function<Attempt, Result> run, Attempt failing, Result result, int maxRuns) {
+    this.run = run;
+    this.result = result;
+    best = failing;
+    rule = result.firstRule();
+    runsLeft = maxRuns;
+  }
+
+  Attempt best() {
+    return best;
+  }
+
+  Result result() {
+    return result;
+  }
+
+  void shrink() {
+    Attempt before;
+    do {
+      before = best;
+      cutAfterFailure();
+      dropFaults();
+      simplify();
+      simplifyFaults();
+    } while (!best.scenario().equals(before.scenario()) && runsLeft > 0);
+  }
+
+  private void cutAfterFailure() {
+    long seen = result.failedAtNanos();
+    Scenario scenario = best.scenario();
+    accept(
+        scenario.withFaults(
+            scenario.faults().stream().filter(fault -> fault.atNanos() <= seen).toList()));
+    long seconds = Math.max(1, seen / SECOND + 1);
+    if (seconds * SECOND < scenario.workload().durationNanos()) {
+      change("workload.duration", Duration.ofSeconds(seconds));
+    } else {
+      change(
+          "workload.duration",
+          Duration.ofSeconds(Math.max(1, scenario.workload().durationNanos() / SECOND / 2)));
+    }
+  }
+
+  /** Halves first, then ever smaller runs of faults. */
+  private void dropFaults() {
+    for (int size = Math.max(1, best.scenario().faults().size() / 2); size > 0; size /= 2) {
+      for (int from = best.scenario().faults().size() - size; from > -size; from -= size) {
+        List<Fault> fewer = new ArrayList<>(best.scenario().faults());
+        fewer.subList(Math.max(0, from), Math.min(from + size, fewer.size())).clear();
+        accept(best.scenario().withFaults(fewer));
+      }
+    }
+  }
+
+  private void simplify() {
+    accept(best.scenario().withBursts(List.of()));
+    change("fleet.partitions", 1);
+    change("fleet.loops", 1);
+    change("workload.clients", 1);
+    change("workload.users", Math.max(1, best.scenario().workload().users() / 10));
+    if (best.scenario().workload().rate() > 10) {
+      change("workload.rate", Math.max(10, (long) best.scenario().workload().rate() / 4));
+    }
+    if (best.scenario().fleet().nodes() > best.scenario().fleet().replicas()) {
+      change("fleet.nodes", best.scenario().fleet().nodes() - 1);
+    }
+    for (String key :
+        List.of(
+            "fleet.ballast",
+            "fleet.latency",
+            "fleet.disk_sync",
+            "fleet.managers",
+            "workload.body_bytes",
+            "workload.keep")) {
+      change(key, null);
+    }
+    for (String key : new TreeSet<>(best.scenario().settings().values().keySet())) {
+      change("settings." + key, null);
+    }
+  }
+
+  private void simplifyFaults() {
+    for (int i = 0; i < best.scenario().faults().size(); i++) {
+      Fault fault = best.scenario().faults().get(i);
+      if (fault.target().size() > 1) {
+        for (Target target : fault.target()) {
+          replace(i, fault.withTarget(List.of(target)));
+        }
+      }
+      fault = best.scenario().faults().get(i);
+      replace(
+          i,
+          fault.withTimes(
+              rounded(fault.atNanos()),
+              fault.forNanos() == Fault.NEVER ? Fault.NEVER : rounded(fault.forNanos())));
+    }
+  }
+
+  private static long rounded(long nanos) {
+    long tenth = SECOND / 10;
+    return nanos < tenth ? nanos : (nanos + tenth / 2) / tenth * tenth;
+  }
+
+  private void replace(int index, Fault fault) {
+    List<Fault> faults = new ArrayList<>(best.scenario().faults());
+    faults.set(index, fault);
+    accept(best.scenario().withFaults(faults));
+  }
+
+  private void change(String key, @Nullable Object value) {
+    try {
+      accept(best.scenario().with(key, value));
+    } catch (IllegalArgumentException contradiction) {
+      // The rest of the scenario needs that key as it is.
+    }
+  }
+
+  private void accept(Scenario candidate) {
+    if (candidate.equals(best.scenario()) || runsLeft <= 0) {
+      return;
+    }
+    runsLeft -= SEEDS_PER_CANDIDATE;
+    long seed = best.seed();
+    java.util.stream.LongStream.range(seed, seed + SEEDS_PER_CANDIDATE)
+        .parallel()
+        .mapToObj(each -> new Attempt(candidate, each))
+        .map(attempt -> Map.entry(attempt, run.apply(attempt)))
+        .filter(tried -> tried.getValue().firstRule().equals(rule))
+        .findFirst()
+        .ifPresent(
+            found -> {
+              best = found.getKey();
+              result = found.getValue();
+            });
+  }
+}

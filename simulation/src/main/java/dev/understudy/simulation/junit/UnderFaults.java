@@ -1,0 +1,41 @@
+package dev.understudy.simulation.junit;
+
+import dev.understudy.workload.load.Workload;
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+import org.junit.jupiter.api.TestTemplate;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/**
+ * Runs a test once for each seed, with a {@link Trial} of the service as its parameter.
+ *
+ * <pre>{@code
+ * @UnderFaults(service = HeapWallet.class, seeds = 50)
+ * void keepsEveryPromise(Trial trial) {
+ *   trial.run();
+ * }
+ * }</pre>
+ *
+ * <p>The system property {@code understudy.seed} runs only that seed, and {@code
+ * understudy.scenario} runs that file in place of the drawn scenario.
+ */
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.METHOD)
+@TestTemplate
+@ExtendWith(SeedsExtension.class)
+public @interface UnderFaults {
+  /** The class that implements the service. */
+  Class<?> service();
+
+  /** The service's settings, each as {@code NAME=VALUE}. */
+  String[] settings() default {};
+
+  /** Your own requests and invariants. By default, arguments are drawn from the methods' types. */
+  Class<? extends Workload> workload() default Workload.class;
+
+  int seeds() default 20;
+
+  long firstSeed() default 1;
+}
