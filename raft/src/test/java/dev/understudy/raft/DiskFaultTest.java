@@ -152,6 +152,25 @@ class DiskFaultTest {
   }
 
   @Test
+  void aSnapshotDamagedAsItArrivesIsFetchedAgain() {
+    Group group = Group.running(1, 3, EARLY_SNAPSHOTS, 5000);
+    for (int round = 0; round < 3; round++) {
+      group.commitMany(40, 100);
+      group.world.runFor(ofMillis(300));
+    }
+    Group.Manager wiped = group.followers().get(0);
+    Seat seat = group.seat(wiped.id);
+    wiped.machine.wipe();
+    wiped.start();
+    Drive drive = wiped.machine.drive();
+    group.world.await(() -> drive.list().containsKey(Snapshots.FILE), Group.PATIENCE);
+    drive.flipBit(Snapshots.FILE, 3000);
+    group.awaitVoterOnNewDisk(seat);
+    group.awaitAllCaughtUp();
+    assertEquals(2, group.reached("snapshot installed"));
+  }
+
+  @Test
   void aDirectoryOfAnotherOwnerIsRefusedUntouched() {
     Group group = Group.running(1, 3);
     Machine machine = group.get(1).machine;

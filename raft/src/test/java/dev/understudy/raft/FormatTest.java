@@ -1,0 +1,64 @@
+package dev.understudy.raft;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.SeededRandom;
+import dev.understudy.env.Address;
+import dev.understudy.protocol.wire.MalformedException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class FormatTest {
+  @Test
+  void mangledMessagesDecodeOrAreRefusedAsMalformed() {
+    Address address = new Address("manager0", 7000);
+    Membership seats = new Membership(List.of(new Seat(0, address, 5, true)));
+    SnapshotBlock block =
+        new SnapshotBlock(
+            new Snapshot(1, 2, 3, 4, seats),
+            List.of(new SnapshotBlock.Piece(new byte[9], true)),
+            true);
+    List<RaftMessage> samples =
+        List.of(
+            new RaftMessage.Standing(new DiskMark(1, 2, 3), List.of(address), true),
+            new RaftMessage.Append(1, 2, 3, 4, List.of(seats.toEntry(1)), 5),
+            new RaftMessage.Install(1, 2, 3, block));
+    Envelope.Sender sender = new Envelope.Sender(1, 0, address, new DiskMark(1, 2, 3));
+    RandomGenerator random = new SeededRandom(1);
+    int refused = 0;
+    for (int i = 0; i < 20_000; i++) {
+      byte[] bytes = Envelope.CODEC.toBytes(new Envelope(sender, samples.get(i % samples.size())));
+      assertArrayEquals(bytes, Envelope.CODEC.toBytes(Envelope.CODEC.fromBytes(bytes)));
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
+      try {
+        assertNotNull(Envelope.CODEC.fromBytes(bytes));
+      } catch (MalformedException expected) {
+        refused++;
+      }
+    }
+    assertTrue(refused > 0);
+  }
+
+  @Test
+  void everyCutLogIsAPrefixAndEveryFlipBeforeTheLastFrameIsDamage() {
+    Group group = Group.running(1, 3);
+    group.commitMany(5, 40);
+    byte[] whole = group.get(0).machine.drive().read(Storage.FILE);
+    int frames = LogFileContents.parse(whole).batches().size();
+    for (int at = 0; at < whole.length; at++) {
+      LogFileContents cut = LogFileContents.parse(Arrays.copyOf(whole, at));
+      assertEquals(cut.batches().isEmpty(), cut.damaged());
+
+      byte[] flipped = whole.clone();
+      flipped[at] = (byte) (flipped[at] ^ (1 << (at % 8)));
+      LogFileContents contents = LogFileContents.parse(flipped);
+      assertEquals(cut.batches().size(), contents.batches().size());
+      assertEquals(contents.batches().size() < frames - 1, contents.damaged());
+    }
+  }
+}
