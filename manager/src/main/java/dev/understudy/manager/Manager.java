@@ -1,41 +1,243 @@
 package dev.understudy.manager;
 
 import dev.understudy.env.Environment;
+import dev.understudy.manager.link.NodeLinks;
+import dev.understudy.manager.serve.RouteServer;
+import dev.understudy.manager.serve.StatusView;
+import dev.understudy.manager.state.Batch;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.NodeEntry;
+import dev.understudy.manager.state.NodeRecord;
+import dev.understudy.manager.state.Snapshot;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.raft.Raft;
+import dev.understudy.raft.Replicated;
+import dev.understudy.raft.Seat;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One manager process. */
+/** One manager process: it applies the group's log, answers from it, and decides while it leads. */
 public final class Manager {
-  private Manager() {}
+  private static final long FOUNDING_PERIOD_NANOS = 100_000_000L;
+  private static final long HANDOVER_NANOS = 1_500_000_000L;
+
+  /** Time for a deposed leader's last messages to leave before its process does. */
+  private static final long LINGER_NANOS = 50_000_000L;
+
+  private final Environment env;
+  private final ManagerOptions options;
+  private final Observer observer;
+  private final Switchboard switchboard;
+  private final NodeLinks links;
+  private final RouteServer routes;
+  private final Raft raft;
+  private final List<Runnable> leavers = new ArrayList<>();
+  private ClusterState state;
+  private @Nullable Leadership leadership;
+  private long messages;
+
+  private Manager(Environment env, ManagerOptions options, Observer observer) {
+    this.env = env;
+    this.options = options;
+    this.observer = observer;
+    Observer counter =
+        new Observer() {
+          @Override
+          public void onManagerMessages(int count) {
+            countMessages(count);
+          }
+        };
+    state = new ClusterState(env::nanos, new Changes());
+    switchboard = new Switchboard(env, 0, self());
+    links = new NodeLinks(env, switchboard, counter);
+    routes = new RouteServer(env, switchboard, () -> state, counter);
+    switchboard.accept(Hello.Purpose.OPERATIONS, OperatorMessage.CODEC, Operators::new);
+    raft = Raft.start(env, switchboard, options.raft(), new Log());
+  }
 
   /** Recovers from the disk, listens, and joins the other managers. */
   public static Manager start(Environment env, ManagerOptions options, Observer observer) {
-    throw new UnsupportedOperationException();
+    Manager manager = new Manager(env, options, observer);
+    if (options.init() != null) {
+      manager.found(options.init());
+    }
+    return manager;
   }
 
   public boolean isLeader() {
-    throw new UnsupportedOperationException();
+    return leadership != null;
   }
 
   /** Whether it is in a cluster whose leader it knows. */
   public boolean isReady() {
-    throw new UnsupportedOperationException();
+    return raft.leader() != null;
   }
 
   /** A partition's configuration as applied here; null until the cluster is laid out. */
   public @Nullable Config config(int partition) {
-    throw new UnsupportedOperationException();
+    return state.hasPartition(partition) ? state.config(partition) : null;
   }
 
   /** The cluster as this manager sees it. Only the leader knows what serves. */
   public OperatorMessage.Status status() {
-    throw new UnsupportedOperationException();
+    StatusView view =
+        leadership == null
+            ? new StatusView(state, raft, null, null)
+            : leadership.operations().view();
+    return view.status(messages);
   }
 
   /** Hands over the leadership, if it has it, and calls back within two seconds. */
   public void leave(Runnable mayStop) {
-    throw new UnsupportedOperationException();
+    leavers.add(mayStop);
+    boolean handingOver = leadership != null && raft.transferLeadership(Raft.ANY);
+    env.schedule(handingOver ? HANDOVER_NANOS : 0, this::releaseLeavers);
+  }
+
+  private void releaseLeavers() {
+    List<Runnable> released = List.copyOf(leavers);
+    leavers.clear();
+    released.forEach(Runnable::run);
+  }
+
+  private Member self() {
+    return new Member(options.id(), 0, 0);
+  }
+
+  private void countMessages(int count) {
+    messages += count;
+    observer.onManagerMessages(count);
+  }
+
+  /** Keeps offering the plan to whichever manager leads, until one is committed. */
+  private void found(ClusterPlan plan) {
+    if (state.hasPlan()) {
+      if (!state.plan().equals(plan)) {
+        env.log(Environment.Level.WARN, "the cluster exists, and keeps its " + state.plan());
+      }
+      return;
+    }
+    Seat leader = raft.leader();
+    if (leader != null && leader.id() != options.id()) {
+      Channel<ReportMessage> channel =
+          switchboard.connect(
+              leader.address(), Hello.Purpose.REPORTS, ReportMessage.CODEC, new Unanswered());
+      channel.send(new ReportMessage.Create(plan.encode()));
+      env.schedule(10 * FOUNDING_PERIOD_NANOS, channel::close);
+    }
+    env.schedule(FOUNDING_PERIOD_NANOS, () -> found(plan));
+  }
+
+  private void stopLeading() {
+    if (leadership != null) {
+      leadership.end();
+      leadership = null;
+      links.listen(null);
+    }
+  }
+
+  private final class Log implements Replicated {
+    @Override
+    public void apply(long term, long index, byte[] command) {
+      Batch batch = Batch.decode(command);
+      state.apply(term, index, batch);
+      if (leadership != null) {
+        leadership.onApplied(index, batch);
+      }
+    }
+
+    @Override
+    public Iterator<byte[]> snapshot() {
+      return new Snapshot(state);
+    }
+
+    @Override
+    public void reset() {
+      stopLeading();
+      state = new ClusterState(env::nanos, new Changes());
+    }
+
+    @Override
+    public void restore(byte[] chunk) {
+      state.restore(Batch.decode(chunk));
+    }
+
+    @Override
+    public void onCluster(long cluster) {
+      switchboard.identify(cluster, self());
+    }
+
+    @Override
+    public void onLeading(long term) {
+      stopLeading();
+      leadership = new Leadership(env, options, state, raft, links);
+      links.listen(leadership);
+    }
+
+    @Override
+    public void onDeposed() {
+      stopLeading();
+      if (!leavers.isEmpty()) {
+        env.schedule(LINGER_NANOS, Manager.this::releaseLeavers);
+      }
+    }
+  }
+
+  private final class Changes implements ClusterState.Listener {
+    @Override
+    public void onNode(NodeEntry entry, @Nullable NodeRecord before) {
+      // While an old log is replayed the superseded lives have no links, so this drops none.
+      if (before != null && !before.life().equals(entry.record().life())) {
+        links.drop(before.life());
+      }
+      if (leadership != null) {
+        leadership.onNode(entry, before);
+      }
+    }
+
+    @Override
+    public void onConfig(Config config, @Nullable Config before) {
+      observer.onConfigured(config);
+      routes.onChanged(config.partition());
+      if (leadership != null) {
+        leadership.onConfig(config, before);
+      }
+    }
+  }
+
+  private final class Operators implements Channel.Handler<OperatorMessage> {
+    @Override
+    public void onMessage(Channel<OperatorMessage> channel, OperatorMessage message) {
+      countMessages(2);
+      if (leadership == null) {
+        Seat leader = raft.leader();
+        boolean other = leader != null && leader.id() != options.id();
+        channel.send(new OperatorMessage.NotLeader(leader != null && other ? leader.address() : null));
+      } else if (message instanceof OperatorMessage.AskStatus) {
+        channel.send(status());
+      } else if (message instanceof OperatorMessage.Request request) {
+        leadership.operations().answer(request, channel::send);
+      }
+    }
+
+    @Override
+    public void onClosed(Channel<OperatorMessage> channel, Channel.Ending ending, String reason) {}
+  }
+
+  private static final class Unanswered implements Channel.Handler<ReportMessage> {
+    @Override
+    public void onMessage(Channel<ReportMessage> channel, ReportMessage message) {}
+
+    @Override
+    public void onClosed(Channel<ReportMessage> channel, Channel.Ending ending, String reason) {}
   }
 }

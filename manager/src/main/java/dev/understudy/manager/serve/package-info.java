@@ -1,4 +1,4 @@
-/** The managers' side of their connections to nodes, clients and operators. */
+/** What the managers tell nodes, clients and operators. */
 @NullMarked
 package dev.understudy.manager.serve;
 

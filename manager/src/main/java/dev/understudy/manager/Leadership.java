@@ -1,0 +1,192 @@
+package dev.understudy.manager;
+
+import dev.understudy.env.Environment;
+import dev.understudy.manager.decide.Planner;
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.health.Judges;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.link.NodeLink;
+import dev.understudy.manager.link.NodeLinks;
+import dev.understudy.manager.serve.Departures;
+import dev.understudy.manager.serve.Operations;
+import dev.understudy.manager.serve.Pusher;
+import dev.understudy.manager.state.Batch;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.NodeEntry;
+import dev.understudy.manager.state.NodeRecord;
+import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.raft.Raft;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One term as leader. All that it believes is soft, and ends with it. */
+final class Leadership implements NodeLinks.Listener {
+  private final ClusterState state;
+  private final Raft raft;
+  private final Agenda agenda;
+  private final Fleet fleet;
+  private final Judges judges;
+  private final Pusher pusher;
+  private final Planner planner;
+  private final Departures departures;
+  private final Operations operations;
+
+  Leadership(
+      Environment env, ManagerOptions options, ClusterState state, Raft raft, NodeLinks links) {
+    this.state = state;
+    this.raft = raft;
+    agenda = new Agenda(env);
+    fleet = new Fleet(state, agenda, links, raft.term());
+    judges = Judges.of(fleet);
+    pusher = new Pusher(state, agenda, fleet, raft);
+    planner = new Planner(state, agenda, judges, raft, options.policy(), pusher);
+    departures = new Departures(state, agenda, fleet);
+    operations = new Operations(state, agenda, fleet, planner, raft);
+    agenda.note(
+        Event.Kind.MANAGER_ELECTED,
+        options.id(),
+        "manager:" + options.id() + " leads in term " + raft.term());
+    if (options.init() != null) {
+      planner.create(options.init());
+    }
+    takeOver(links.all());
+  }
+
+  /** Acts on the complaints heard as a follower, and speaks to those nodes first. */
+  private void takeOver(List<NodeLink> links) {
+    for (NodeLink link : links) {
+      NodeView view = registered(link);
+      if (view != null
+          && !pusher.isAhead(view, link)
+          && !link.suspicions().isEmpty()
+          && agenda.now() - link.complainedNanos() < ReportMessage.Complaints.LAPSE_NANOS) {
+        onComplaints(view, link.suspicions(), link.complainedNanos());
+        pusher.enqueue(view.node());
+      }
+    }
+    pusher.introduce(links.iterator());
+  }
+
+  Operations operations() {
+    return operations;
+  }
+
+  void onNode(NodeEntry entry, @Nullable NodeRecord before) {
+    if (before == null) {
+      fleet.add(entry);
+    }
+    pusher.enqueue(entry.record().node());
+  }
+
+  void onConfig(Config config, @Nullable Config before) {
+    pusher.onConfig(config, before);
+  }
+
+  void onApplied(long index, Batch batch) {
+    if (batch.layout != null || batch.enabledSchema.length > 0) {
+      fleet.views().forEach(view -> pusher.enqueue(view.node()));
+    }
+    if (batch.layout != null) {
+      // The placement was built from the committed records, which beliefs may be ahead of.
+      for (NodeView view : fleet.views()) {
+        state.placement().setNode(view.node(), view.record().rack(), view.record().use());
+      }
+    }
+    planner.onApplied(index);
+  }
+
+  void end() {
+    agenda.end();
+    planner.end();
+  }
+
+  @Override
+  public void onMessage(NodeLink link, ReportMessage message) {
+    NodeView view = registered(link);
+    if (message instanceof ReportMessage.Create create) {
+      ClusterPlan.decode(create.plan()).ifPresent(planner::create);
+    } else if (message instanceof ReportMessage.Register form) {
+      planner.register(link, form);
+    } else if (message instanceof ReportMessage.Ping) {
+      pusher.greet(link);
+    } else if (view == null && message instanceof ReportMessage.Report) {
+      pusher.greet(link);
+    }
+    if (view != null) {
+      fleet.onHeard(view);
+      onRegisteredMessage(link, view, message);
+    }
+  }
+
+  @Override
+  public void onClosed(NodeLink link) {
+    NodeView view = registered(link);
+    if (view != null) {
+      fleet.expectAnswer(view);
+    }
+  }
+
+  /** The node whose committed and believed life this link is from. */
+  private @Nullable NodeView registered(NodeLink link) {
+    NodeView view = fleet.find(link.life().node());
+    return view != null && view.life().equals(link.life()) && fleet.link(view) == link
+        ? view
+        : null;
+  }
+
+  private void onRegisteredMessage(NodeLink link, NodeView view, ReportMessage message) {
+    if (message instanceof ReportMessage.Report report) {
+      onReport(link, view, report);
+    } else if (message instanceof ReportMessage.Ack ack) {
+      fleet.onAnswer(view, ack.syncedVersion());
+      if (fleet.isAhead(view) || ack.syncedVersion() > view.entry().lastChange()) {
+        planner.catchUpWith(view, ack.syncedVersion());
+      }
+    } else if (message instanceof ReportMessage.Propose propose) {
+      planner.propose(view.life(), propose.proposal());
+    } else if (message instanceof ReportMessage.Complaints complaints) {
+      onComplaints(view, complaints.suspicions(), agenda.now());
+    } else if (message instanceof ReportMessage.Resync resync) {
+      pusher.resync(view, resync.syncedVersion(), resync.held());
+    } else if (message instanceof ReportMessage.Newer newer) {
+      planner.adopt(newer.held());
+    } else if (message instanceof ReportMessage.Holding holding) {
+      operations.onHolding(view, holding);
+    }
+  }
+
+  private void onComplaints(NodeView view, List<Suspicion> suspicions, long sentNanos) {
+    for (Suspicion suspicion : suspicions) {
+      if (suspicion.mark() != null) {
+        planner.witness(suspicion.mark());
+      }
+    }
+    judges.suspicions().onComplaints(view, suspicions, sentNanos);
+  }
+
+  private void onReport(NodeLink link, NodeView view, ReportMessage.Report report) {
+    judges.vitals().onReport(view, report);
+    pusher.onReport(view, report.syncedVersion());
+    if (report.leaving()) {
+      departures.onLeaving(view);
+    }
+    planner.testify(
+        view,
+        report.testimony(),
+        report.damaged(),
+        () ->
+            link.send(
+                new ReportMessage.Reported(
+                    raft.term(),
+                    report.sequence(),
+                    judges.vitals().intervalNanos(view) / 1_000_000,
+                    raft.seats().stream()
+                        .map(seat -> new NodeAddress(seat.id(), seat.address()))
+                        .toList())));
+  }
+}

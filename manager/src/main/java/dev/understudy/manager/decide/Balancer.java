@@ -1,0 +1,122 @@
+package dev.understudy.manager.decide;
+
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.placement.Move;
+import dev.understudy.manager.placement.Placement;
+import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.protocol.report.ReportMessage;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/** Evens out primaries and replicas, slowly, among nodes that have been calm for a while. */
+final class Balancer {
+  private static final long SECOND_NANOS = 1_000_000_000L;
+  private static final long BUSY_PERIOD_NANOS = SECOND_NANOS / 5;
+
+  /** Load counts only on a node that takes this many requests a second, and far above the mean. */
+  private static final long HOT_REQUESTS = 1000;
+
+  private static final double HOT_FACTOR = 1.5;
+  private static final long HOT_FOR_NANOS = 60 * SECOND_NANOS;
+
+  private final Standing standing;
+  private final Fleet fleet;
+  private final Handovers handovers;
+  private final Repairs repairs;
+  private final Map<Integer, Long> hotSinceNanos = new HashMap<>();
+  private final Map<Integer, Long> weighedNanos = new TreeMap<>();
+  private long dueNanos;
+
+  Balancer(Standing standing, Handovers handovers, Repairs repairs) {
+    this.standing = standing;
+    this.fleet = standing.fleet;
+    this.handovers = handovers;
+    this.repairs = repairs;
+    standing.agenda.every(BUSY_PERIOD_NANOS, standing.agenda::wake);
+  }
+
+  /** Starts some moves if it is time. Each started draft goes to the callback at once. */
+  void act(Round round, Consumer<Draft> started) {
+    long now = standing.agenda.now();
+    if (now < dueNanos) {
+      return;
+    }
+    weighHotNodes(now);
+    Map<Integer, Boolean> calm = new HashMap<>();
+    IntPredicate isCalm = node -> calm.computeIfAbsent(node, this::isCalm);
+    int limit = Math.max(64, fleet.views().size() / 4);
+    List<Move> moves =
+        standing.state.placement().moves(limit, partition -> isMovable(partition, round, isCalm));
+    for (Move move : moves) {
+      if (isCalm.test(move.to())) {
+        Draft draft = round.draft(move.partition());
+        if (standing.cuts.isDoubted(move.to(), draft.members)) {
+          continue;
+        } else if (move.copy()) {
+          repairs.tryMove(draft, move.from(), fleet.view(move.to()));
+        } else if (standing.mayLead(draft, move.to())) {
+          handovers.start(draft, move.to());
+        }
+        started.accept(draft);
+      }
+    }
+    long idleNanos = Math.max(SECOND_NANOS, fleet.reportIntervalNanos() / 4);
+    dueNanos = now + (moves.isEmpty() ? idleNanos : idleNanos / 8);
+  }
+
+  private boolean isMovable(int partition, Round round, IntPredicate isCalm) {
+    return !standing.state.unsettled().contains(partition)
+        && !round.drafts.containsKey(partition)
+        && standing.state.config(partition).members().stream()
+            .allMatch(member -> isCalm.test(member.node()));
+  }
+
+  /** A node that is still owed its old replicas looks emptier than it is. */
+  private boolean isCalm(int node) {
+    NodeView view = fleet.view(node);
+    if (!fleet.isSteady(view)) {
+      return false;
+    }
+    for (int partition : view.entry().partitions()) {
+      if (Draft.on(node, standing.state.config(partition).formers()) != null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Tells the placement of the load on nodes that stay hot, so that passing skew moves nothing. */
+  private void weighHotNodes(long now) {
+    Placement placement = standing.state.placement();
+    double mean =
+        fleet.views().stream().mapToLong(NodeView::requestsPerSecond).average().orElse(0);
+    for (NodeView view : fleet.views()) {
+      ReportMessage.Report report = view.report();
+      if (report == null || view.requestsPerSecond() < Math.max(HOT_REQUESTS, HOT_FACTOR * mean)) {
+        hotSinceNanos.remove(view.node());
+      } else if (now - hotSinceNanos.computeIfAbsent(view.node(), n -> now) >= HOT_FOR_NANOS) {
+        report.busiest().forEach(load -> weighedNanos.put(load.partition(), now));
+      }
+      // A partition that has counted goes on counting wherever it is, or it would be moved back.
+      for (PartitionLoad load : report == null ? List.<PartitionLoad>of() : report.busiest()) {
+        int partition = load.partition();
+        if (standing.state.hasPartition(partition) && weighedNanos.replace(partition, now) != null) {
+          placement.setLoad(partition, (int) Math.min(load.requestsPerSecond(), Integer.MAX_VALUE));
+        }
+      }
+    }
+    for (int partition : List.copyOf(weighedNanos.keySet())) {
+      if (now - weighedNanos.getOrDefault(partition, now) > HOT_FOR_NANOS) {
+        weighedNanos.remove(partition);
+        if (standing.state.hasPartition(partition)) {
+          placement.setLoad(partition, 0);
+        }
+      }
+    }
+  }
+}

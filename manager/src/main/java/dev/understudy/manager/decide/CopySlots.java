@@ -1,0 +1,156 @@
+package dev.understudy.manager.decide;
+
+import dev.understudy.manager.Policy;
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.work.Backoff;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.NodeIds;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Limits the full copies that run at once, by sender, receiver and rack uplink. A partition that
+ * must wait queues at the one limit that stopped it, so a finished copy wakes few others.
+ */
+public final class CopySlots {
+  private final Fleet fleet;
+  private final Policy policy;
+  private final Map<Integer, List<Copy>> running = new TreeMap<>();
+  private final Map<Integer, List<Gate>> held = new HashMap<>();
+  private final Map<Long, Gate> gates = new HashMap<>();
+  private final Map<Integer, Ticket> waiting = new HashMap<>();
+  private final Set<Gate> opened = new LinkedHashSet<>();
+
+  /** A full copy that has been admitted, or that a stand-in needs. */
+  public record Copy(int partition, int from, int to) {}
+
+  private enum Limit {
+    SENDER,
+    RECEIVER,
+    RACK_OUT,
+    RACK_IN
+  }
+
+  private record Ticket(Gate gate, long place) {}
+
+  private static final class Gate {
+    final TreeSet<Long> queue = new TreeSet<>();
+    int free;
+
+    Gate(int free) {
+      this.free = free;
+    }
+  }
+
+  CopySlots(Fleet fleet, Policy policy) {
+    this.fleet = fleet;
+    this.policy = policy;
+  }
+
+  /** In order of partition. */
+  public List<Copy> running() {
+    return running.values().stream().flatMap(List::stream).toList();
+  }
+
+  public int waitingCount() {
+    return waiting.size();
+  }
+
+  /** Replaces what is counted for a partition by the copies that its draft implies. */
+  void track(Draft draft) {
+    List<Copy> copies = new ArrayList<>();
+    for (Config.Learner learner : draft.learners) {
+      if (!draft.isIntactFormer(learner.node())) {
+        copies.add(new Copy(draft.partition, learner.source(), learner.node()));
+      }
+    }
+    if (draft.standIn != null && !draft.isIntactFormer(draft.standIn.member().node())) {
+      int from = draft.members.get(0).node();
+      copies.add(new Copy(draft.partition, from, draft.standIn.member().node()));
+    }
+    if (copies.equals(running.getOrDefault(draft.partition, List.of()))) {
+      return;
+    }
+    for (Gate gate : held.getOrDefault(draft.partition, List.of())) {
+      gate.free++;
+      opened.add(gate);
+    }
+    running.remove(draft.partition);
+    held.remove(draft.partition);
+    if (!copies.isEmpty()) {
+      List<Gate> taken = new ArrayList<>();
+      copies.forEach(copy -> taken.addAll(gatesOf(copy.from(), copy.to())));
+      taken.forEach(gate -> gate.free--);
+      running.put(draft.partition, copies);
+      held.put(draft.partition, taken);
+    }
+  }
+
+  /** The least busy of the sources that may send to the target now, or NONE. */
+  int freeSource(List<Integer> sources, int target) {
+    return sources.stream()
+        .filter(source -> gatesOf(source, target).stream().allMatch(gate -> gate.free > 0))
+        .max(Comparator.comparingInt(source -> gate(Limit.SENDER, source).free))
+        .orElse(NodeIds.NONE);
+  }
+
+  /** Queues a partition for which {@link #freeSource} found none. Fewer members go first. */
+  void await(int partition, int members, List<Integer> sources, int target) {
+    stopWaiting(partition);
+    Gate full =
+        gatesOf(sources.get(partition % sources.size()), target).stream()
+            .filter(gate -> gate.free <= 0)
+            .findFirst()
+            .orElseThrow();
+    Ticket ticket = new Ticket(full, (long) members << 32 | partition);
+    full.queue.add(ticket.place());
+    waiting.put(partition, ticket);
+  }
+
+  void stopWaiting(int partition) {
+    Ticket ticket = waiting.remove(partition);
+    if (ticket != null) {
+      ticket.gate().queue.remove(ticket.place());
+    }
+  }
+
+  /** Takes a waiting partition whose limit now has room; -1 if there is none. */
+  int nextToTry() {
+    for (Iterator<Gate> each = opened.iterator(); each.hasNext(); each.remove()) {
+      Gate gate = each.next();
+      if (gate.free > 0 && !gate.queue.isEmpty()) {
+        int partition = gate.queue.first().intValue();
+        stopWaiting(partition);
+        return partition;
+      }
+    }
+    return -1;
+  }
+
+  private List<Gate> gatesOf(int from, int to) {
+    NodeView sender = fleet.find(from);
+    int toRack = fleet.view(to).record().rack();
+    int fromRack = sender == null ? toRack : sender.record().rack();
+    List<Gate> needed = new ArrayList<>(List.of(gate(Limit.RECEIVER, to), gate(Limit.SENDER, from)));
+    if (fromRack != toRack) {
+      needed.add(gate(Limit.RACK_IN, toRack));
+      needed.add(gate(Limit.RACK_OUT, fromRack));
+    }
+    return needed;
+  }
+
+  private Gate gate(Limit limit, int id) {
+    boolean perNode = limit == Limit.SENDER || limit == Limit.RECEIVER;
+    int size = perNode ? policy.copiesPerNode() : policy.copiesPerRack();
+    return gates.computeIfAbsent(Backoff.key(limit.ordinal(), id), unused -> new Gate(size));
+  }
+}

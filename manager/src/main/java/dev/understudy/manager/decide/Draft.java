@@ -1,0 +1,193 @@
+package dev.understudy.manager.decide;
+
+import dev.understudy.manager.state.Batch;
+import dev.understudy.manager.state.Notes;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One partition's next configuration, while a batch is being decided. */
+final class Draft {
+  /** Formers beyond this many are forgotten, oldest first. */
+  private static final int MAX_FORMERS = 8;
+
+  final int partition;
+  final Config base;
+  final List<Member> members;
+  final List<Config.Learner> learners;
+  final List<Member> formers;
+  final List<Integer> heirs;
+  Config.@Nullable StandIn standIn;
+  int successor;
+  int outgoing;
+  boolean alone;
+  boolean forced;
+
+  /** Whether it gets a new version even if nothing else changes. */
+  boolean touched;
+
+  private final Notes baseNotes;
+  private Member primary;
+  private boolean released;
+  private boolean newTerm;
+
+  Draft(Config base, Notes notes) {
+    this.base = base;
+    this.baseNotes = notes;
+    partition = base.partition();
+    primary = base.primary();
+    members = new ArrayList<>(base.members());
+    standIn = base.standIn();
+    learners = new ArrayList<>(base.learners());
+    formers = new ArrayList<>(base.formers());
+    released = base.released();
+    successor = base.successor();
+    alone = base.alone();
+    heirs = new ArrayList<>(notes.heirs());
+    outgoing = notes.outgoing();
+  }
+
+  static @Nullable Member on(int node, List<Member> lives) {
+    for (Member life : lives) {
+      if (life.node() == node) {
+        return life;
+      }
+    }
+    return null;
+  }
+
+  static boolean isLost(Member member) {
+    return member.boot() == Member.LOST;
+  }
+
+  Member primary() {
+    return primary;
+  }
+
+  boolean hasNewTerm() {
+    return newTerm;
+  }
+
+  /** Starts a new term. */
+  void appoint(Member life, boolean afterRelease) {
+    primary = life;
+    released = afterRelease;
+    successor = NodeIds.NONE;
+    newTerm = true;
+  }
+
+  /** Ends the term with nobody to follow yet. */
+  void vacate() {
+    if (!primary.equals(Member.NOBODY)) {
+      appoint(Member.NOBODY, false);
+    }
+  }
+
+  boolean isMember(int node) {
+    return on(node, members) != null;
+  }
+
+  boolean isStandIn(int node) {
+    return standIn != null && standIn.member().node() == node;
+  }
+
+  boolean isLearner(int node) {
+    return learners.stream().anyMatch(learner -> learner.node() == node);
+  }
+
+  /** Whether the node holds the partition, or is on its way to. */
+  boolean isHolder(int node) {
+    return isMember(node) || isStandIn(node) || isLearner(node);
+  }
+
+  /** Whether the node kept its data when it was dropped, so that it needs only the log's tail. */
+  boolean isIntactFormer(int node) {
+    Member former = on(node, formers);
+    return former != null && !isLost(former);
+  }
+
+  /** Whether the primary is a former member that has yet to be admitted. */
+  boolean hasHeir() {
+    return primary.node() != NodeIds.NONE && !isMember(primary.node());
+  }
+
+  /** Makes a member a former. */
+  void drop(Member member) {
+    members.remove(member);
+    formers.removeIf(former -> former.node() == member.node());
+    formers.add(member);
+    if (formers.size() > MAX_FORMERS) {
+      formers.remove(0);
+    }
+    outgoing = NodeIds.NONE;
+  }
+
+  /** Makes a life a verified member, whatever its node was before. */
+  void admit(Member life) {
+    members.removeIf(member -> member.node() == life.node());
+    members.add(life);
+    members.sort(Comparator.comparingInt(Member::node));
+    formers.removeIf(former -> former.node() == life.node());
+    removeLearner(life.node());
+    heirs.remove((Integer) life.node());
+    if (isStandIn(life.node())) {
+      standIn = null;
+    }
+  }
+
+  void removeLearner(int node) {
+    learners.removeIf(learner -> learner.node() == node);
+  }
+
+  /** Writes down that the node's copy lacks entries, wherever it was last complete in such a life. */
+  void lose(int node, Predicate<Member> affected) {
+    java.util.function.UnaryOperator<Member> mark =
+        life ->
+            life.node() == node && affected.test(life)
+                ? new Member(node, life.disk(), Member.LOST)
+                : life;
+    members.replaceAll(mark);
+    formers.replaceAll(mark);
+    if (standIn != null) {
+      standIn = new Config.StandIn(mark.apply(standIn.member()), standIn.cover());
+    }
+  }
+
+  boolean isChanged() {
+    return touched
+        || newTerm
+        || !members.equals(base.members())
+        || !Objects.equals(standIn, base.standIn())
+        || !learners.equals(base.learners())
+        || !formers.equals(base.formers())
+        || successor != base.successor()
+        || alone != base.alone()
+        || !notes().equals(baseNotes);
+  }
+
+  Notes notes() {
+    return new Notes(partition, List.copyOf(heirs), outgoing);
+  }
+
+  Config config() {
+    return new Config(
+        partition,
+        Batch.THIS_VERSION,
+        newTerm ? Batch.THIS_VERSION : base.term(),
+        primary,
+        List.copyOf(members),
+        standIn,
+        List.copyOf(learners),
+        List.copyOf(formers),
+        released,
+        successor,
+        alone,
+        forced ? Batch.THIS_VERSION : base.forcedAt());
+  }
+}

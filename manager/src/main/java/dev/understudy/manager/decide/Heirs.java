@@ -1,0 +1,76 @@
+package dev.understudy.manager.decide;
+
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** When the last member is gone, lets a former member take over with the stand-in's log. */
+final class Heirs {
+  /** A last member that keeps coming and going must not interrupt every takeover. */
+  private static final long TAKEOVER_NANOS = 3_000_000_000L;
+
+  private final Standing standing;
+  private final Map<Integer, Long> appointedNanos = new HashMap<>();
+
+  Heirs(Standing standing) {
+    this.standing = standing;
+  }
+
+  /** Whether an heir is taking over and should go on. One that should not is dismissed. */
+  boolean keepsHeir(Draft draft) {
+    if (draft.hasHeir()) {
+      long since = appointedNanos.computeIfAbsent(draft.partition, unused -> standing.agenda.now());
+      Member last = draft.members.get(0);
+      boolean lastIsBack =
+          !Draft.isLost(last)
+              && standing.view(last).health().isAlive()
+              && standing.hasPassed(since + TAKEOVER_NANOS, draft)
+              && standing.isTrusted(last, draft);
+      if (!lastIsBack && standing.isVerified(draft.primary()) && isFit(draft.primary(), draft)) {
+        return true;
+      }
+      draft.vacate();
+    }
+    appointedNanos.remove(draft.partition);
+    return false;
+  }
+
+  void appoint(Draft draft) {
+    Config.StandIn standIn = draft.standIn;
+    if (standIn == null
+        || standIn.cover() == Config.Cover.PENDING
+        || Draft.isLost(standIn.member())
+        || !standing.view(standIn.member()).health().isAlive()
+        || !standing.confirm(standIn.member(), draft)
+        || !standing.isTrusted(standIn.member(), draft)) {
+      return;
+    }
+    List<Member> able =
+        Standing.those(
+            draft.formers,
+            former ->
+                (standIn.cover() == Config.Cover.READY || draft.heirs.contains(former.node()))
+                    && isFit(former, draft)
+                    && standing.hasPassed(
+                        standing.cuts.untilNanos(former.node(), standIn.member().node()), draft)
+                    && standing.mayLead(draft, former.node())
+                    && standing.confirm(former, draft)
+                    && standing.isTrusted(former, draft));
+    if (!able.isEmpty()) {
+      standing.agenda.reached("manager: an heir is appointed");
+      able = Standing.prefer(able, former -> draft.heirs.contains(former.node()));
+      Member heir = standing.choosePrimary(draft, able);
+      draft.removeLearner(heir.node());
+      draft.appoint(heir, false);
+    }
+  }
+
+  private boolean isFit(Member heir, Draft draft) {
+    return draft.standIn != null
+        && !Draft.isLost(draft.standIn.member())
+        && draft.isIntactFormer(heir.node())
+        && standing.view(heir).health().isAlive();
+  }
+}

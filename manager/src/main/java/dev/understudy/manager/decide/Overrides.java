@@ -1,0 +1,80 @@
+package dev.understudy.manager.decide;
+
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.link.NodeLink;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.Notes;
+import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.report.ReportMessage;
+import java.util.List;
+
+/** Changes that come from outside the rules: from an operator, or from a forgotten past. */
+final class Overrides {
+  private Overrides() {}
+
+  static void adopt(Config held, Round round, ClusterState state, Fleet fleet, Agenda agenda) {
+    int partition = held.partition();
+    if (!state.hasPartition(partition) || held.version() <= round.draft(partition).base.version()) {
+      return;
+    }
+    if (held.members().isEmpty() || held.nodes().stream().anyMatch(n -> fleet.find(n) == null)) {
+      String reason = "partition " + partition + " has a forgotten version on unknown nodes";
+      agenda.note(Event.Kind.ALARM, NodeIds.NONE, reason);
+      return;
+    }
+    agenda.reached("manager: a forgotten configuration is adopted");
+    agenda.note(
+        Event.Kind.ALARM,
+        NodeIds.NONE,
+        "adopted a version of partition " + partition + " that the managers had forgotten");
+    Draft draft = new Draft(held, new Notes(partition, List.of(), NodeIds.NONE));
+    draft.touched = true;
+    for (int node : held.nodes()) {
+      draft.lose(node, life -> !life.sameDisk(fleet.view(node).life()));
+    }
+    round.drafts.put(partition, draft);
+    round.raiseVersionFloor(held.version());
+  }
+
+  static boolean force(Draft draft, long version, Member source, Fleet fleet, Agenda agenda) {
+    NodeView view = fleet.find(source.node());
+    if (draft.base.version() != version
+        || draft.isChanged()
+        || view == null
+        || !view.life().equals(source)) {
+      return false;
+    }
+    List.copyOf(draft.members).forEach(draft::drop);
+    // The other copies may hold writes that were given up, so none of them may ever lead.
+    draft.base.nodes().forEach(node -> draft.lose(node, life -> true));
+    draft.learners.clear();
+    draft.heirs.clear();
+    draft.standIn = null;
+    draft.admit(source);
+    draft.appoint(source, false);
+    draft.forced = true;
+    String reason = "an operator restarted partition " + draft.partition + " on " + view.name();
+    agenda.note(Event.Kind.PARTITION_FORCED, draft.partition, reason);
+    return true;
+  }
+
+  static void remove(NodeView view, Round round, Fleet fleet, Agenda agenda) {
+    if (fleet.find(view.node()) != view
+        || !view.record().draining()
+        || view.entry().partitionCount() > 0) {
+      return;
+    }
+    NodeLink link = fleet.link(view);
+    fleet.remove(view);
+    round.batch.removedNodes.add(view.node());
+    agenda.note(Event.Kind.NODE_OPERATED, view.node(), view.name() + " was removed");
+    if (link != null) {
+      round.afterCommit.add(() -> link.send(new ReportMessage.Rejected("an operator removed it")));
+    }
+  }
+}

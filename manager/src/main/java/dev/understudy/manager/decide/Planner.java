@@ -1,0 +1,322 @@
+package dev.understudy.manager.decide;
+
+import dev.understudy.manager.ClusterPlan;
+import dev.understudy.manager.Policy;
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.health.Judges;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.link.NodeLink;
+import dev.understudy.manager.placement.Site;
+import dev.understudy.manager.state.Batch;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.NodeEntry;
+import dev.understudy.manager.state.NodeRecord;
+import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.raft.Raft;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides one batch at a time, on the committed configurations. Whatever arrives while a batch is
+ * being committed goes into the next, so batching needs no timer and every change is a
+ * compare-and-set.
+ */
+public final class Planner {
+  private static final int MAX_REVIEWS = 20_000;
+  private static final int MAX_ERRANDS = 100_000;
+  private static final long MARKS_PERIOD_NANOS = 1_000_000_000L;
+  private static final long REFUSED_PAUSE_NANOS = 20_000_000L;
+
+  private final ClusterState state;
+  private final Agenda agenda;
+  private final Fleet fleet;
+  private final Raft raft;
+  private final Policy policy;
+  private final Registrar registrar;
+  private final Proposals proposals;
+  private final Succession succession;
+  private final Handovers handovers;
+  private final StandIns standIns;
+  private final Repairs repairs;
+  private final CopySlots slots;
+  private final Balancer balancer;
+  private final Map<Integer, Proposal> proposed = new LinkedHashMap<>();
+  private final ArrayDeque<Consumer<Round>> errands = new ArrayDeque<>();
+  private @Nullable Round inFlight;
+  private long inFlightIndex;
+  private boolean marksDue;
+
+  /** Answers to nodes that ask to register. */
+  public interface Replies {
+    /** The link's life is committed. */
+    void onRegistered(NodeLink link, List<Integer> held);
+
+    /** The registration answered an invitation that is out of date. */
+    void invite(NodeLink link);
+  }
+
+  public Planner(ClusterState state, Agenda agenda, Judges judges, Raft raft, Policy policy, Replies replies) {
+    this.state = state;
+    this.agenda = agenda;
+    this.fleet = judges.fleet();
+    this.raft = raft;
+    this.policy = policy;
+    Standing standing = new Standing(state, agenda, fleet, judges.cuts(), judges.silence());
+    registrar = new Registrar(standing, replies);
+    proposals = new Proposals(standing);
+    succession = new Succession(standing);
+    handovers = new Handovers(standing);
+    standIns = new StandIns(standing, judges.suspicions());
+    slots = new CopySlots(fleet, policy);
+    repairs = new Repairs(standing, slots, policy);
+    balancer = new Balancer(standing, handovers, repairs);
+    for (int partition : state.unsettled()) {
+      slots.track(new Draft(state.config(partition), state.notes(partition)));
+      agenda.review(partition);
+    }
+    agenda.onWork(this::decide);
+    agenda.every(MARKS_PERIOD_NANOS, this::storeMarks);
+  }
+
+  public CopySlots slots() {
+    return slots;
+  }
+
+  public void create(ClusterPlan plan) {
+    submit(round -> round.batch.plan = state.hasPlan() ? null : plan);
+  }
+
+  public void register(NodeLink link, ReportMessage.Register form) {
+    registrar.enqueue(link, form);
+  }
+
+  public void propose(Member proposer, Proposal proposal) {
+    if (proposals.isCurrent(proposer, proposal)) {
+      proposed.put(proposal.partition(), proposal);
+      agenda.wake();
+    }
+  }
+
+  /** Takes marks from a witness, and damage that a node found, and calls back once committed. */
+  public void testify(NodeView view, List<Mark> marks, List<Integer> damaged, Runnable then) {
+    if (marks.isEmpty() && damaged.isEmpty()) {
+      then.run();
+      return;
+    }
+    submit(
+        round -> {
+          marks.forEach(mark -> registrar.weigh(mark, round));
+          registrar.onDamage(view, damaged, round);
+          marksDue = true;
+          round.afterCommit.add(then);
+        });
+  }
+
+  /** Takes the mark in a complaint. */
+  public void witness(Mark mark) {
+    NodeView view = fleet.find(mark.member().node());
+    if (view != null && BootHistory.contradicts(mark, view.record())) {
+      submit(round -> registrar.weigh(mark, round));
+    } else {
+      fleet.witness(mark);
+    }
+  }
+
+  /** Goes on from a configuration that a node holds, if the managers have forgotten it. */
+  public void adopt(Config held) {
+    submit(round -> Overrides.adopt(held, round, state, fleet, agenda));
+  }
+
+  /** Makes later versions exceed one that a node holds, once all that it holds has been adopted. */
+  public void catchUpWith(NodeView view, long version) {
+    submit(
+        round -> {
+          round.raiseVersionFloor(version);
+          fleet.setAhead(view, false);
+          fleet.update(view, view.record());
+        });
+  }
+
+  /** Restarts a partition from one node's copy, if it is still at that version. */
+  public void force(int partition, long version, Member source, Consumer<Boolean> then) {
+    submit(
+        round -> {
+          boolean done = Overrides.force(round.draft(partition), version, source, fleet, agenda);
+          round.afterCommit.add(() -> then.accept(done));
+        });
+  }
+
+  /** Forgets those of the nodes that drain and that nothing names, then calls back. */
+  public void remove(List<NodeView> views, Runnable then) {
+    submit(
+        round -> {
+          for (NodeView view : views) {
+            Overrides.remove(view, round, fleet, agenda);
+          }
+          round.afterCommit.add(registrar::reconsiderSchemaSoon);
+          round.afterCommit.add(then);
+        });
+  }
+
+  /** Calls back once everything believed now is committed. */
+  public void afterCommit(Runnable then) {
+    submit(round -> round.afterCommit.add(then));
+  }
+
+  /** A command of this leadership has been applied. */
+  public void onApplied(long index) {
+    Round round = inFlight;
+    if (round != null && index == inFlightIndex) {
+      inFlight = null;
+      round.afterCommit.forEach(Runnable::run);
+      agenda.wake();
+    }
+  }
+
+  /** Takes what was never committed out of the placement, which outlives this leadership. */
+  public void end() {
+    if (!state.isLaidOut()) {
+      return;
+    }
+    for (NodeEntry entry : state.entries()) {
+      NodeRecord record = entry.record();
+      state.placement().setNode(record.node(), record.rack(), record.use());
+    }
+    if (inFlight != null) {
+      inFlight.drafts.keySet().forEach(p -> state.place(state.config(p), state.notes(p)));
+    }
+  }
+
+  private void storeMarks() {
+    marksDue = true;
+    agenda.wake();
+  }
+
+  /** A full queue drops the errand; whoever asked will ask again. */
+  private void submit(Consumer<Round> errand) {
+    if (errands.size() < MAX_ERRANDS) {
+      errands.add(errand);
+      agenda.wake();
+    }
+  }
+
+  private void decide() {
+    if (inFlight != null) {
+      return;
+    }
+    Round round = new Round(state);
+    // Proposals go first, so that what is learnt of their subjects in this batch has the last word.
+    for (Proposal proposal : proposed.values()) {
+      if (state.config(proposal.partition()).version() == proposal.version()) {
+        proposals.apply(round.draft(proposal.partition()), proposal);
+      }
+    }
+    proposed.clear();
+    registrar.reconsiderSchema(round);
+    while (!errands.isEmpty()) {
+      errands.remove().accept(round);
+    }
+    if (!layOutIfDue(round)) {
+      registrar.act(round);
+    }
+    if (state.isLaidOut()) {
+      reviewPartitions(round);
+    }
+    commit(round);
+  }
+
+  private boolean layOutIfDue(Round round) {
+    if (!state.hasPlan()
+        || state.isLaidOut()
+        || fleet.views().size() < state.plan().expectedNodes()) {
+      return false;
+    }
+    List<Site> sites =
+        fleet.views().stream()
+            .map(view -> new Site(view.node(), view.record().rack()))
+            .sorted(Comparator.comparingInt(Site::node))
+            .toList();
+    round.batch.layout = Batch.FirstLayout.of(sites, state.plan());
+    String reason = state.plan().partitions() + " partitions laid out on " + sites.size() + " nodes";
+    agenda.note(Event.Kind.LAID_OUT, NodeIds.NONE, reason);
+    round.afterCommit.add(() -> state.unsettled().forEach(agenda::review));
+    return true;
+  }
+
+  private void reviewPartitions(Round round) {
+    agenda.takeDue(MAX_REVIEWS).forEach(round::draft);
+    round.drafts.values().forEach(this::review);
+    for (int waiting = slots.nextToTry(); waiting >= 0; waiting = slots.nextToTry()) {
+      review(round.draft(waiting));
+    }
+    if (policy.rebalance()) {
+      balancer.act(round, this::track);
+    }
+  }
+
+  private void review(Draft draft) {
+    for (Member member : draft.members) {
+      if (fleet.isAhead(fleet.view(member.node())) && !draft.isChanged()) {
+        return;
+      }
+    }
+    handovers.reviewPending(draft);
+    succession.review(draft);
+    handovers.review(draft);
+    standIns.review(draft);
+    repairs.review(draft);
+    track(draft);
+  }
+
+  private void track(Draft draft) {
+    if (draft.isChanged()) {
+      slots.track(draft);
+      state.place(draft.config(), draft.notes());
+    }
+  }
+
+  private void commit(Round round) {
+    Batch batch = round.batch;
+    round.drafts.values().removeIf(draft -> !draft.isChanged());
+    for (Draft draft : round.drafts.values()) {
+      batch.configs.add(draft.config());
+      if (!draft.notes().isEmpty()) {
+        batch.notes.add(draft.notes());
+      }
+    }
+    Tally.note(round.drafts.values(), state.plan(), agenda);
+    batch.events.addAll(agenda.takeEvents());
+    fleet.drainInto(batch, marksDue);
+    marksDue = false;
+    if (batch.isEmpty()) {
+      round.afterCommit.forEach(Runnable::run);
+      if (agenda.hasDue()) {
+        agenda.after(0, agenda::wake);
+      }
+    } else {
+      // One change can open the way for the next, such as a drop after a handover.
+      round.afterCommit.add(() -> round.drafts.keySet().forEach(agenda::review));
+      inFlight = round;
+      append(batch.encode());
+    }
+  }
+
+  private void append(byte[] command) {
+    inFlightIndex = raft.propose(command);
+    if (inFlightIndex == Raft.REFUSED) {
+      agenda.after(REFUSED_PAUSE_NANOS, () -> append(command));
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package dev.understudy.manager.decide;
+
+import dev.understudy.manager.Policy;
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.state.Health;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import java.util.Arrays;
+import java.util.List;
+
+/** Names learners: formers that are back at once, and full copies when they are due and admitted. */
+final class Repairs {
+  private static final long RETRY_NANOS = 2_000_000_000L;
+
+  private final Standing standing;
+  private final Fleet fleet;
+  private final CopySlots slots;
+  private final Policy policy;
+
+  Repairs(Standing standing, CopySlots slots, Policy policy) {
+    this.standing = standing;
+    this.fleet = standing.fleet;
+    this.slots = slots;
+    this.policy = policy;
+  }
+
+  void review(Draft draft) {
+    slots.stopWaiting(draft.partition);
+    draft.learners.removeIf(learner -> !isUsable(learner, draft));
+    if (draft.learners.isEmpty() && draft.members.size() <= standing.replicas()) {
+      draft.outgoing = NodeIds.NONE;
+    }
+    if (!standing.isLed(draft)) {
+      return;
+    }
+    if (draft.members.size() < standing.replicas()) {
+      recallFormers(draft);
+      trimLearners(draft);
+      replaceMissing(draft);
+      return;
+    }
+    trimLearners(draft);
+    if (draft.members.stream()
+        .allMatch(each -> standing.isVerified(each) && standing.view(each).health().isAlive())) {
+      draft.formers.clear();
+    }
+    if (draft.learners.isEmpty() && draft.members.size() == standing.replicas()) {
+      drain(draft);
+    }
+  }
+
+  /** Starts moving a whole partition's replica, if a copy can be admitted now. */
+  void tryMove(Draft draft, int from, NodeView to) {
+    if (standing.agenda.now() >= standing.mayLearnAtNanos(draft, to) && startCopy(draft, to)) {
+      draft.outgoing = from;
+    }
+  }
+
+  private boolean isUsable(Config.Learner learner, Draft draft) {
+    NodeView view = fleet.view(learner.node());
+    return view.health() == Health.UP
+        && view.life().disk() == learner.disk()
+        && (!view.record().draining() || draft.isIntactFormer(learner.node()))
+        && !standing.isCutFromPrimary(draft, learner.node());
+  }
+
+  private void recallFormers(Draft draft) {
+    int room = standing.replicas() - draft.members.size();
+    room -= Standing.those(draft.formers, f -> !Draft.isLost(f) && draft.isHolder(f.node())).size();
+    // The last to be dropped has missed the least.
+    for (int i = draft.formers.size() - 1; i >= 0 && room > 0; i--) {
+      Member former = draft.formers.get(i);
+      NodeView view = standing.view(former);
+      if (!Draft.isLost(former) && !draft.isHolder(former.node()) && isReady(view, draft)) {
+        draft.learners.add(new Config.Learner(view.node(), former.disk(), sources(draft).get(0)));
+        room--;
+      }
+    }
+  }
+
+  private boolean isReady(NodeView view, Draft draft) {
+    return view.health() == Health.UP
+        && standing.hasPassed(standing.mayLearnAtNanos(draft, view), draft)
+        && (fleet.isInTouch(view) || fleet.confirm(view, draft.partition));
+  }
+
+  /** Gives up copies that are no longer needed. A former's log tail is the cheaper way. */
+  private void trimLearners(Draft draft) {
+    boolean whole = draft.members.size() >= standing.replicas();
+    int wanted = standing.replicas() + (draft.outgoing == NodeIds.NONE ? 0 : 1);
+    for (int i = draft.learners.size() - 1; i >= 0 && holders(draft).length > wanted; i--) {
+      if (whole || !draft.isIntactFormer(draft.learners.get(i).node())) {
+        draft.learners.remove(i);
+      }
+    }
+  }
+
+  private void replaceMissing(Draft draft) {
+    int missing = standing.replicas() - holders(draft).length;
+    if (missing <= 0) {
+      return;
+    }
+    long dueNanos = standing.state.shortSinceNanos(draft.partition) + policy.copyDelayNanos();
+    boolean patient = !standing.hasPassed(dueNanos, draft);
+    for (Member former : List.copyOf(draft.formers)) {
+      NodeView view = standing.view(former);
+      if (draft.isHolder(view.node()) || view.record().draining() || missing == 0) {
+        continue;
+      }
+      if (!Draft.isLost(former)) {
+        missing -= patient || view.health() == Health.SLOW ? 1 : 0;
+      } else if (isReady(view, draft)) {
+        // Refilling the node that lost the data keeps the copyset, and so the number of peers.
+        missing--;
+        copyOrWait(draft, view);
+      } else if (patient && view.health() == Health.UP) {
+        missing--;
+      }
+    }
+    if (missing > 0) {
+      copyToAnyone(draft, holders(draft));
+    }
+  }
+
+  private void drain(Draft draft) {
+    for (Member member : draft.members) {
+      if (standing.view(member).record().draining()) {
+        int[] staying = Arrays.stream(holders(draft)).filter(n -> n != member.node()).toArray();
+        if (copyToAnyone(draft, staying)) {
+          draft.outgoing = member.node();
+        }
+        return;
+      }
+    }
+  }
+
+  private boolean copyToAnyone(Draft draft, int[] staying) {
+    long now = standing.agenda.now();
+    int chosen =
+        standing
+            .state
+            .placement()
+            .chooseHolder(
+                staying,
+                node ->
+                    !draft.isHolder(node)
+                        && !fleet.isMute(fleet.view(node))
+                        && now >= standing.mayLearnAtNanos(draft, fleet.view(node)));
+    if (chosen == NodeIds.NONE) {
+      standing.agenda.reviewAt(draft.partition, now + RETRY_NANOS);
+      return false;
+    }
+    return copyOrWait(draft, fleet.view(chosen));
+  }
+
+  private boolean copyOrWait(Draft draft, NodeView target) {
+    boolean started = startCopy(draft, target);
+    if (!started) {
+      slots.await(draft.partition, draft.members.size(), sources(draft), target.node());
+    }
+    return started;
+  }
+
+  private boolean startCopy(Draft draft, NodeView target) {
+    int source = slots.freeSource(sources(draft), target.node());
+    if (source != NodeIds.NONE) {
+      draft.learners.add(new Config.Learner(target.node(), target.life().disk(), source));
+    }
+    return source != NodeIds.NONE;
+  }
+
+  /** The backups where there are any, since the primary has more to do. */
+  private List<Integer> sources(Draft draft) {
+    return Standing.prefer(
+            draft.members,
+            each ->
+                each.node() != draft.primary().node() && standing.view(each).health() == Health.UP)
+        .stream()
+        .map(Member::node)
+        .toList();
+  }
+
+  private static int[] holders(Draft draft) {
+    return draft.config().nodes().stream().filter(draft::isHolder).mapToInt(n -> n).toArray();
+  }
+}

@@ -1,0 +1,30 @@
+package dev.understudy.manager.decide;
+
+import dev.understudy.manager.state.Batch;
+import dev.understudy.manager.state.ClusterState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One batch in the making. */
+final class Round {
+  final Batch batch = new Batch();
+  final List<Runnable> afterCommit = new ArrayList<>();
+  final Map<Integer, Draft> drafts = new LinkedHashMap<>();
+  private final ClusterState state;
+
+  Round(ClusterState state) {
+    this.state = state;
+  }
+
+  /** The partition's draft. Every draft is reviewed before the batch goes out. */
+  Draft draft(int partition) {
+    return drafts.computeIfAbsent(
+        partition, unused -> new Draft(state.config(partition), state.notes(partition)));
+  }
+
+  void raiseVersionFloor(long version) {
+    batch.versionFloor = Math.max(batch.versionFloor, version);
+  }
+}

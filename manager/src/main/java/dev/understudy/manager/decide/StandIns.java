@@ -1,0 +1,110 @@
+package dev.understudy.manager.decide;
+
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.health.Suspicions;
+import dev.understudy.manager.state.Health;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import java.util.Comparator;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Sees to it that a partition with one member has a second disk for its writes, if there is one. */
+final class StandIns {
+  private final Standing standing;
+  private final Suspicions suspicions;
+  private final Fleet fleet;
+
+  StandIns(Standing standing, Suspicions suspicions) {
+    this.standing = standing;
+    this.suspicions = suspicions;
+    this.fleet = standing.fleet;
+  }
+
+  void review(Draft draft) {
+    Config.StandIn standIn = draft.standIn;
+    if (draft.members.size() > 1 || standing.replicas() == 1) {
+      if (standIn != null && !Draft.isLost(standIn.member())) {
+        Member life = standIn.member();
+        draft.learners.add(new Config.Learner(life.node(), life.disk(), draft.primary().node()));
+      }
+      draft.standIn = null;
+      draft.heirs.clear();
+      draft.alone = draft.members.size() == 1;
+    } else if (standIn == null && draft.base.members().size() > 1 && !draft.forced) {
+      draft.heirs.clear();
+      draft.base.members().stream()
+          .map(Member::node)
+          .filter(draft::isIntactFormer)
+          .forEach(draft.heirs::add);
+      name(draft, Config.Cover.FRESH);
+    } else if (standing.isLed(draft) && (standIn == null || mustGo(standIn.member(), draft))) {
+      name(draft, Config.Cover.PENDING);
+    }
+  }
+
+  /** A stand-in may hold the only other copy of recent writes, so the member must be sound. */
+  private boolean mustGo(Member standIn, Draft draft) {
+    NodeView view = standing.view(standIn);
+    boolean unusable =
+        Draft.isLost(standIn)
+            || view.health() == Health.LEAVING
+            || standing.silence.isGone(view, draft.partition, draft.members)
+            || standing.isCutFromPrimary(draft, view.node());
+    Member last = draft.members.get(0);
+    return unusable && standing.confirm(last, draft) && standing.isTrusted(last, draft);
+  }
+
+  private void name(Draft draft, Config.Cover cover) {
+    boolean mayBeAlone = standing.state.plan().minCopies() == 1;
+    NodeView chosen = choose(draft, mayBeAlone);
+    if (chosen == null) {
+      standing.agenda.reached("manager: no node can stand in");
+      draft.standIn = null;
+      draft.alone = mayBeAlone;
+      fleet.starve(draft.partition);
+    } else if (draft.standIn == null || !draft.standIn.member().equals(chosen.life())) {
+      // One that was a member a moment ago has no more to offer than its own old log.
+      boolean justDropped = draft.base.member(chosen.node()) != null;
+      standing.agenda.reached("manager: a stand-in is named " + cover);
+      draft.standIn = new Config.StandIn(chosen.life(), justDropped ? Config.Cover.PENDING : cover);
+      draft.alone = false;
+      draft.removeLearner(chosen.node());
+    }
+  }
+
+  private @Nullable NodeView choose(Draft draft, boolean mayBeAlone) {
+    int last = draft.members.get(0).node();
+    Predicate<NodeView> possible =
+        view ->
+            NodeIds.machine(view.node()) != NodeIds.machine(last)
+                && (view.health() == Health.UP || view.health() == Health.SLOW)
+                && (!mayBeAlone
+                    || standing.hasPassed(standing.mayFollowAtNanos(draft, view.node()), draft));
+    Predicate<NodeView> sound =
+        possible.and(
+            view ->
+                view.record().isAccepting()
+                    && draft.base.member(view.node()) == null
+                    && standing.agenda.now() >= standing.mayLearnAtNanos(draft, view)
+                    && !fleet.isMute(view)
+                    && !suspicions.isAccused(view));
+    // A learner or former is already part of the way to being a member.
+    for (int node : draft.config().nodes()) {
+      if ((draft.isLearner(node) || draft.isIntactFormer(node)) && sound.test(fleet.view(node))) {
+        return fleet.view(node);
+      }
+    }
+    int placed =
+        standing.state.placement().chooseHolder(new int[] {last}, n -> sound.test(fleet.view(n)));
+    if (placed != NodeIds.NONE) {
+      return fleet.view(placed);
+    }
+    return fleet.views().stream()
+        .filter(possible)
+        .min(Comparator.comparing(view -> fleet.isMute(view) || suspicions.isAccused(view)))
+        .orElse(null);
+  }
+}

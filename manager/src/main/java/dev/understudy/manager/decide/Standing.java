@@ -1,0 +1,134 @@
+package dev.understudy.manager.decide;
+
+import dev.understudy.manager.health.Cuts;
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.health.Silence;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.NodeEntry;
+import dev.understudy.manager.work.Agenda;
+import dev.understudy.manager.work.Backoff;
+import dev.understudy.protocol.Member;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The questions that every rule asks about a partition's nodes. */
+final class Standing {
+  private static final long SECOND_NANOS = 1_000_000_000L;
+
+  /** How long witnesses get to contradict a restarted log that nothing can be compared with. */
+  private static final long WITNESS_NANOS = 5 * SECOND_NANOS;
+
+  final ClusterState state;
+  final Agenda agenda;
+  final Fleet fleet;
+  final Cuts cuts;
+  final Silence silence;
+  private final Backoff leading;
+  private final Backoff following;
+
+  Standing(ClusterState state, Agenda agenda, Fleet fleet, Cuts cuts, Silence silence) {
+    this.state = state;
+    this.agenda = agenda;
+    this.fleet = fleet;
+    this.cuts = cuts;
+    this.silence = silence;
+    leading = new Backoff(agenda, SECOND_NANOS, 6 * SECOND_NANOS);
+    following = new Backoff(agenda, SECOND_NANOS / 10, 60 * SECOND_NANOS);
+  }
+
+  NodeView view(Member member) {
+    return fleet.view(member.node());
+  }
+
+  int replicas() {
+    return state.plan().replicas();
+  }
+
+  /** Whether the node is still in the boot in which its log was last known to be complete. */
+  boolean isVerified(Member member) {
+    return view(member).life().equals(member);
+  }
+
+  /**
+   * Whether a log may be trusted on its own: it is verified, or no witness has contradicted it in
+   * the time allowed. The managers themselves hold a mark of every boot that they registered.
+   */
+  boolean isTrusted(Member member, Draft draft) {
+    NodeEntry entry = view(member).entry();
+    boolean committed = entry.record().life().equals(view(member).life());
+    long registered = committed ? entry.registeredNanos() : agenda.now();
+    return isVerified(member) || hasPassed(registered + WITNESS_NANOS, draft);
+  }
+
+  /** Whether a time has come. If not, the partition is reviewed then. */
+  boolean hasPassed(long nanos, Draft draft) {
+    if (agenda.now() >= nanos) {
+      return true;
+    }
+    agenda.reviewAt(draft.partition, nanos);
+    return false;
+  }
+
+  /** See {@link Fleet#confirm}. */
+  boolean confirm(Member member, Draft draft) {
+    return fleet.confirm(view(member), draft.partition);
+  }
+
+  /** Whether the appointed life is a member that is neither lost nor over. */
+  boolean holdsOffice(Draft draft) {
+    Member member = Draft.on(draft.primary().node(), draft.members);
+    return member != null && !Draft.isLost(member) && isVerified(draft.primary());
+  }
+
+  /** Whether the partition has a primary that can act on a change. */
+  boolean isLed(Draft draft) {
+    return holdsOffice(draft) && view(draft.primary()).health().isAlive();
+  }
+
+  void onFailedToLead(Draft draft, int node) {
+    leading.strike(Backoff.key(draft.partition, node));
+  }
+
+  boolean mayLead(Draft draft, int node) {
+    return hasPassed(leading.untilNanos(Backoff.key(draft.partition, node)), draft);
+  }
+
+  void onFailedToFollow(Draft draft, int node) {
+    following.strike(Backoff.key(draft.partition, node));
+  }
+
+  /** When the node may next follow this partition's primary. */
+  long mayFollowAtNanos(Draft draft, int node) {
+    return Math.max(
+        following.untilNanos(Backoff.key(draft.partition, node)),
+        cuts.untilNanos(draft.primary().node(), node));
+  }
+
+  /** When the node may next be made a learner of this partition. */
+  long mayLearnAtNanos(Draft draft, NodeView view) {
+    return Math.max(mayFollowAtNanos(draft, view.node()), fleet.probationEndNanos(view));
+  }
+
+  boolean isCutFromPrimary(Draft draft, int node) {
+    return cuts.isCut(draft.primary().node(), node);
+  }
+
+  /** The best of some candidates, of which there must be one. */
+  Member choosePrimary(Draft draft, List<Member> candidates) {
+    List<Member> best = prefer(candidates, each -> !fleet.isMute(view(each)));
+    best = prefer(best, each -> !cuts.isDoubted(each.node(), draft.members));
+    int[] nodes = best.stream().mapToInt(Member::node).toArray();
+    return fleet.view(state.placement().choosePrimary(nodes)).life();
+  }
+
+  /** Those that pass the test, or all if none does. */
+  static List<Member> prefer(List<Member> lives, Predicate<Member> test) {
+    List<Member> passing = those(lives, test);
+    return passing.isEmpty() ? lives : passing;
+  }
+
+  static List<Member> those(List<Member> lives, Predicate<Member> test) {
+    return lives.stream().filter(test).toList();
+  }
+}

@@ -1,0 +1,44 @@
+package dev.understudy.manager.decide;
+
+import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.operations.Event;
+import java.util.Collection;
+
+/** Sums up for the history what a batch does about failures. */
+final class Tally {
+  private Tally() {}
+
+  static void note(Collection<Draft> drafts, Agenda agenda) {
+    int appointed = 0;
+    int dropped = 0;
+    int standIns = 0;
+    int alone = 0;
+    int leaderless = 0;
+    for (Draft draft : drafts) {
+      Config before = draft.base;
+      boolean vacant = draft.primary().equals(Member.NOBODY);
+      appointed += draft.hasNewTerm() && !vacant && before.successor() == NodeIds.NONE ? 1 : 0;
+      dropped += draft.members.size() < before.members().size() && !draft.formers.isEmpty() ? 1 : 0;
+      standIns += draft.standIn != null && before.standIn() == null ? 1 : 0;
+      alone += draft.alone && !before.alone() && !draft.formers.isEmpty() ? 1 : 0;
+      leaderless += vacant && draft.members.stream().allMatch(Draft::isLost) ? 1 : 0;
+    }
+    if (appointed + dropped + standIns > 0) {
+      String reason =
+          appointed + " partitions get a new primary, " + dropped + " drop a member and " + standIns
+              + " name a stand-in";
+      agenda.note(Event.Kind.RECONFIGURED, NodeIds.NONE, reason);
+    }
+    if (alone > 0) {
+      String reason = alone + " partitions now save writes on ONE disk: no other node can stand in";
+      agenda.note(Event.Kind.ALARM, NodeIds.NONE, reason);
+    }
+    if (leaderless > 0) {
+      String reason = leaderless + " partitions are unavailable: no member has an intact copy";
+      agenda.note(Event.Kind.ALARM, NodeIds.NONE, reason);
+    }
+  }
+}

@@ -1,0 +1,286 @@
+package dev.understudy.manager.health;
+
+import dev.understudy.manager.link.NodeLink;
+import dev.understudy.manager.link.NodeLinks;
+import dev.understudy.manager.state.Batch;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.Health;
+import dev.understudy.manager.state.NodeEntry;
+import dev.understudy.manager.state.NodeRecord;
+import dev.understudy.manager.work.Agenda;
+import dev.understudy.manager.work.Backoff;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.report.ReportMessage;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's beliefs about all nodes, and its ways of checking them. */
+public final class Fleet {
+  /** Shorter than any silence that brings a complaint, so such a node outlived the suspect. */
+  private static final long FRESH_NANOS = 250_000_000L;
+
+  /** A node that owes an answer for this long is taken not to hear the managers. */
+  static final long MUTE_NANOS = 1_000_000_000L;
+
+  private static final long STEADY_NANOS = 5_000_000_000L;
+  private static final long SECOND_NANOS = 1_000_000_000L;
+  private static final int REPORTS_PER_SECOND = 1000;
+
+  final ClusterState state;
+  final Agenda agenda;
+  private final NodeLinks links;
+  private final long raftTerm;
+  private final Map<Integer, NodeView> views = new LinkedHashMap<>();
+  private final Set<NodeView> changed = new LinkedHashSet<>();
+  private final Set<NodeView> marked = new LinkedHashSet<>();
+  private final Set<Integer> starved = new TreeSet<>();
+  private final Backoff probation;
+  private long lenientUntilNanos;
+
+  public Fleet(ClusterState state, Agenda agenda, NodeLinks links, long raftTerm) {
+    this.state = state;
+    this.agenda = agenda;
+    this.links = links;
+    this.raftTerm = raftTerm;
+    probation = new Backoff(agenda, SECOND_NANOS / 4, 60 * SECOND_NANOS);
+    state.entries().forEach(entry -> views.put(entry.record().node(), new NodeView(entry)));
+  }
+
+  /** Takes in a node whose first registration has been committed. */
+  public void add(NodeEntry entry) {
+    NodeView view = new NodeView(entry);
+    view.changedNanos = agenda.now();
+    views.put(view.node(), view);
+    reviewStarved();
+  }
+
+  public void remove(NodeView view) {
+    views.remove(view.node());
+    changed.remove(view);
+    marked.remove(view);
+  }
+
+  public @Nullable NodeView find(int node) {
+    return views.get(node);
+  }
+
+  public NodeView view(int node) {
+    return Objects.requireNonNull(views.get(node));
+  }
+
+  public Collection<NodeView> views() {
+    return views.values();
+  }
+
+  /** The link of its committed life. */
+  public @Nullable NodeLink link(NodeView view) {
+    return links.of(view.entry.record().life());
+  }
+
+  /** Changes a belief now, and commits it with the batch that acts on it. */
+  public void update(NodeView view, NodeRecord record) {
+    if (!record.life().equals(view.life())) {
+      view.markPosition = 0;
+      view.report = null;
+      view.slowSinceNanos = 0;
+    }
+    view.record = record;
+    view.changedNanos = agenda.now();
+    changed.add(view);
+    if (state.isLaidOut()) {
+      state.placement().setNode(view.node(), record.rack(), record.use());
+    }
+    agenda.reviewAll(view.entry);
+    if (record.health() == Health.UP) {
+      reviewStarved();
+    }
+  }
+
+  /** Gives a verdict, with its reason. */
+  public void judge(NodeView view, Health health, Event.Kind kind, String reason) {
+    if (view.health() == Health.DOWN && health != Health.DOWN) {
+      startProbation(view);
+    }
+    agenda.note(kind, view.node(), view.name() + " " + reason);
+    update(view, view.record.withHealth(health));
+  }
+
+  /** Keeps a node that was down from new roles, for longer each time. */
+  public void startProbation(NodeView view) {
+    probation.strike(view.node());
+  }
+
+  public long probationEndNanos(NodeView view) {
+    return probation.untilNanos(view.node());
+  }
+
+  public boolean isOnProbation(NodeView view) {
+    return probation.isActive(view.node());
+  }
+
+  /** Raises a node's mark, if this is one of its registered boot. */
+  public void witness(Mark mark) {
+    NodeView view = views.get(mark.member().node());
+    if (view != null && view.life().equals(mark.member()) && mark.position() > view.markPosition) {
+      view.markPosition = mark.position();
+      marked.add(view);
+    }
+  }
+
+  /** Moves changed records into a batch, and marks too if the batch is going anyway or is due. */
+  public void drainInto(Batch batch, boolean marksDue) {
+    changed.forEach(view -> batch.nodes.add(view.record));
+    changed.clear();
+    if (marksDue || !batch.isEmpty()) {
+      marked.forEach(view -> batch.marks.add(new Mark(view.life(), view.markPosition)));
+      marked.clear();
+    }
+  }
+
+  /** Notes any message from a node. */
+  public void onHeard(NodeView view) {
+    long now = agenda.now();
+    if (view.heardNanos == 0 || (isMute(view) && view.heardNanos < view.askedNanos)) {
+      view.steadyNanos = now;
+    }
+    view.heardNanos = now;
+    if (view.health() == Health.UNHEARD) {
+      judge(view, Health.UP, Event.Kind.NODE_BACK, "is heard again");
+    }
+    if (view.waitingPartitions != null) {
+      view.waitingPartitions.forEach(agenda::review);
+      view.waitingPartitions = null;
+    }
+  }
+
+  /** Notes an answer, which shows that the node also hears the leader. */
+  public void onAnswer(NodeView view, long syncedVersion) {
+    if (view.muteStage > 0) {
+      agenda.reviewAll(view.entry);
+      reviewStarved();
+    }
+    view.askedNanos = 0;
+    view.muteStage = 0;
+    view.ackedVersion = syncedVersion;
+    view.hasAcked = true;
+  }
+
+  /** Starts the clock on an answer. */
+  public void expectAnswer(NodeView view) {
+    if (view.askedNanos == 0) {
+      view.askedNanos = agenda.now();
+    }
+  }
+
+  /** Asks for a sign of life, unless one is owed already. */
+  public void probe(NodeView view) {
+    if (view.askedNanos == 0) {
+      expectAnswer(view);
+      NodeLink link = link(view);
+      if (link != null) {
+        link.send(new ReportMessage.Probe(raftTerm));
+      }
+    }
+  }
+
+  /** Marks a node that holds versions unknown here. Nothing is built on it until they are known. */
+  public void setAhead(NodeView view, boolean ahead) {
+    view.ahead = ahead;
+    agenda.reviewAll(view.entry);
+  }
+
+  public boolean isAhead(NodeView view) {
+    return view.ahead;
+  }
+
+  public boolean isFresh(NodeView view) {
+    return view.heardNanos != 0 && agenda.now() - view.heardNanos <= FRESH_NANOS && !view.ahead;
+  }
+
+  /** Whether it is known to be alive now. If not, it is probed, and its answer brings a review. */
+  public boolean confirm(NodeView view, int partition) {
+    if (isFresh(view)) {
+      return true;
+    }
+    probe(view);
+    if (view.waitingPartitions == null) {
+      view.waitingPartitions = new LinkedHashSet<>();
+    }
+    view.waitingPartitions.add(partition);
+    return false;
+  }
+
+  public boolean isMute(NodeView view) {
+    return view.askedNanos != 0 && agenda.now() >= muteAtNanos(view);
+  }
+
+  /** When a node that owes an answer will count as mute. */
+  public long muteAtNanos(NodeView view) {
+    return Math.max(view.askedNanos + MUTE_NANOS, lenientUntilNanos);
+  }
+
+  /** Whether its reports and answers arrive as they should. */
+  public boolean isInTouch(NodeView view) {
+    return view.heardNanos != 0
+        && agenda.now() - view.heardNanos <= reportIntervalNanos() + MUTE_NANOS
+        && !isMute(view);
+  }
+
+  /** Whether it has been up and in touch for long enough to be part of a voluntary change. */
+  public boolean isSteady(NodeView view) {
+    return view.record.isAccepting()
+        && isInTouch(view)
+        && agenda.now() - Math.max(view.changedNanos, view.steadyNanos) >= STEADY_NANOS
+        && !probation.isRecent(view.node(), 2);
+  }
+
+  /** Suspends judgement of live nodes while the first configurations spread. */
+  public void beLenientFor(long nanos) {
+    lenientUntilNanos = agenda.now() + nanos;
+  }
+
+  boolean isLenient() {
+    return agenda.now() < lenientUntilNanos;
+  }
+
+  public long reportIntervalNanos() {
+    return Math.max(SECOND_NANOS, views.size() * SECOND_NANOS / REPORTS_PER_SECOND);
+  }
+
+  /** Reviews a partition that found no node to use, as soon as there may be one. */
+  public void starve(int partition) {
+    starved.add(partition);
+  }
+
+  public void reviewStarved() {
+    starved.forEach(agenda::review);
+    starved.clear();
+  }
+
+  /** The nodes with which it exchanges heartbeats: its primaries, and those that it leads. */
+  Set<Integer> peersOf(NodeView view) {
+    Set<Integer> peers = new TreeSet<>();
+    for (int partition : view.entry.partitions()) {
+      Config config = state.config(partition);
+      NodeView primary = views.get(config.primary().node());
+      if (primary != null && primary.life().equals(config.primary())) {
+        List<Integer> backups = config.route().backups();
+        if (primary == view) {
+          peers.addAll(backups);
+        } else if (backups.contains(view.node())) {
+          peers.add(primary.node());
+        }
+      }
+    }
+    return peers;
+  }
+}

@@ -1,0 +1,195 @@
+package dev.understudy.manager.health;
+
+import dev.understudy.manager.state.Health;
+import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.report.ReportMessage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Weighs complaints. The suspect is probed: if it does not answer it is down. If it answers, it is
+ * down only when most of its peers complain; otherwise each complaint is a cut between two nodes.
+ */
+public final class Suspicions {
+  /** For the answer to a probe, when the complaints leave little doubt. */
+  private static final long BRIEF_NANOS = 15_000_000L;
+
+  /** For the answer, or for more complaints, when one node alone complains of silence. */
+  private static final long LONE_NANOS = 120_000_000L;
+
+  /** A heartbeat period and more, so that every peer of a sick node has had its say. */
+  private static final long CUT_NANOS = 200_000_000L;
+
+  /** For the peers of a node that has just come back to notice that it has. */
+  private static final long RETURN_NANOS = 700_000_000L;
+
+  private final Fleet fleet;
+  private final Cuts cuts;
+  private final Agenda agenda;
+  private final Map<Integer, Map<Integer, Complaint>> bySuspect = new TreeMap<>();
+  private boolean scheduled;
+
+  private record Complaint(NodeView accuser, Member life, Suspicion suspicion, long firstNanos) {}
+
+  public Suspicions(Fleet fleet, Cuts cuts) {
+    this.fleet = fleet;
+    this.cuts = cuts;
+    this.agenda = fleet.agenda;
+  }
+
+  /** Replaces a node's complaints with those that it sent at that time. */
+  public void onComplaints(NodeView accuser, List<Suspicion> suspicions, long sentNanos) {
+    List<Integer> accusing = new ArrayList<>();
+    for (Suspicion suspicion : suspicions) {
+      NodeView suspect = fleet.find(suspicion.suspect());
+      if (suspect != null && suspect != accuser) {
+        accusing.add(suspect.node());
+        file(accuser, suspect, suspicion);
+      }
+    }
+    for (int node : accuser.accusing) {
+      Map<Integer, Complaint> complaints = bySuspect.get(node);
+      if (complaints != null && !accusing.contains(node)) {
+        complaints.remove(accuser.node());
+      }
+    }
+    accuser.accusing = List.copyOf(accusing);
+    accuser.complainedNanos = sentNanos;
+    if (!accusing.isEmpty()) {
+      weighSoon();
+    }
+  }
+
+  private void file(NodeView accuser, NodeView suspect, Suspicion suspicion) {
+    Map<Integer, Complaint> complaints =
+        bySuspect.computeIfAbsent(suspect.node(), unused -> new TreeMap<>());
+    Complaint before = complaints.get(accuser.node());
+    boolean news = before == null || hasLapsed(before);
+    long first = before == null || news ? agenda.now() : before.firstNanos();
+    complaints.put(accuser.node(), new Complaint(accuser, accuser.life(), suspicion, first));
+    if (news && suspect.health() != Health.DOWN) {
+      fleet.probe(suspect);
+    }
+  }
+
+  /** Whether a node that is up complains of this one. */
+  boolean isAccused(NodeView suspect) {
+    return !standing(suspect).isEmpty();
+  }
+
+  private void weighSoon() {
+    if (!scheduled) {
+      scheduled = true;
+      agenda.after(BRIEF_NANOS, this::weighAll);
+    }
+  }
+
+  private void weighAll() {
+    scheduled = false;
+    bySuspect.values().forEach(complaints -> complaints.values().removeIf(this::hasLapsed));
+    bySuspect.entrySet().removeIf(e -> e.getValue().isEmpty() || fleet.find(e.getKey()) == null);
+    // The most accused go first, since their own complaints then no longer count.
+    List<Map.Entry<Integer, Map<Integer, Complaint>>> cases = new ArrayList<>(bySuspect.entrySet());
+    cases.sort(Comparator.comparingInt(each -> -each.getValue().size()));
+    List<NodeView> suspects = cases.stream().map(each -> fleet.view(each.getKey())).toList();
+    boolean open = false;
+    for (NodeView suspect : suspects) {
+      open |= suspect.health() != Health.DOWN && !weigh(suspect);
+    }
+    if (open) {
+      weighSoon();
+    }
+  }
+
+  /** Returns whether the case is closed for now. */
+  private boolean weigh(NodeView suspect) {
+    List<Complaint> standing = standing(suspect);
+    List<Complaint> open =
+        standing.stream().filter(each -> !cuts.isCut(each.accuser.node(), suspect.node())).toList();
+    if (open.isEmpty()) {
+      return true;
+    }
+    long now = agenda.now();
+    long since = open.stream().mapToLong(each -> countsFrom(each, suspect)).min().orElseThrow();
+    if (now < since) {
+      return false;
+    }
+    String count = " (" + standing.size() + " of its peers say so)";
+    if (says(open, Suspicion.Reason.DISK_STOPPED)) {
+      fleet.judge(suspect, Health.DOWN, Event.Kind.DISK_STOPPED, "has a stopped disk" + count);
+      return true;
+    }
+    if (suspect.heardNanos < since) {
+      fleet.probe(suspect);
+      boolean dead = says(open, Suspicion.Reason.DEAD);
+      long patience = dead || standing.size() > 1 ? BRIEF_NANOS : LONE_NANOS;
+      if (fleet.isLenient() || now - Math.max(since, suspect.askedNanos) < patience) {
+        return false;
+      }
+      Event.Kind kind = dead ? Event.Kind.NODE_DEAD : Event.Kind.NODE_SILENT;
+      fleet.judge(suspect, Health.DOWN, kind, (dead ? "is dead" : "is silent") + count);
+      return true;
+    }
+    if (fleet.isLenient() || now - since < LONE_NANOS) {
+      return false;
+    }
+    if (isOutvoted(suspect, standing.size())) {
+      agenda.reached("manager: a live node is outvoted by its peers");
+      fleet.judge(suspect, Health.DOWN, Event.Kind.NODE_STALLED, "is alive but stalled" + count);
+      return true;
+    }
+    return recordCuts(suspect, open);
+  }
+
+  private boolean recordCuts(NodeView suspect, List<Complaint> open) {
+    boolean closed = true;
+    for (Complaint complaint : open) {
+      if (agenda.now() - countsFrom(complaint, suspect) < CUT_NANOS) {
+        closed = false;
+      } else {
+        agenda.reached("manager: a cut between two live nodes");
+        cuts.record(complaint.accuser, suspect);
+      }
+    }
+    return closed;
+  }
+
+  /** A node just back from that verdict is spared it, so that it can serve what only it holds. */
+  private boolean isOutvoted(NodeView suspect, int accusers) {
+    return accusers > 1
+        && agenda.now() > fleet.probationEndNanos(suspect) + 2 * RETURN_NANOS
+        && 2 * accusers > fleet.peersOf(suspect).size();
+  }
+
+  private long countsFrom(Complaint complaint, NodeView suspect) {
+    Mark mark = complaint.suspicion.mark();
+    boolean aboutThisLife = mark != null && mark.member().equals(suspect.life());
+    boolean afterReturn = complaint.firstNanos > suspect.changedNanos;
+    return (aboutThisLife && afterReturn) || suspect.health() != Health.UP
+        ? complaint.firstNanos
+        : Math.max(complaint.firstNanos, suspect.changedNanos + RETURN_NANOS);
+  }
+
+  private List<Complaint> standing(NodeView suspect) {
+    Map<Integer, Complaint> complaints = bySuspect.getOrDefault(suspect.node(), Map.of());
+    return complaints.values().stream()
+        .filter(each -> !hasLapsed(each) && each.accuser.health() != Health.DOWN)
+        .toList();
+  }
+
+  private boolean hasLapsed(Complaint complaint) {
+    return !complaint.life.equals(complaint.accuser.life())
+        || agenda.now() - complaint.accuser.complainedNanos > ReportMessage.Complaints.LAPSE_NANOS;
+  }
+
+  private static boolean says(List<Complaint> complaints, Suspicion.Reason reason) {
+    return complaints.stream().anyMatch(each -> each.suspicion.reason() == reason);
+  }
+}

@@ -1,0 +1,124 @@
+package dev.understudy.manager.health;
+
+import dev.understudy.manager.state.Health;
+import dev.understudy.manager.work.Agenda;
+import dev.understudy.manager.work.Backoff;
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.report.ReportMessage;
+import java.util.Objects;
+
+/** Judges nodes by their own reports: stopped and slow disks, leaving, and coming back. */
+public final class Vitals {
+  private static final long SECOND_NANOS = 1_000_000_000L;
+
+  /** A disk is slow when its syncs take this long, and this many times as long as its peers'. */
+  private static final long SLOW_SYNC_NANOS = 50_000_000L;
+
+  private static final int SLOW_FACTOR = 5;
+  private static final long SLOW_FOR_NANOS = 3 * SECOND_NANOS;
+
+  /** At most one node in this many is set aside as slow, so overload cannot empty the fleet. */
+  private static final int SLOW_SHARE = 20;
+
+  private final Fleet fleet;
+  private final Suspicions suspicions;
+  private final Agenda agenda;
+  private final Backoff slowness;
+
+  public Vitals(Fleet fleet, Suspicions suspicions) {
+    this.fleet = fleet;
+    this.suspicions = suspicions;
+    this.agenda = fleet.agenda;
+    slowness = new Backoff(agenda, 10 * SECOND_NANOS, 270 * SECOND_NANOS);
+  }
+
+  public void onReport(NodeView view, ReportMessage.Report report) {
+    remember(view, report);
+    fleet.witness(new Mark(view.life(), report.markPosition()));
+    Health health = view.health();
+    if (report.diskStopped()) {
+      if (health != Health.DOWN) {
+        fleet.judge(view, Health.DOWN, Event.Kind.DISK_STOPPED, "says that its disk has stopped");
+      }
+    } else if (health == Health.DOWN) {
+      // While peers still complain, its roles are given a moment to move.
+      if (agenda.now() - view.changedNanos >= SECOND_NANOS || !suspicions.isAccused(view)) {
+        fleet.judge(view, Health.UP, Event.Kind.NODE_BACK, "is back");
+      }
+    } else if (report.leaving()) {
+      if (health != Health.LEAVING) {
+        fleet.judge(view, Health.LEAVING, Event.Kind.NODE_LEAVING, "is about to stop");
+      }
+    } else {
+      judgeSpeed(view, report.syncNanos());
+    }
+  }
+
+  /** How soon the node should report again: sooner while a verdict may be about to change. */
+  public long intervalNanos(NodeView view) {
+    if (view.health() == Health.DOWN || view.health() == Health.LEAVING) {
+      return SECOND_NANOS / 2;
+    }
+    return view.slowSinceNanos != 0 ? SECOND_NANOS : fleet.reportIntervalNanos();
+  }
+
+  private void remember(NodeView view, ReportMessage.Report report) {
+    long now = agenda.now();
+    ReportMessage.Report before = view.report;
+    if (before != null && now > view.reportedNanos) {
+      double requests = (double) Math.max(0, report.requests() - before.requests());
+      view.requestsPerSecond = Math.round(requests * SECOND_NANOS / (now - view.reportedNanos));
+    }
+    for (int partition : report.diverged()) {
+      if (before == null || !before.diverged().contains(partition)) {
+        agenda.note(
+            Event.Kind.ALARM,
+            view.node(),
+            view.name()
+                + " holds committed writes of partition "
+                + partition
+                + " that conflict with its primary's; they are kept");
+      }
+    }
+    view.report = report;
+    view.reportedNanos = now;
+  }
+
+  private void judgeSpeed(NodeView view, long syncNanos) {
+    if (view.health() == Health.SLOW) {
+      // With no roles it may have no syncs to measure, so after a while it is simply tried again.
+      if (!slowness.isActive(view.node())) {
+        view.slowSinceNanos = 0;
+        fleet.judge(view, Health.UP, Event.Kind.NODE_BACK, "is tried again after a slow disk");
+      }
+    } else if (syncNanos < SLOW_SYNC_NANOS || syncNanos / SLOW_FACTOR < peersSyncNanos(view)) {
+      view.slowSinceNanos = 0;
+    } else if (view.slowSinceNanos == 0) {
+      view.slowSinceNanos = agenda.now();
+    } else if (agenda.now() - view.slowSinceNanos >= SLOW_FOR_NANOS && hasRoomForSlow()) {
+      agenda.reached("manager: a slow disk is set aside");
+      slowness.strike(view.node());
+      String reason =
+          "takes " + syncNanos / 1_000_000 + " ms to sync, several times as long as its peers";
+      fleet.judge(view, Health.SLOW, Event.Kind.DISK_SLOW, reason);
+    }
+  }
+
+  /** The median, or forever if no peer has reported. */
+  private long peersSyncNanos(NodeView view) {
+    long[] times =
+        fleet.peersOf(view).stream()
+            .map(peer -> fleet.view(peer).report)
+            .filter(Objects::nonNull)
+            .mapToLong(ReportMessage.Report::syncNanos)
+            .sorted()
+            .toArray();
+    return times.length == 0 ? Long.MAX_VALUE : times[times.length / 2];
+  }
+
+  private boolean hasRoomForSlow() {
+    long slow = fleet.views().stream().filter(view -> view.health() == Health.SLOW).count();
+    return slow < Math.max(1, fleet.views().size() / SLOW_SHARE);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.understudy.manager.link;
+
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Switchboard;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts nodes' connections, and passes what they say to the leader if it is this manager. */
+public final class NodeLinks {
+  private final Environment env;
+  private final Observer observer;
+  private final Map<Member, NodeLink> links = new LinkedHashMap<>();
+  private @Nullable Listener leader;
+
+  /** Hears from the nodes while this manager leads. */
+  public interface Listener {
+    void onMessage(NodeLink link, ReportMessage message);
+
+    void onClosed(NodeLink link);
+  }
+
+  public NodeLinks(Environment env, Switchboard switchboard, Observer observer) {
+    this.env = env;
+    this.observer = observer;
+    switchboard.accept(Hello.Purpose.REPORTS, ReportMessage.CODEC, Handler::new);
+  }
+
+  public void listen(@Nullable Listener listener) {
+    leader = listener;
+  }
+
+  public @Nullable NodeLink of(Member life) {
+    return links.get(life);
+  }
+
+  public List<NodeLink> all() {
+    return List.copyOf(links.values());
+  }
+
+  /** Closes the connection of a life that has ended, which may never be reset by the other side. */
+  public void drop(Member life) {
+    NodeLink link = links.remove(life);
+    if (link != null) {
+      link.close();
+    }
+  }
+
+  private final class Handler implements Channel.Handler<ReportMessage> {
+    private @Nullable NodeLink link;
+
+    @Override
+    public void onOpen(Channel<ReportMessage> channel, Hello hello) {
+      link = new NodeLink(hello.sender(), channel, observer);
+    }
+
+    @Override
+    public void onMessage(Channel<ReportMessage> channel, ReportMessage message) {
+      NodeLink from = Objects.requireNonNull(link);
+      observer.onManagerMessages(1);
+      if (message instanceof ReportMessage.Ping ping) {
+        // Only a ping makes this the node's link: a dial that it gave up on may arrive late.
+        if (links.get(from.life()) != from) {
+          drop(from.life());
+          links.put(from.life(), from);
+        }
+        from.syncedVersion = ping.syncedVersion();
+      } else if (message instanceof ReportMessage.Complaints complaints) {
+        from.suspicions = complaints.suspicions();
+        from.complainedNanos = env.nanos();
+      }
+      if (leader != null) {
+        leader.onMessage(from, message);
+      } else if (message instanceof ReportMessage.Ping || message instanceof ReportMessage.Report) {
+        from.send(new ReportMessage.NotLeader());
+      }
+    }
+
+    @Override
+    public void onClosed(Channel<ReportMessage> channel, Channel.Ending ending, String reason) {
+      if (link != null && links.remove(link.life(), link) && leader != null) {
+        leader.onClosed(link);
+      }
+    }
+  }
+}

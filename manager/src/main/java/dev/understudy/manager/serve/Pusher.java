@@ -1,0 +1,225 @@
+package dev.understudy.manager.serve;
+
+import dev.understudy.manager.decide.Planner;
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.link.NodeLink;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.NodeEntry;
+import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.raft.Raft;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Sends each node the committed changes that concern it. */
+public final class Pusher implements Planner.Replies {
+  private static final int NODES_PER_TURN = 100;
+  private static final int CONFIGS_PER_MESSAGE = 20_000;
+  private static final long MAX_BACKLOG_BYTES = 16 << 20;
+
+  /** A new leader introduces itself at 2,000 nodes a second, which leaves it time to decide. */
+  private static final int GREETINGS_PER_TICK = 20;
+
+  private static final long GREETING_TICK_NANOS = 10_000_000L;
+  private static final long LAYOUT_LENIENCE_NANOS = 1_000_000_000L;
+
+  private final ClusterState state;
+  private final Agenda agenda;
+  private final Fleet fleet;
+  private final Raft raft;
+  private final Map<Integer, Outbox> outboxes = new HashMap<>();
+  private final Set<Integer> queue = new LinkedHashSet<>();
+  private boolean drainDue;
+  private boolean spreadingLayout;
+
+  private static final class Outbox {
+    long sentVersion;
+    boolean used;
+    @Nullable Set<Integer> changed;
+  }
+
+  public Pusher(ClusterState state, Agenda agenda, Fleet fleet, Raft raft) {
+    this.state = state;
+    this.agenda = agenda;
+    this.fleet = fleet;
+    this.raft = raft;
+    for (NodeEntry entry : state.entries()) {
+      outbox(entry.record().node()).sentVersion = entry.lastChange();
+    }
+  }
+
+  /** Greets the links that were open before this leadership, a few at a time. */
+  public void introduce(Iterator<NodeLink> links) {
+    for (int i = 0; i < GREETINGS_PER_TICK && links.hasNext(); i++) {
+      NodeLink link = links.next();
+      if (link.isOpen() && !outbox(link.life().node()).used) {
+        greet(link);
+      }
+    }
+    if (links.hasNext()) {
+      agenda.after(GREETING_TICK_NANOS, () -> introduce(links));
+    }
+  }
+
+  /** Invites a new life, or tells a registered one where it should be. */
+  public void greet(NodeLink link) {
+    NodeView view = fleet.find(link.life().node());
+    if (view == null || !view.life().equals(link.life())) {
+      invite(link);
+    } else if (fleet.link(view) == link) {
+      if (isAhead(view, link)) {
+        resync(view, 0, List.of());
+      } else {
+        flush(view);
+      }
+    }
+  }
+
+  /** Notes whether the node holds versions that this leader never issued. */
+  public boolean isAhead(NodeView view, NodeLink link) {
+    if (!outbox(view.node()).used && link.pingedVersion() > view.ackedVersion()) {
+      fleet.setAhead(view, true);
+    }
+    return fleet.isAhead(view);
+  }
+
+  @Override
+  public void invite(NodeLink link) {
+    NodeView view = fleet.find(link.life().node());
+    long boot = view == null ? 0 : view.life().boot();
+    link.send(new ReportMessage.Invite(raft.term(), raft.cluster(), boot));
+  }
+
+  @Override
+  public void onRegistered(NodeLink link, List<Integer> held) {
+    NodeView view = fleet.find(link.life().node());
+    if (view != null && view.life().equals(link.life())) {
+      fleet.onHeard(view);
+      resync(view, 0, held);
+    }
+  }
+
+  /** Sends everything after a version; with 0, everything. */
+  public void resync(NodeView view, long version, List<Integer> held) {
+    Set<Integer> partitions = new TreeSet<>(held);
+    Arrays.stream(view.entry().partitions()).forEach(partitions::add);
+    partitions.addAll(Objects.requireNonNullElse(outbox(view.node()).changed, Set.of()));
+    List<Config> configs =
+        partitions.stream()
+            .filter(state::hasPartition)
+            .map(state::config)
+            .filter(config -> config.version() > version)
+            .toList();
+    send(view, version, configs);
+  }
+
+  /** Repairs a missed delta, unless one is on its way. */
+  public void onReport(NodeView view, long syncedVersion) {
+    if (syncedVersion < view.entry().lastChange() && !view.owesAnswer()) {
+      enqueue(view.node());
+    }
+  }
+
+  public void onConfig(Config config, @Nullable Config before) {
+    if (before == null) {
+      spreadingLayout = true;
+      return;
+    }
+    // The primary goes first, since writes wait for it.
+    Set<Integer> nodes = new LinkedHashSet<>();
+    nodes.add(config.primary().node());
+    nodes.addAll(config.nodes());
+    nodes.addAll(before.nodes());
+    nodes.remove(NodeIds.NONE);
+    for (int node : nodes) {
+      Outbox outbox = outbox(node);
+      if (outbox.changed == null) {
+        outbox.changed = new TreeSet<>();
+      }
+      outbox.changed.add(config.partition());
+      enqueue(node);
+    }
+  }
+
+  /** Tells a node of its last change, which it would otherwise take for a missed delta. */
+  public void enqueue(int node) {
+    queue.add(node);
+    if (!drainDue) {
+      drainDue = true;
+      agenda.after(0, this::drain);
+    }
+  }
+
+  private void drain() {
+    drainDue = false;
+    if (spreadingLayout) {
+      // Nodes learn of each other at different times, and complain in the meantime.
+      fleet.beLenientFor(LAYOUT_LENIENCE_NANOS);
+    }
+    for (int i = 0; i < NODES_PER_TURN && !queue.isEmpty(); i++) {
+      int node = queue.iterator().next();
+      queue.remove(node);
+      NodeView view = fleet.find(node);
+      if (view != null) {
+        flush(view);
+      }
+    }
+    if (queue.isEmpty()) {
+      spreadingLayout = false;
+    } else {
+      enqueue(queue.iterator().next());
+    }
+  }
+
+  private void flush(NodeView view) {
+    Outbox outbox = outbox(view.node());
+    if (spreadingLayout) {
+      resync(view, outbox.sentVersion, List.of());
+    } else {
+      Set<Integer> changed = Objects.requireNonNullElse(outbox.changed, Set.of());
+      send(view, outbox.sentVersion, changed.stream().map(state::config).toList());
+    }
+  }
+
+  /** What cannot be sent is dropped. The node sees the gap in the next delta, and asks. */
+  private void send(NodeView view, long fromVersion, List<Config> configs) {
+    Outbox outbox = outbox(view.node());
+    outbox.sentVersion = view.entry().lastChange();
+    outbox.changed = null;
+    queue.remove(view.node());
+    fleet.expectAnswer(view);
+    NodeLink link = fleet.link(view);
+    if (link == null || link.backlogBytes() > MAX_BACKLOG_BYTES) {
+      return;
+    }
+    outbox.used = true;
+    for (int from = 0; from < configs.size(); from += CONFIGS_PER_MESSAGE) {
+      int to = Math.min(configs.size(), from + CONFIGS_PER_MESSAGE);
+      link.send(new ReportMessage.Configs(configs.subList(from, to)));
+    }
+    link.send(
+        new ReportMessage.Synced(
+            raft.term(),
+            fromVersion,
+            outbox.sentVersion,
+            fromVersion == 0,
+            state.plan().partitions(),
+            state.addresses(configs),
+            fromVersion < state.schemaVersion() ? state.enabledSchema() : new byte[0]));
+  }
+
+  private Outbox outbox(int node) {
+    return outboxes.computeIfAbsent(node, unused -> new Outbox());
+  }
+}

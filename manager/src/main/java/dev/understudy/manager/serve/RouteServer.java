@@ -1,0 +1,85 @@
+package dev.understudy.manager.serve;
+
+import dev.understudy.env.Environment;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.routes.RouteMessage;
+import dev.understudy.protocol.routes.RoutePage;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Switchboard;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Answers clients from the applied state, on followers as on the leader. */
+public final class RouteServer implements Channel.Handler<RouteMessage> {
+  /** A client that asks for more than it reads is cut off. */
+  private static final long MAX_BACKLOG_BYTES = 64 << 20;
+
+  private final Environment env;
+  private final Supplier<ClusterState> states;
+  private final Observer observer;
+  private final Map<Integer, byte[]> pages = new HashMap<>();
+
+  public RouteServer(
+      Environment env, Switchboard switchboard, Supplier<ClusterState> states, Observer observer) {
+    this.env = env;
+    this.states = states;
+    this.observer = observer;
+    switchboard.accept(Hello.Purpose.ROUTES, RouteMessage.CODEC, () -> this);
+  }
+
+  public void onChanged(int partition) {
+    pages.remove(RoutePage.pageOf(partition));
+  }
+
+  @Override
+  public void onMessage(Channel<RouteMessage> channel, RouteMessage message) {
+    observer.onManagerMessages(2);
+    channel.send(answer(states.get(), message));
+    if (channel.backlogBytes() > MAX_BACKLOG_BYTES) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void onClosed(Channel<RouteMessage> channel, Channel.Ending ending, String reason) {}
+
+  private RouteMessage answer(ClusterState state, RouteMessage message) {
+    int partitions = state.isLaidOut() ? state.plan().partitions() : 0;
+    if (message instanceof RouteMessage.AskPage ask
+        && ask.page() >= 0
+        && ask.page() < RoutePage.count(partitions)) {
+      return new RouteMessage.Page(
+          ask.page(), pages.computeIfAbsent(ask.page(), page -> encode(state, page)));
+    } else if (message instanceof RouteMessage.Lookup lookup) {
+      return new RouteMessage.Found(
+          lookup.partitions().stream()
+              .limit(RouteMessage.MAX_LOOKUPS)
+              .map(partition -> locate(state, partition))
+              .toList());
+    }
+    byte[] schema = partitions == 0 ? new byte[0] : state.enabledSchema();
+    return new RouteMessage.Overview(partitions, env.wallMillis(), schema);
+  }
+
+  private static byte[] encode(ClusterState state, int page) {
+    return RoutePage.encode(
+        page,
+        state.plan().partitions(),
+        partition -> state.config(partition).route(),
+        node -> state.entry(node).record().address());
+  }
+
+  private static CallMessage.Located locate(ClusterState state, int partition) {
+    if (!state.hasPartition(partition)) {
+      return new CallMessage.Located(partition, null, List.of());
+    }
+    Config config = state.config(partition);
+    return new CallMessage.Located(partition, config.route(), state.addresses(List.of(config)));
+  }
+}

@@ -1,0 +1,310 @@
+package dev.understudy.manager.serve;
+
+import dev.understudy.manager.decide.CopySlots;
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.Health;
+import dev.understudy.manager.state.NodeEntry;
+import dev.understudy.manager.state.NodeRecord;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.CopyProgress;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.OperatorMessage.CopyStatus;
+import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
+import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
+import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
+import dev.understudy.protocol.operations.OperatorMessage.RackStatus;
+import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.raft.Raft;
+import dev.understudy.raft.Seat;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the cluster, in time that follows its nodes and its troubles, not its partitions. */
+public final class StatusView {
+  private static final int SAMPLE = 50;
+
+  private final ClusterState state;
+  private final Raft raft;
+  private final @Nullable Fleet fleet;
+  private final @Nullable CopySlots slots;
+
+  /** A follower has no fleet and no slots, and so knows of nothing that serves or is copied. */
+  public StatusView(
+      ClusterState state, Raft raft, @Nullable Fleet fleet, @Nullable CopySlots slots) {
+    this.state = state;
+    this.raft = raft;
+    this.fleet = fleet;
+    this.slots = slots;
+  }
+
+  /** The count is of the messages that this manager has handled. */
+  public OperatorMessage.Status status(long messages) {
+    List<NodeStatus> nodes = state.entries().stream().map(this::node).toList();
+    List<Config> unsettled =
+        state.isLaidOut() ? state.unsettled().stream().map(state::config).toList() : List.of();
+    List<Config> unavailable = unsettled.stream().filter(config -> !isLed(config)).toList();
+    int replicas = state.hasPlan() ? state.plan().replicas() : 0;
+    int alone = replicas == 1 ? 0 : (int) unsettled.stream().filter(Config::alone).count();
+    List<CopyStatus> copies =
+        slots == null ? List.of() : slots.running().stream().map(this::copy).toList();
+    int waiting = slots == null ? 0 : slots.waitingCount();
+    Seat leader = raft.leader();
+    return new OperatorMessage.Status(
+        raft.cluster(),
+        state.isLaidOut() ? state.plan().partitions() : 0,
+        replicas,
+        state.entries().stream().mapToInt(this::serving).sum(),
+        state.underReplicated(),
+        unavailable.size(),
+        alone,
+        nodes.size(),
+        (int) state.entries().stream().filter(e -> e.record().health().isAlive()).count(),
+        state.hasPlan() ? state.plan().expectedNodes() : 0,
+        leader == null ? -1 : leader.id(),
+        state.reconfigurations(),
+        fleet == null ? 0 : fleet.copiesReceived(),
+        fleet == null ? 0 : fleet.bytesReceived(),
+        messages,
+        nodes.stream().mapToLong(NodeStatus::requestsPerSecond).sum(),
+        copies.size(),
+        waiting,
+        repairSeconds(copies, waiting),
+        raft.seats().stream().map(this::manager).toList(),
+        racks(),
+        nodes.stream().filter(node -> !node.state().equals("up")).limit(SAMPLE).toList(),
+        unavailable.stream().limit(SAMPLE).map(this::partition).toList(),
+        unsettled.stream()
+            .filter(config -> config.members().size() < replicas)
+            .sorted(Comparator.comparingInt(config -> config.members().size()))
+            .limit(SAMPLE)
+            .map(this::partition)
+            .toList(),
+        copies.stream().limit(SAMPLE).toList(),
+        hotPartitions(),
+        warnings(unavailable.size(), alone));
+  }
+
+  OperatorMessage.Nodes nodes(OperatorMessage.AskNodes ask) {
+    int limit = Math.max(1, Math.min(ask.limit(), OperatorMessage.MAX_PAGE));
+    List<NodeStatus> page =
+        state.entries().stream()
+            .filter(entry -> entry.record().node() >= ask.fromNode())
+            .filter(entry -> ask.rack() < 0 || entry.record().rack() == ask.rack())
+            .limit(limit + 1L)
+            .map(this::node)
+            .toList();
+    return page.size() > limit
+        ? new OperatorMessage.Nodes(page.subList(0, limit), page.get(limit).node())
+        : new OperatorMessage.Nodes(page, NodeIds.NONE);
+  }
+
+  OperatorMessage.History history(OperatorMessage.AskHistory ask) {
+    List<Event> events = new ArrayList<>(state.history());
+    Collections.reverse(events);
+    return new OperatorMessage.History(
+        events.stream()
+            .filter(event -> event.number() < ask.beforeNumber())
+            .limit(Math.max(1, Math.min(ask.limit(), OperatorMessage.MAX_PAGE)))
+            .toList());
+  }
+
+  PartitionStatus partition(Config config) {
+    int primary = config.primary().node();
+    return new PartitionStatus(
+        config.partition(),
+        config.version(),
+        isServing(config),
+        primary,
+        config.members().stream().map(Member::node).filter(node -> node != primary).toList(),
+        config.standIn() == null ? NodeIds.NONE : config.standIn().member().node(),
+        config.learners().stream().map(Config.Learner::node).toList(),
+        config.formers().stream().map(Member::node).toList(),
+        note(config));
+  }
+
+  /** Whether the appointed life is a live member. */
+  boolean isLed(Config config) {
+    NodeEntry entry = state.find(config.primary().node());
+    return entry != null
+        && config.member(config.primary().node()) != null
+        && entry.record().life().equals(config.primary())
+        && entry.record().health().isAlive();
+  }
+
+  private String note(Config config) {
+    if (isLed(config)) {
+      int missing = state.plan().replicas() - config.members().size();
+      return missing <= 0
+          ? ""
+          : config.alone() ? "writes are saved on one disk" : missing + " of its replicas missing";
+    } else if (config.primary().node() != NodeIds.NONE
+        && config.member(config.primary().node()) == null) {
+      return "a former member is taking over from the stand-in";
+    }
+    List<String> awaited =
+        config.members().stream()
+            .filter(member -> member.boot() != Member.LOST)
+            .map(member -> NodeIds.processName(member.node()))
+            .toList();
+    return awaited.isEmpty()
+        ? "no member has an intact copy"
+        : "waiting for " + String.join(" or ", awaited);
+  }
+
+  private ReportMessage.@Nullable Report reportOf(int node) {
+    NodeView view = fleet == null ? null : fleet.find(node);
+    return view == null ? null : view.report();
+  }
+
+  private boolean isServing(Config config) {
+    ReportMessage.Report report = reportOf(config.primary().node());
+    return report != null
+        && isLed(config)
+        && report.syncedVersion() >= config.term()
+        && !report.notServing().contains(config.partition());
+  }
+
+  private int serving(NodeEntry entry) {
+    int node = entry.record().node();
+    ReportMessage.Report report = reportOf(node);
+    if (report == null || !entry.record().health().isAlive()) {
+      return 0;
+    }
+    if (report.syncedVersion() >= entry.lastChange()
+        && report.notServing().isEmpty()
+        && entry.unsettledCount() == 0) {
+      return entry.primaries();
+    }
+    return (int)
+        Arrays.stream(entry.partitions())
+            .mapToObj(state::config)
+            .filter(config -> config.primary().node() == node && isServing(config))
+            .count();
+  }
+
+  private NodeStatus node(NodeEntry entry) {
+    NodeRecord record = entry.record();
+    NodeView view = fleet == null ? null : fleet.find(record.node());
+    ReportMessage.Report report = reportOf(record.node());
+    String drained = entry.partitionCount() == 0 ? "drained" : "draining";
+    boolean up = record.health() == Health.UP;
+    return new NodeStatus(
+        record.node(),
+        record.rack(),
+        record.address(),
+        up && record.draining() ? drained : record.health().name().toLowerCase(Locale.ROOT),
+        entry.partitionCount(),
+        entry.primaries(),
+        view == null || !record.health().isAlive() ? 0 : view.requestsPerSecond(),
+        report == null ? 0 : report.syncNanos() / 1000);
+  }
+
+  private ManagerStatus manager(Seat seat) {
+    return new ManagerStatus(seat.id(), seat.address(), seat.voter(), raft.isReachable(seat.id()));
+  }
+
+  private List<RackStatus> racks() {
+    Map<Integer, RackStatus> racks = new TreeMap<>();
+    for (NodeEntry entry : state.entries()) {
+      int rack = entry.record().rack();
+      RackStatus sum = racks.getOrDefault(rack, new RackStatus(rack, 0, 0, 0, 0));
+      racks.put(
+          rack,
+          new RackStatus(
+              rack,
+              sum.nodes() + 1,
+              sum.nodesUp() + (entry.record().health().isAlive() ? 1 : 0),
+              sum.replicas() + entry.partitionCount(),
+              sum.primaries() + entry.primaries()));
+    }
+    return racks.values().stream().limit(OperatorMessage.MAX_PAGE).toList();
+  }
+
+  private CopyStatus copy(CopySlots.Copy copy) {
+    ReportMessage.Report report = reportOf(copy.to());
+    for (CopyProgress progress : report == null ? List.<CopyProgress>of() : report.copies()) {
+      if (progress.partition() == copy.partition()) {
+        long left = Math.max(0, progress.totalBytes() - progress.receivedBytes());
+        return new CopyStatus(
+            copy.partition(),
+            copy.from(),
+            copy.to(),
+            progress.receivedBytes(),
+            progress.totalBytes(),
+            progress.bytesPerSecond() <= 0 ? -1 : left / progress.bytesPerSecond());
+      }
+    }
+    return new CopyStatus(copy.partition(), copy.from(), copy.to(), 0, 0, -1);
+  }
+
+  /** Takes the waiting copies to be like the running ones, and to run as many at a time. */
+  private long repairSeconds(List<CopyStatus> copies, int waiting) {
+    if (copies.isEmpty()) {
+      return waiting == 0 ? 0 : -1;
+    }
+    double meanSeconds =
+        state.entries().stream()
+            .map(entry -> reportOf(entry.record().node()))
+            .filter(Objects::nonNull)
+            .flatMap(report -> report.copies().stream())
+            .filter(progress -> progress.bytesPerSecond() > 0)
+            .mapToDouble(progress -> (double) progress.totalBytes() / progress.bytesPerSecond())
+            .average()
+            .orElse(-1);
+    long longest = copies.stream().mapToLong(CopyStatus::secondsLeft).max().orElseThrow();
+    return meanSeconds < 0
+        ? -1
+        : Math.max(longest, Math.round(meanSeconds * (0.5 + (double) waiting / copies.size())));
+  }
+
+  private List<PartitionLoad> hotPartitions() {
+    return state.entries().stream()
+        .filter(entry -> entry.record().health().isAlive())
+        .map(entry -> reportOf(entry.record().node()))
+        .filter(Objects::nonNull)
+        .flatMap(report -> report.busiest().stream())
+        .sorted(Comparator.comparingLong(load -> -load.requestsPerSecond()))
+        .limit(SAMPLE)
+        .toList();
+  }
+
+  private List<String> warnings(int unavailable, int alone) {
+    List<String> warnings = new ArrayList<>();
+    if (!state.hasPlan()) {
+      warnings.add("no manager has been told to create the cluster");
+    } else if (!state.isLaidOut()) {
+      warnings.add(
+          state.entries().size() + " of " + state.plan().expectedNodes() + " nodes have registered");
+    }
+    if (unavailable > 0) {
+      warnings.add(unavailable + " partitions have no live primary");
+    }
+    if (alone > 0) {
+      warnings.add(alone + " partitions save writes on ONE disk");
+    }
+    for (NodeEntry entry : state.entries()) {
+      ReportMessage.Report report = reportOf(entry.record().node());
+      if (report != null && !report.diverged().isEmpty() && warnings.size() < SAMPLE) {
+        warnings.add(
+            NodeIds.processName(entry.record().node())
+                + " keeps committed writes that conflict with the primary's, in partitions "
+                + report.diverged().stream().limit(SAMPLE).toList());
+      }
+    }
+    return warnings;
+  }
+}

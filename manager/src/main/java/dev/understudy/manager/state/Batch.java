@@ -1,0 +1,156 @@
+package dev.understudy.manager.state;
+
+import dev.understudy.manager.ClusterPlan;
+import dev.understudy.manager.placement.Layout;
+import dev.understudy.manager.placement.Site;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.report.ConfigList;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.protocol.wire.Records;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One command in the Raft log, or one chunk of a snapshot. It holds outcomes, never requests, so
+ * applying it decides nothing.
+ */
+public final class Batch {
+  /** In a configuration's version, term or {@code forcedAt}: the version that this batch gets. */
+  public static final long THIS_VERSION = -1;
+
+  private static final int FORMAT = 1;
+  private static final Codec<Body> BODY = Records.codec(Body.class);
+
+  public @Nullable ClusterPlan plan;
+  public final List<byte[]> newSchemas = new ArrayList<>();
+
+  /** Empty if it does not change. */
+  public byte[] enabledSchema = {};
+
+  public final List<NodeRecord> nodes = new ArrayList<>();
+  public final List<Integer> removedNodes = new ArrayList<>();
+  public final List<Mark> marks = new ArrayList<>();
+  public @Nullable FirstLayout layout;
+  public final List<Config> configs = new ArrayList<>();
+
+  /** A configuration that comes without notes has none. */
+  public final List<Notes> notes = new ArrayList<>();
+
+  public final List<Event> events = new ArrayList<>();
+
+  /** Versions up to this one were issued by managers that have since lost their memory. */
+  public long versionFloor;
+
+  @Nullable Totals totals;
+
+  /** The inputs of the first placement. The checksum catches a build that would place otherwise. */
+  public record FirstLayout(List<Site> sites, long checksum) {
+    public static FirstLayout of(List<Site> sites, ClusterPlan plan) {
+      return new FirstLayout(sites, checksum(place(sites, plan), plan));
+    }
+
+    Layout verified(ClusterPlan plan) {
+      Layout placed = place(sites, plan);
+      if (checksum(placed, plan) != checksum) {
+        throw new IllegalStateException("the log was written by a build with another placement");
+      }
+      return placed;
+    }
+
+    private static Layout place(List<Site> sites, ClusterPlan plan) {
+      return Layout.of(sites, plan.partitions(), plan.replicas(), plan.copysetsPerNode());
+    }
+
+    private static long checksum(Layout placed, ClusterPlan plan) {
+      long sum = 0;
+      for (int partition = 0; partition < plan.partitions(); partition++) {
+        sum = sum * 1_000_003 + Arrays.hashCode(placed.members(partition));
+      }
+      return sum;
+    }
+  }
+
+  /** Ends a snapshot with what a replay would have derived. Last changes are in order of node. */
+  record Totals(
+      long version,
+      long schemaVersion,
+      long reconfigurations,
+      boolean laidOut,
+      List<Long> lastChanges) {}
+
+  private record Body(
+      @Nullable ClusterPlan plan,
+      List<byte[]> newSchemas,
+      byte[] enabledSchema,
+      List<NodeRecord> nodes,
+      List<Integer> removedNodes,
+      List<Mark> marks,
+      @Nullable FirstLayout layout,
+      List<Notes> notes,
+      List<Event> events,
+      long versionFloor,
+      @Nullable Totals totals) {}
+
+  public boolean isEmpty() {
+    return plan == null
+        && layout == null
+        && versionFloor == 0
+        && enabledSchema.length == 0
+        && nodes.isEmpty()
+        && removedNodes.isEmpty()
+        && marks.isEmpty()
+        && configs.isEmpty()
+        && events.isEmpty();
+  }
+
+  public byte[] encode() {
+    Encoder out = new Encoder(256).putByte(FORMAT);
+    BODY.encode(
+        new Body(
+            plan,
+            newSchemas,
+            enabledSchema,
+            nodes,
+            removedNodes,
+            marks,
+            layout,
+            notes,
+            events,
+            versionFloor,
+            totals),
+        out);
+    ConfigList.CODEC.encode(configs, out);
+    return out.toBytes();
+  }
+
+  public static Batch decode(byte[] bytes) {
+    Decoder in = new Decoder(bytes);
+    int format = in.getByte();
+    if (format != FORMAT) {
+      throw new MalformedException(
+          "the managers' log has format " + format + ", and this build reads " + FORMAT);
+    }
+    Body body = BODY.decode(in);
+    Batch batch = new Batch();
+    batch.plan = body.plan();
+    batch.newSchemas.addAll(body.newSchemas());
+    batch.enabledSchema = body.enabledSchema();
+    batch.nodes.addAll(body.nodes());
+    batch.removedNodes.addAll(body.removedNodes());
+    batch.marks.addAll(body.marks());
+    batch.layout = body.layout();
+    batch.notes.addAll(body.notes());
+    batch.events.addAll(body.events());
+    batch.versionFloor = body.versionFloor();
+    batch.totals = body.totals();
+    batch.configs.addAll(ConfigList.CODEC.decode(in));
+    return batch;
+  }
+}

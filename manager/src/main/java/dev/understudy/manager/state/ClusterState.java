@@ -1,0 +1,383 @@
+package dev.understudy.manager.state;
+
+import dev.understudy.manager.ClusterPlan;
+import dev.understudy.manager.placement.Layout;
+import dev.understudy.manager.placement.Placement;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.operations.Event;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The committed state and its indexes. Followers keep all of it, so they can lead at once. */
+public final class ClusterState {
+  private static final int HISTORY_EVENTS = 5000;
+  private static final int INDEX_BITS = 40;
+
+  private final LongSupplier clock;
+  private final Listener listener;
+  final List<byte[]> schemas = new ArrayList<>();
+  final TreeMap<Integer, NodeEntry> nodesInOrder = new TreeMap<>();
+  private final Map<Integer, NodeEntry> nodes = new HashMap<>();
+  final Map<Integer, Notes> notes = new TreeMap<>();
+  private final ArrayDeque<Event> history = new ArrayDeque<>();
+  private final TreeSet<Integer> unsettled = new TreeSet<>();
+  private final Map<Integer, Long> shortSinceNanos = new HashMap<>();
+  Config[] configs = {};
+  private @Nullable ClusterPlan plan;
+  private @Nullable Placement placement;
+  private byte[] enabledSchema = {};
+  private long version;
+  private long schemaVersion;
+  private long reconfigurations;
+
+  /** Hears of changes as they are applied. */
+  public interface Listener {
+    /** The record before is null for a new node. */
+    void onNode(NodeEntry entry, @Nullable NodeRecord before);
+
+    /** The configuration before is null for the first, and in a snapshot. */
+    void onConfig(Config config, @Nullable Config before);
+  }
+
+  public ClusterState(LongSupplier clock, Listener listener) {
+    this.clock = clock;
+    this.listener = listener;
+  }
+
+  /** Applies a committed command. */
+  public void apply(long raftTerm, long raftIndex, Batch batch) {
+    version =
+        Math.max(raftTerm << INDEX_BITS | raftIndex, Math.max(version, batch.versionFloor) + 1);
+    restore(batch);
+  }
+
+  /** Takes a chunk of a snapshot, whose configurations already have their versions. */
+  public void restore(Batch batch) {
+    if (batch.plan != null) {
+      plan = batch.plan;
+      configs = new Config[plan.partitions()];
+    }
+    schemas.addAll(batch.newSchemas);
+    batch.nodes.forEach(this::putNode);
+    if (batch.enabledSchema.length > 0) {
+      enabledSchema = batch.enabledSchema;
+      schemaVersion = version;
+      nodesInOrder.values().forEach(entry -> entry.lastChange = version);
+    }
+    for (Mark mark : batch.marks) {
+      NodeEntry entry = nodes.get(mark.member().node());
+      if (entry != null && entry.record.life().equals(mark.member())) {
+        entry.markPosition = Math.max(entry.markPosition, mark.position());
+      }
+    }
+    if (batch.layout != null) {
+      layOut(batch.layout.verified(plan()));
+    }
+    batch.configs.forEach(config -> notes.remove(config.partition()));
+    batch.notes.forEach(note -> notes.put(note.partition(), note));
+    batch.configs.forEach(config -> putConfig(stamped(config)));
+    batch.removedNodes.forEach(this::removeNode);
+    batch.events.forEach(this::record);
+    if (batch.totals != null) {
+      finishRestoring(batch.totals);
+    }
+  }
+
+  Batch.Totals totals() {
+    List<Long> lastChanges = nodesInOrder.values().stream().map(NodeEntry::lastChange).toList();
+    return new Batch.Totals(version, schemaVersion, reconfigurations, isLaidOut(), lastChanges);
+  }
+
+  private void finishRestoring(Batch.Totals totals) {
+    version = totals.version();
+    schemaVersion = totals.schemaVersion();
+    reconfigurations = totals.reconfigurations();
+    Iterator<Long> lastChanges = totals.lastChanges().iterator();
+    nodesInOrder.values().forEach(entry -> entry.lastChange = lastChanges.next());
+    if (totals.laidOut()) {
+      buildPlacement();
+    }
+  }
+
+  private void putNode(NodeRecord record) {
+    NodeEntry entry = nodes.get(record.node());
+    NodeRecord before = entry == null ? null : entry.record;
+    if (entry == null) {
+      entry = new NodeEntry(record);
+      nodes.put(record.node(), entry);
+      nodesInOrder.put(record.node(), entry);
+    }
+    entry.record = record;
+    if (before == null || !before.life().equals(record.life())) {
+      entry.markPosition = 0;
+      entry.registeredNanos = clock.getAsLong();
+    }
+    entry.lastChange = version;
+    if (placement != null) {
+      placement.setNode(record.node(), record.rack(), record.use());
+    }
+    for (int partition : entry.partitions()) {
+      classify(configs[partition]);
+    }
+    listener.onNode(entry, before);
+  }
+
+  private void removeNode(int node) {
+    NodeEntry entry = entry(node);
+    if (entry.partitionCount() > 0) {
+      throw new IllegalStateException("node " + node + " was removed while partitions name it");
+    }
+    nodes.remove(node);
+    nodesInOrder.remove(node);
+    if (placement != null) {
+      placement.setNode(node, entry.record.rack(), Placement.Use.DOWN);
+    }
+  }
+
+  private void layOut(Layout layout) {
+    Map<List<Member>, List<Member>> shared = new HashMap<>();
+    for (int partition = 0; partition < configs.length; partition++) {
+      int[] chosen = layout.members(partition);
+      List<Member> members =
+          Arrays.stream(chosen).sorted().mapToObj(node -> entry(node).record.life()).toList();
+      putConfig(
+          new Config(
+              partition,
+              version,
+              version,
+              entry(chosen[0]).record.life(),
+              shared.computeIfAbsent(members, List::copyOf),
+              null,
+              List.of(),
+              List.of(),
+              false,
+              NodeIds.NONE,
+              members.size() == 1 && plan().minCopies() == 1,
+              0));
+    }
+    buildPlacement();
+  }
+
+  private void buildPlacement() {
+    placement = new Placement(configs.length, plan().replicas(), plan().copysetsPerNode());
+    for (NodeEntry entry : nodesInOrder.values()) {
+      placement.setNode(entry.record.node(), entry.record.rack(), entry.record.use());
+    }
+    for (Config config : configs) {
+      place(config, notes(config.partition()));
+    }
+  }
+
+  private Config stamped(Config draft) {
+    if (draft.version() != Batch.THIS_VERSION) {
+      return draft;
+    }
+    reconfigurations++;
+    return new Config(
+        draft.partition(),
+        version,
+        draft.term() == Batch.THIS_VERSION ? version : draft.term(),
+        draft.primary(),
+        draft.members(),
+        draft.standIn(),
+        draft.learners(),
+        draft.formers(),
+        draft.released(),
+        draft.successor(),
+        draft.alone(),
+        draft.forcedAt() == Batch.THIS_VERSION ? version : draft.forcedAt());
+  }
+
+  private void putConfig(Config config) {
+    int partition = config.partition();
+    Config before = configs[partition];
+    configs[partition] = config;
+    List<Integer> named = config.nodes();
+    if (before != null) {
+      for (int node : before.nodes()) {
+        if (!named.contains(node)) {
+          entry(node).remove(partition);
+          entry(node).lastChange = version;
+        }
+      }
+      if (before.primary().node() != NodeIds.NONE) {
+        entry(before.primary().node()).primaries--;
+      }
+    }
+    for (int node : named) {
+      NodeEntry entry = entry(node);
+      entry.add(partition);
+      entry.lastChange = version;
+      if (node == config.primary().node()) {
+        entry.primaries++;
+        entry.lastAppointment = Math.max(entry.lastAppointment, config.term());
+      }
+    }
+    classify(config);
+    if (placement != null) {
+      place(config, notes(partition));
+    }
+    listener.onConfig(config, before);
+  }
+
+  /** Tells the placement of a configuration, which on the leader may not be committed yet. */
+  public void place(Config config, Notes note) {
+    List<Integer> holders = new ArrayList<>();
+    config.members().forEach(member -> holders.add(member.node()));
+    if (config.standIn() != null) {
+      holders.add(config.standIn().member().node());
+    }
+    config.learners().forEach(learner -> holders.add(learner.node()));
+    int primary = config.successor() == NodeIds.NONE ? config.primary().node() : config.successor();
+    holders.remove((Integer) note.outgoing());
+    placement()
+        .setPartition(
+            config.partition(),
+            holders.contains(primary) ? primary : NodeIds.NONE,
+            holders.stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  private void classify(Config config) {
+    int partition = config.partition();
+    if (config.members().size() < plan().replicas()) {
+      shortSinceNanos.putIfAbsent(partition, clock.getAsLong());
+    } else {
+      shortSinceNanos.remove(partition);
+    }
+    boolean settled =
+        config.members().size() == plan().replicas()
+            && config.members().contains(config.primary())
+            && config.learners().isEmpty()
+            && config.formers().isEmpty()
+            && config.successor() == NodeIds.NONE;
+    for (Member member : config.members()) {
+      NodeRecord record = entry(member.node()).record;
+      settled &= record.life().equals(member) && record.isAccepting();
+    }
+    if (settled) {
+      unsettled.remove(partition);
+    } else {
+      unsettled.add(partition);
+    }
+  }
+
+  private void record(Event event) {
+    long number = event.number() != 0 || history.isEmpty() ? 0 : history.getLast().number();
+    history.add(
+        new Event(
+            Math.max(event.number(), number + 1),
+            event.wallMillis(),
+            event.kind(),
+            event.subject(),
+            event.other(),
+            event.reason()));
+    if (history.size() > HISTORY_EVENTS) {
+      history.removeFirst();
+    }
+  }
+
+  public boolean hasPlan() {
+    return plan != null;
+  }
+
+  public ClusterPlan plan() {
+    return Objects.requireNonNull(plan);
+  }
+
+  /** Whether every partition has a configuration. It is false halfway through a snapshot. */
+  public boolean isLaidOut() {
+    return placement != null;
+  }
+
+  public boolean hasPartition(int partition) {
+    return isLaidOut() && partition >= 0 && partition < configs.length;
+  }
+
+  public Placement placement() {
+    return Objects.requireNonNull(placement);
+  }
+
+  public Config config(int partition) {
+    return configs[partition];
+  }
+
+  public Notes notes(int partition) {
+    Notes note = notes.get(partition);
+    return note == null ? Notes.none(partition) : note;
+  }
+
+  public @Nullable NodeEntry find(int node) {
+    return nodes.get(node);
+  }
+
+  public NodeEntry entry(int node) {
+    return Objects.requireNonNull(nodes.get(node));
+  }
+
+  /** In order of id. */
+  public Collection<NodeEntry> entries() {
+    return nodesInOrder.values();
+  }
+
+  /** The addresses of all nodes that these configurations name. */
+  public List<NodeAddress> addresses(List<Config> named) {
+    Set<Integer> distinct = new TreeSet<>();
+    named.forEach(config -> distinct.addAll(config.nodes()));
+    return distinct.stream()
+        .map(node -> new NodeAddress(node, entry(node).record.address()))
+        .toList();
+  }
+
+  /** The partitions that are not simply whole, on verified members that are up. */
+  public Set<Integer> unsettled() {
+    return Collections.unmodifiableSet(unsettled);
+  }
+
+  public int underReplicated() {
+    return shortSinceNanos.size();
+  }
+
+  /** Since when this manager has known the partition to lack members; now, if it does not. */
+  public long shortSinceNanos(int partition) {
+    return shortSinceNanos.getOrDefault(partition, clock.getAsLong());
+  }
+
+  public List<byte[]> schemas() {
+    return Collections.unmodifiableList(schemas);
+  }
+
+  /** What every node can run; empty until a node has registered. */
+  public byte[] enabledSchema() {
+    return enabledSchema;
+  }
+
+  public long schemaVersion() {
+    return schemaVersion;
+  }
+
+  public long reconfigurations() {
+    return reconfigurations;
+  }
+
+  /** Oldest first. */
+  public List<Event> history() {
+    return List.copyOf(history);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.understudy.manager.state;
+
+import dev.understudy.env.Address;
+import dev.understudy.manager.placement.Placement;
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.Member;
+import java.util.List;
+
+/**
+ * What the managers have committed about a node.
+ *
+ * @param life its registered disk and boot
+ * @param earlierBoots where its earlier boots ended, as its disk had it at registration
+ * @param schema a position in the cluster's list of schemas
+ */
+public record NodeRecord(
+    Member life,
+    int rack,
+    Address address,
+    List<Mark> earlierBoots,
+    int schema,
+    Health health,
+    boolean draining) {
+
+  public int node() {
+    return life.node();
+  }
+
+  public NodeRecord withHealth(Health verdict) {
+    return new NodeRecord(life, rack, address, earlierBoots, schema, verdict, draining);
+  }
+
+  public NodeRecord withDraining(boolean drain) {
+    return new NodeRecord(life, rack, address, earlierBoots, schema, health, drain);
+  }
+
+  /** Whether it may be given more to do. */
+  public boolean isAccepting() {
+    return health == Health.UP && !draining;
+  }
+
+  public Placement.Use use() {
+    return isAccepting()
+        ? Placement.Use.UP
+        : health == Health.UP ? Placement.Use.DRAINING : Placement.Use.DOWN;
+  }
+}

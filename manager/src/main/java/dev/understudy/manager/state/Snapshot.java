@@ -1,0 +1,71 @@
+package dev.understudy.manager.state;
+
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Mark;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** The state at one moment, as batches that are encoded only when they are drawn. */
+public final class Snapshot implements Iterator<byte[]> {
+  private static final int NODES_PER_CHUNK = 2000;
+  private static final int CONFIGS_PER_CHUNK = 10_000;
+
+  private final ArrayDeque<Supplier<Batch>> chunks = new ArrayDeque<>();
+
+  public Snapshot(ClusterState state) {
+    Batch first = new Batch();
+    first.plan = state.hasPlan() ? state.plan() : null;
+    first.newSchemas.addAll(state.schemas);
+    first.enabledSchema = state.enabledSchema();
+    first.events.addAll(state.history());
+    chunks.add(() -> first);
+    addNodes(List.copyOf(state.entries()));
+    if (state.isLaidOut()) {
+      addConfigs(Arrays.asList(state.configs.clone()), new TreeMap<>(state.notes));
+    }
+    Batch last = new Batch();
+    last.totals = state.totals();
+    chunks.add(() -> last);
+  }
+
+  private void addNodes(List<NodeEntry> entries) {
+    for (int from = 0; from < entries.size(); from += NODES_PER_CHUNK) {
+      Batch batch = new Batch();
+      int to = Math.min(entries.size(), from + NODES_PER_CHUNK);
+      for (NodeEntry entry : entries.subList(from, to)) {
+        batch.nodes.add(entry.record);
+        batch.marks.add(new Mark(entry.record.life(), entry.markPosition));
+      }
+      chunks.add(() -> batch);
+    }
+  }
+
+  private void addConfigs(List<Config> configs, TreeMap<Integer, Notes> notes) {
+    for (int start = 0; start < configs.size(); start += CONFIGS_PER_CHUNK) {
+      int from = start;
+      int to = Math.min(configs.size(), from + CONFIGS_PER_CHUNK);
+      chunks.add(
+          () -> {
+            Batch batch = new Batch();
+            batch.configs.addAll(configs.subList(from, to));
+            batch.notes.addAll(notes.subMap(from, to).values());
+            return batch;
+          });
+    }
+  }
+
+  @Override
+  public boolean hasNext() {
+    return !chunks.isEmpty();
+  }
+
+  @Override
+  public byte[] next() {
+    return chunks.removeFirst().get().encode();
+  }
+}

@@ -1,0 +1,57 @@
+package dev.understudy.manager.work;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** Penalties that triple with each offence, and are forgotten after five quiet minutes. */
+public final class Backoff {
+  private static final long MEMORY_NANOS = 300_000_000_000L;
+
+  private final Agenda agenda;
+  private final long firstNanos;
+  private final long longestNanos;
+  private final Map<Long, Penalty> penalties = new HashMap<>();
+
+  private record Penalty(long lengthNanos, long untilNanos) {}
+
+  public Backoff(Agenda agenda, long firstNanos, long longestNanos) {
+    this.agenda = agenda;
+    this.firstNanos = firstNanos;
+    this.longestNanos = longestNanos;
+    agenda.every(MEMORY_NANOS / 10, this::forget);
+  }
+
+  /** A key for an ordered pair, such as a partition and a node. */
+  public static long key(int first, int second) {
+    // The multiplier keeps the halves from cancelling in the hash code.
+    return ((long) first << 32 | second) * 0x9E3779B97F4A7C15L;
+  }
+
+  /** Starts the next penalty. */
+  public void strike(long key) {
+    Penalty last = penalties.get(key);
+    long length = last == null ? firstNanos : Math.min(longestNanos, 3 * last.lengthNanos());
+    penalties.put(key, new Penalty(length, agenda.now() + length));
+  }
+
+  /** When the last penalty ends or ended; 0 if none is remembered. */
+  public long untilNanos(long key) {
+    Penalty penalty = penalties.get(key);
+    return penalty == null ? 0 : penalty.untilNanos();
+  }
+
+  public boolean isActive(long key) {
+    return untilNanos(key) > agenda.now();
+  }
+
+  /** Whether a penalty is running, or ended less than that many of its own lengths ago. */
+  public boolean isRecent(long key, int lengths) {
+    Penalty penalty = penalties.get(key);
+    return penalty != null && agenda.now() < penalty.untilNanos() + lengths * penalty.lengthNanos();
+  }
+
+  private void forget() {
+    long now = agenda.now();
+    penalties.values().removeIf(penalty -> now - penalty.untilNanos() > MEMORY_NANOS);
+  }
+}

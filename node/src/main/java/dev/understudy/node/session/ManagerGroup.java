@@ -1,0 +1,94 @@
+package dev.understudy.node.session;
+
+import dev.understudy.env.Address;
+import dev.understudy.protocol.NodeAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The links to all managers, and which of them is believed to lead. */
+final class ManagerGroup {
+  private final Function<Address, ManagerLink> newLink;
+  private final List<ManagerLink> links = new ArrayList<>();
+  private @Nullable ManagerLink leader;
+  private long leaderTerm;
+  private int turn;
+
+  ManagerGroup(Function<Address, ManagerLink> newLink) {
+    this.newLink = newLink;
+  }
+
+  void add(Address address) {
+    ManagerLink link = newLink.apply(address);
+    links.add(link);
+    link.dial();
+  }
+
+  boolean hasLeader() {
+    return leader != null;
+  }
+
+  /** Notes a leader's message, and returns whether the leader or its term is news. */
+  boolean onLeader(ManagerLink link, long term) {
+    // A lower term is believed when no leader is known, as the managers may have been restored.
+    if (leader != null && (term < leaderTerm || (term == leaderTerm && leader == link))) {
+      return false;
+    }
+    leader = link;
+    leaderTerm = term;
+    return true;
+  }
+
+  /** Returns whether that link was the leader's. */
+  boolean onNotLeader(ManagerLink link) {
+    if (leader != link) {
+      return false;
+    }
+    leader = null;
+    return true;
+  }
+
+  /** The leader's link, or every link while no leader is known. */
+  List<ManagerLink> leaderOrAll() {
+    return leader == null ? all() : List.of(leader);
+  }
+
+  /** Every link, for a matter that should not wait for a redial. */
+  List<ManagerLink> all() {
+    links.forEach(ManagerLink::hurry);
+    return links;
+  }
+
+  /** Each link in turn. */
+  ManagerLink next() {
+    turn = (turn + 1) % links.size();
+    return links.get(turn);
+  }
+
+  boolean isRejectedByAll() {
+    return links.stream().noneMatch(link -> link.rejection().isEmpty());
+  }
+
+  /** Follows a change of membership, keeping a working link that knows a manager by another name. */
+  void follow(List<NodeAddress> managers) {
+    for (NodeAddress manager : managers) {
+      if (links.stream().noneMatch(link -> reaches(link, manager))) {
+        add(manager.address());
+      }
+    }
+    if (links.size() > managers.size()) {
+      for (ManagerLink link : List.copyOf(links)) {
+        if (link != leader && managers.stream().noneMatch(manager -> reaches(link, manager))) {
+          link.close();
+          links.remove(link);
+        }
+      }
+    }
+  }
+
+  private static boolean reaches(ManagerLink link, NodeAddress manager) {
+    return link.address.equals(manager.address())
+        || (link.isOpen() && link.manager() == manager.node());
+  }
+}

@@ -1,0 +1,143 @@
+package dev.understudy.node.session;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Switchboard;
+import org.jspecify.annotations.Nullable;
+
+/** A connection to one manager, which is dialled again whenever it ends or stays silent. */
+final class ManagerLink implements Channel.Handler<ReportMessage> {
+  private static final long FIRST_PAUSE_NANOS = 50_000_000L;
+  private static final long NEEDED_PAUSE_NANOS = 500_000_000L;
+  private static final long SPARE_PAUSE_NANOS = 4_000_000_000L;
+  private static final long DIAL_PATIENCE_NANOS = 1_500_000_000L;
+  private static final long ANSWER_PATIENCE_NANOS = 3_000_000_000L;
+
+  final Address address;
+  private final Environment env;
+  private final Switchboard switchboard;
+  private final Listener listener;
+  private @Nullable Channel<ReportMessage> channel;
+
+  /** Dials while there is no channel; otherwise gives up on an answer that is owed. */
+  private @Nullable Timer timer;
+
+  private long pauseNanos = FIRST_PAUSE_NANOS;
+  private long dialledNanos;
+  private int manager = NodeIds.NONE;
+  private String rejection = "";
+
+  /** Hears from the links. */
+  interface Listener {
+    void onOpen(ManagerLink link);
+
+    void onMessage(ManagerLink link, ReportMessage message);
+
+    void onClosed(ManagerLink link);
+
+    /** Whether a leader is known, so that this link can wait. */
+    boolean hasLeader();
+  }
+
+  ManagerLink(Environment env, Switchboard switchboard, Address address, Listener listener) {
+    this.env = env;
+    this.switchboard = switchboard;
+    this.address = address;
+    this.listener = listener;
+  }
+
+  void dial() {
+    close();
+    dialledNanos = env.nanos();
+    channel = switchboard.connect(address, Hello.Purpose.REPORTS, ReportMessage.CODEC, this);
+    timer = env.schedule(DIAL_PATIENCE_NANOS, this::onLost);
+  }
+
+  /** Cuts a long pause short, since this manager may be needed now. */
+  void hurry() {
+    if (channel == null && env.nanos() - dialledNanos >= NEEDED_PAUSE_NANOS) {
+      dial();
+    }
+  }
+
+  boolean isOpen() {
+    return channel != null && channel.isOpen();
+  }
+
+  /** The id that the manager last gave. */
+  int manager() {
+    return manager;
+  }
+
+  /** Why the last attempt was turned away, or empty. */
+  String rejection() {
+    return rejection;
+  }
+
+  /** Drops the message unless the link is open: the listener repeats what matters on opening. */
+  void send(ReportMessage message) {
+    if (channel != null && channel.isOpen()) {
+      channel.send(message);
+    }
+  }
+
+  /** Sends a message that every manager answers. */
+  void ask(ReportMessage message) {
+    send(message);
+    if (isOpen() && timer == null) {
+      timer = env.schedule(ANSWER_PATIENCE_NANOS, this::onLost);
+    }
+  }
+
+  void close() {
+    cancelTimer();
+    if (channel != null) {
+      channel.close();
+      channel = null;
+    }
+  }
+
+  @Override
+  public void onOpen(Channel<ReportMessage> opened, Hello hello) {
+    cancelTimer();
+    manager = hello.sender().node();
+    rejection = "";
+    listener.onOpen(this);
+  }
+
+  @Override
+  public void onMessage(Channel<ReportMessage> from, ReportMessage message) {
+    cancelTimer();
+    pauseNanos = FIRST_PAUSE_NANOS;
+    listener.onMessage(this, message);
+  }
+
+  @Override
+  public void onClosed(Channel<ReportMessage> closed, Channel.Ending ending, String reason) {
+    if (ending == Channel.Ending.REJECTED && rejection.isEmpty()) {
+      rejection = reason;
+      env.log(Environment.Level.WARN, "cannot use the manager at " + address + ": " + reason);
+    }
+    onLost();
+  }
+
+  private void onLost() {
+    close();
+    long limit = listener.hasLeader() ? SPARE_PAUSE_NANOS : NEEDED_PAUSE_NANOS;
+    pauseNanos = Math.min(2 * pauseNanos, limit);
+    timer = env.schedule(env.random().nextLong(pauseNanos / 2, pauseNanos), this::dial);
+    listener.onClosed(this);
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+}

@@ -1,0 +1,272 @@
+package dev.understudy.node.session;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.log.NodeLog;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.LogSummary;
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.NodeState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Registers a node with the managers, and keeps its configurations in step with theirs. */
+public final class ManagerSession implements Managers {
+  /** Time for new primaries to start serving, so that one report can say that they do. */
+  private static final long SETTLE_NANOS = 200_000_000L;
+
+  private static final long UNSETTLED_REPORT_NANOS = 500_000_000L;
+  private static final long LEAVE_PATIENCE_NANOS = 10_000_000_000L;
+
+  private final Environment env;
+  private final Switchboard switchboard;
+  private final NodeLog log;
+  private final NodeState state;
+  private final Identity identity;
+  private final Listener node;
+  private final ManagerGroup group;
+  private final Petitions petitions;
+  private final Reporter reporter;
+  private final Map<Integer, Address> addresses = new HashMap<>();
+  private final List<Runnable> leavers = new ArrayList<>();
+  private long syncedVersion;
+
+  private record Identity(byte[] schema, int rack, Address address) {}
+
+  private ManagerSession(
+      Environment env,
+      Switchboard switchboard,
+      NodeLog log,
+      NodeState state,
+      Identity identity,
+      Listener node) {
+    this.env = env;
+    this.switchboard = switchboard;
+    this.log = log;
+    this.state = state;
+    this.identity = identity;
+    this.node = node;
+    group =
+        new ManagerGroup(address -> new ManagerLink(env, switchboard, address, new Conversation()));
+    reporter = new Reporter(env, log, state, group, node, () -> syncedVersion);
+    petitions = new Petitions(env, group, () -> reporter.reportWithin(UNSETTLED_REPORT_NANOS));
+  }
+
+  /** Dials every manager. The listener hears nothing from inside this call. */
+  public static Managers start(
+      Environment env,
+      Switchboard switchboard,
+      NodeLog log,
+      NodeState state,
+      byte[] schema,
+      int rack,
+      Address self,
+      List<Address> managers,
+      Listener listener) {
+    ManagerSession session =
+        new ManagerSession(
+            env, switchboard, log, state, new Identity(schema, rack, self), listener);
+    switchboard.identify(log.cluster(), log.self());
+    managers.stream().distinct().forEach(session.group::add);
+    return session;
+  }
+
+  @Override
+  public void suspect(List<Suspicion> suspicions) {
+    petitions.suspect(suspicions);
+  }
+
+  @Override
+  public void propose(Proposal proposal) {
+    petitions.propose(proposal);
+  }
+
+  @Override
+  public void withdraw(int partition) {
+    petitions.withdraw(partition);
+  }
+
+  @Override
+  public void testify(Mark mark) {
+    reporter.testify(mark);
+  }
+
+  @Override
+  public void reportDamage(int partition) {
+    reporter.reportDamage(partition);
+  }
+
+  @Override
+  public void reportNewer(Config held) {
+    group.leaderOrAll().forEach(link -> link.send(new ReportMessage.Newer(held)));
+  }
+
+  @Override
+  public void leave(Runnable mayStop) {
+    leavers.add(mayStop);
+    reporter.leave();
+    env.schedule(
+        syncedVersion == 0 ? 0 : LEAVE_PATIENCE_NANOS,
+        () -> {
+          if (syncedVersion != 0 && !leavers.isEmpty()) {
+            env.log(Environment.Level.WARN, "stopping although some roles were not handed over");
+          }
+          releaseLeavers();
+        });
+  }
+
+  @Override
+  public @Nullable Address addressOf(int peer) {
+    return addresses.get(peer);
+  }
+
+  @Override
+  public void learnAddress(NodeAddress address) {
+    addresses.putIfAbsent(address.node(), address.address());
+  }
+
+  private void releaseLeavers() {
+    List<Runnable> released = List.copyOf(leavers);
+    leavers.clear();
+    released.forEach(Runnable::run);
+  }
+
+  private void onInvite(ManagerLink link, ReportMessage.Invite invite) {
+    if (log.cluster() == 0) {
+      log.join(invite.cluster(), () -> register(link, invite));
+    } else {
+      register(link, invite);
+    }
+  }
+
+  private void register(ManagerLink link, ReportMessage.Invite invite) {
+    switchboard.identify(log.cluster(), log.self());
+    if (invite.cluster() != log.cluster()) {
+      // That manager had no cluster yet when it greeted us. A new handshake says what is wrong.
+      link.dial();
+      return;
+    }
+    link.send(
+        new ReportMessage.Register(
+            invite.registeredBoot(),
+            identity.rack(),
+            identity.address(),
+            identity.schema(),
+            log.mark(),
+            log.earlierBoots(),
+            log.lostUnknownPartitions(),
+            log.witnessed(),
+            node.heldPartitions(),
+            node.damagedPartitions()));
+  }
+
+  private void onSynced(ManagerLink link, ReportMessage.Synced synced, List<Config> configs) {
+    boolean registered = syncedVersion != 0;
+    boolean gapless = synced.whole() || (registered && synced.fromVersion() <= syncedVersion);
+    if (registered || synced.whole()) {
+      // A deposed leader's delta may come late, and must not bring back an old address or schema.
+      boolean current = synced.toVersion() >= syncedVersion;
+      for (NodeAddress peer : synced.addresses()) {
+        if (current || !addresses.containsKey(peer.node())) {
+          addresses.put(peer.node(), peer.address());
+        }
+      }
+      if (!registered || (current && synced.schema().length > 0)) {
+        node.onSchema(synced.schema());
+      }
+      if (gapless) {
+        syncedVersion = Math.max(syncedVersion, synced.toVersion());
+      }
+      if (!registered) {
+        node.onRegistered(syncedVersion, synced.partitions(), configs);
+      } else if (!configs.isEmpty()) {
+        node.onConfigs(configs);
+      }
+    }
+    link.send(
+        gapless
+            ? new ReportMessage.Ack(syncedVersion)
+            : new ReportMessage.Resync(syncedVersion, node.heldPartitions()));
+    if (!registered || !configs.isEmpty()) {
+      reporter.reportWithin(SETTLE_NANOS);
+    }
+  }
+
+  private ReportMessage.Holding holding(int partition) {
+    if (Collections.binarySearch(log.partitions(), partition) < 0) {
+      return new ReportMessage.Holding(partition, false, 0, 0);
+    }
+    LogSummary summary = log.partition(partition).summary();
+    return new ReportMessage.Holding(
+        partition, state.partition(partition).exists(), summary.lastTerm(), summary.lastIndex());
+  }
+
+  /** What one manager says. */
+  private final class Conversation implements ManagerLink.Listener {
+    private List<Config> delta = List.of();
+
+    @Override
+    public void onOpen(ManagerLink link) {
+      delta = List.of();
+      link.ask(new ReportMessage.Ping(syncedVersion));
+      petitions.sendTo(link);
+    }
+
+    @Override
+    public void onMessage(ManagerLink link, ReportMessage message) {
+      boolean newLeader =
+          message instanceof ReportMessage.FromLeader word && group.onLeader(link, word.raftTerm());
+      if (message instanceof ReportMessage.Reported answer) {
+        reporter.onReported(answer);
+        group.follow(answer.managers());
+      } else if (message instanceof ReportMessage.Configs part) {
+        delta = new ArrayList<>(delta);
+        delta.addAll(part.configs());
+      } else if (message instanceof ReportMessage.Synced synced) {
+        List<Config> configs = delta;
+        delta = List.of();
+        onSynced(link, synced, configs);
+      } else if (message instanceof ReportMessage.Probe) {
+        link.send(new ReportMessage.Ack(syncedVersion));
+      } else if (message instanceof ReportMessage.Invite invite) {
+        onInvite(link, invite);
+      } else if (message instanceof ReportMessage.NotLeader && group.onNotLeader(link)) {
+        reporter.reportWithin(0);
+      } else if (message instanceof ReportMessage.MayStop) {
+        releaseLeavers();
+      } else if (message instanceof ReportMessage.Inspect inspect) {
+        link.send(holding(inspect.partition()));
+      } else if (message instanceof ReportMessage.Rejected rejected) {
+        env.halt("the managers refused this node: " + rejected.reason());
+      }
+      if (newLeader) {
+        petitions.sendTo(link);
+        if (!(message instanceof ReportMessage.Reported)) {
+          reporter.reportWithin(SETTLE_NANOS / 4);
+        }
+      }
+    }
+
+    @Override
+    public void onClosed(ManagerLink link) {
+      group.onNotLeader(link);
+      if (syncedVersion == 0 && group.isRejectedByAll()) {
+        env.halt("no manager accepts this node: " + link.rejection());
+      }
+    }
+
+    @Override
+    public boolean hasLeader() {
+      return group.hasLeader();
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.understudy.node.session;
+
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.report.ReportMessage;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The complaints and proposals that wait for a decision, and are repeated until they get one. */
+final class Petitions {
+  private static final long FIRST_REPEAT_NANOS = 100_000_000L;
+  private static final long LAST_REPEAT_NANOS = ReportMessage.Complaints.LAPSE_NANOS / 3;
+
+  private final Environment env;
+  private final ManagerGroup group;
+  private final Runnable onUnsettled;
+  private final Map<Integer, Pending> proposals = new TreeMap<>();
+  private List<Suspicion> suspicions = List.of();
+  private @Nullable Timer timer;
+  private long repeatNanos = FIRST_REPEAT_NANOS;
+
+  private record Pending(Proposal proposal, long sinceNanos) {}
+
+  /** The last argument is told when something has to be repeated. */
+  Petitions(Environment env, ManagerGroup group, Runnable onUnsettled) {
+    this.env = env;
+    this.group = group;
+    this.onUnsettled = onUnsettled;
+  }
+
+  void suspect(List<Suspicion> replacement) {
+    if (!replacement.equals(suspicions)) {
+      suspicions = List.copyOf(replacement);
+      group.all().forEach(link -> link.send(new ReportMessage.Complaints(suspicions)));
+      repeatSoon();
+    }
+  }
+
+  void propose(Proposal proposal) {
+    Pending before = proposals.get(proposal.partition());
+    if (before == null || !before.proposal().equals(proposal)) {
+      proposals.put(proposal.partition(), new Pending(proposal, env.nanos()));
+      group.leaderOrAll().forEach(link -> link.send(new ReportMessage.Propose(proposal)));
+      repeatSoon();
+    }
+  }
+
+  void withdraw(int partition) {
+    proposals.remove(partition);
+  }
+
+  /** Tells a manager that has just been reached, or has just been found to lead. */
+  void sendTo(ManagerLink link) {
+    sendTo(link, Long.MAX_VALUE);
+  }
+
+  private void sendTo(ManagerLink link, long proposedByNanos) {
+    if (!suspicions.isEmpty()) {
+      link.send(new ReportMessage.Complaints(suspicions));
+    }
+    for (Pending pending : proposals.values()) {
+      if (pending.sinceNanos() <= proposedByNanos) {
+        link.send(new ReportMessage.Propose(pending.proposal()));
+      }
+    }
+  }
+
+  private void repeatSoon() {
+    if (timer != null && repeatNanos > FIRST_REPEAT_NANOS) {
+      timer.cancel();
+      timer = null;
+    }
+    if (timer == null) {
+      repeatNanos = FIRST_REPEAT_NANOS;
+      timer = env.schedule(repeatNanos, this::repeat);
+    }
+  }
+
+  private void repeat() {
+    timer = null;
+    if (suspicions.isEmpty() && proposals.isEmpty()) {
+      return;
+    }
+    long proposedByNanos = env.nanos() - FIRST_REPEAT_NANOS;
+    group.all().forEach(link -> sendTo(link, proposedByNanos));
+    onUnsettled.run();
+    repeatNanos = Math.min(2 * repeatNanos, LAST_REPEAT_NANOS);
+    timer = env.schedule(repeatNanos, this::repeat);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.understudy.node.session;
+
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.log.NodeLog;
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.state.NodeState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sends status reports at the pace that the leader asks for, and repeats unanswered ones. */
+final class Reporter {
+  private static final long PATIENCE_NANOS = 700_000_000L;
+  private static final long UNSETTLED_INTERVAL_NANOS = 500_000_000L;
+  private static final long KEEP_ALIVE_NANOS = 5_000_000_000L;
+  private static final int MAX_LISTED = 100_000;
+
+  private final Environment env;
+  private final NodeLog log;
+  private final NodeState state;
+  private final ManagerGroup group;
+  private final Managers.Listener node;
+  private final LongSupplier syncedVersion;
+
+  /** Notices, each with the sequence of the first report that carries it. */
+  private final Map<Mark, Long> testimony = new LinkedHashMap<>();
+
+  private final Map<Integer, Long> damaged = new TreeMap<>();
+  private @Nullable Timer timer;
+  private long dueNanos;
+  private long sequence;
+  private int unanswered;
+  private int unsettledReports;
+  private long keptAliveNanos;
+  private boolean leaving;
+
+  Reporter(
+      Environment env,
+      NodeLog log,
+      NodeState state,
+      ManagerGroup group,
+      Managers.Listener node,
+      LongSupplier syncedVersion) {
+    this.env = env;
+    this.log = log;
+    this.state = state;
+    this.group = group;
+    this.node = node;
+    this.syncedVersion = syncedVersion;
+    this.keptAliveNanos = env.nanos();
+  }
+
+  void testify(Mark mark) {
+    if (testimony.size() < MAX_LISTED && testimony.putIfAbsent(mark, sequence + 1) == null) {
+      reportWithin(0);
+    }
+  }
+
+  void reportDamage(int partition) {
+    damaged.put(partition, sequence + 1);
+    reportWithin(0);
+  }
+
+  void leave() {
+    leaving = true;
+    reportWithin(0);
+  }
+
+  /** Brings the next report forward. Nothing is reported until the node has registered. */
+  void reportWithin(long delayNanos) {
+    if (syncedVersion.getAsLong() != 0 && (timer == null || env.nanos() + delayNanos < dueNanos)) {
+      reportAfter(delayNanos);
+    }
+  }
+
+  void onReported(ReportMessage.Reported answer) {
+    testimony.values().removeIf(first -> first <= answer.sequence());
+    damaged.values().removeIf(first -> first <= answer.sequence());
+    unanswered = 0;
+    if (answer.sequence() == sequence && dueNanos == Long.MAX_VALUE) {
+      long interval = answer.intervalMillis() * 1_000_000;
+      if (unsettledReports > 0) {
+        interval = Math.min(interval, UNSETTLED_INTERVAL_NANOS * unsettledReports);
+      }
+      // The spread keeps nodes that started together from reporting together for ever.
+      reportAfter(interval - env.random().nextLong(interval / 8 + 1));
+    }
+  }
+
+  private void reportAfter(long delayNanos) {
+    if (timer != null) {
+      timer.cancel();
+    }
+    dueNanos = env.nanos() + delayNanos;
+    timer = env.schedule(delayNanos, this::report);
+  }
+
+  private void report() {
+    Managers.Vitals vitals = node.vitals();
+    unsettledReports = vitals.notServing().isEmpty() ? 0 : unsettledReports + 1;
+    ReportMessage.Report report =
+        new ReportMessage.Report(
+            ++sequence,
+            syncedVersion.getAsLong(),
+            log.mark().position(),
+            log.syncNanos(),
+            vitals.diskStopped(),
+            leaving,
+            vitals.notServing(),
+            vitals.requests(),
+            vitals.busiest(),
+            vitals.diverged(),
+            state.copies(),
+            List.copyOf(testimony.keySet()),
+            List.copyOf(damaged.keySet()));
+    (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
+    unanswered++;
+    reportAfter(PATIENCE_NANOS * Math.min(unanswered, 3));
+    // That timer is only a retry: an answer, or any wish for a report, replaces it.
+    dueNanos = Long.MAX_VALUE;
+    if (env.nanos() - keptAliveNanos >= KEEP_ALIVE_NANOS) {
+      // Finds a follower's connection that died silently, before that follower comes to lead.
+      keptAliveNanos = env.nanos();
+      group.next().ask(new ReportMessage.Ping(syncedVersion.getAsLong()));
+    }
+  }
+}

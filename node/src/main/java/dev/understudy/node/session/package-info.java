@@ -1,0 +1,5 @@
+/** A node's conversation with the managers. */
+@NullMarked
+package dev.understudy.node.session;
+
+import org.jspecify.annotations.NullMarked;

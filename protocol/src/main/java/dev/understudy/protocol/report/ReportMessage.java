@@ -1,0 +1,176 @@
+package dev.understudy.protocol.report;
+
+import dev.understudy.env.Address;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.CopyProgress;
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.wire.AboutPartition;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Family;
+import java.util.List;
+
+/**
+ * What a node and the managers say to each other. A node keeps a connection to every manager, and
+ * its greeting names its life. Only the leader acts; followers remember complaints.
+ *
+ * <p>A node's <i>synced version</i> means that it has every configuration that concerns it up to
+ * that version. It is 0 until the node has registered.
+ */
+public sealed interface ReportMessage {
+  /** From the leader of a Raft term. */
+  sealed interface FromLeader extends ReportMessage {
+    long raftTerm();
+  }
+
+  /** A node's first message on a connection, and a rare keep-alive. */
+  record Ping(long syncedVersion) implements ReportMessage {}
+
+  /** A follower's answer to a {@link Ping} or {@link Report}. */
+  record NotLeader() implements ReportMessage {}
+
+  /** Asks a life that is not the registered one to register. */
+  record Invite(long raftTerm, long cluster, long registeredBoot) implements FromLeader {}
+
+  /**
+   * Answered, once committed, with a whole {@link Synced}.
+   *
+   * @param replacedBoot from the {@link Invite}, so that a delayed registration cannot undo a later
+   *     one
+   */
+  record Register(
+      long replacedBoot,
+      int rack,
+      Address address,
+      byte[] schema,
+      Mark mark,
+      List<Mark> earlierBoots,
+      boolean lostUnknownPartitions,
+      List<Mark> witnessed,
+      List<Integer> held,
+      List<Integer> damaged)
+      implements ReportMessage {
+    @Override
+    public String toString() {
+      return "Register[%s, after %s, %d held, %d damaged, lostUnknown=%b]"
+          .formatted(mark, earlierBoots, held.size(), damaged.size(), lostUnknownPartitions);
+    }
+  }
+
+  /** The node may not join, and should stop. */
+  record Rejected(String reason) implements ReportMessage {}
+
+  /** Committed configurations, to be used when the next {@link Synced} comes. */
+  record Configs(List<Config> configs) implements ReportMessage {}
+
+  /**
+   * Ends a delta that takes a node from one synced version to another. The node answers with an
+   * {@link Ack}, or with {@link Resync} if it has missed an earlier delta.
+   *
+   * @param whole whether every partition that names the node, or that it holds, was sent
+   * @param schema the enabled schema, unless it is unchanged
+   */
+  record Synced(
+      long raftTerm,
+      long fromVersion,
+      long toVersion,
+      boolean whole,
+      int partitions,
+      List<NodeAddress> addresses,
+      byte[] schema)
+      implements FromLeader {
+    @Override
+    public String toString() {
+      return "Synced[" + fromVersion + " to " + toVersion + (whole ? ", whole]" : "]");
+    }
+  }
+
+  record Resync(long syncedVersion, List<Integer> held) implements ReportMessage {}
+
+  /** Asks for an {@link Ack} at once. */
+  record Probe(long raftTerm) implements FromLeader {}
+
+  record Ack(long syncedVersion) implements ReportMessage {}
+
+  /**
+   * The periodic status report.
+   *
+   * @param testimony marks of other nodes' earlier boots, repeated until the report is answered
+   * @param damaged partitions found damaged while running, likewise repeated
+   */
+  record Report(
+      long sequence,
+      long syncedVersion,
+      long markPosition,
+      long syncNanos,
+      boolean diskStopped,
+      boolean leaving,
+      List<Integer> notServing,
+      long requests,
+      List<PartitionLoad> busiest,
+      List<Integer> diverged,
+      List<CopyProgress> copies,
+      List<Mark> testimony,
+      List<Integer> damaged)
+      implements ReportMessage {}
+
+  /** The report's testimony and damage are committed. The managers' ids stand in the node field. */
+  record Reported(long raftTerm, long sequence, long intervalMillis, List<NodeAddress> managers)
+      implements FromLeader {}
+
+  /** All of the node's complaints. They go to every manager, and lapse unless they are repeated. */
+  record Complaints(List<Suspicion> suspicions) implements ReportMessage {
+    public static final long LAPSE_NANOS = 1_500_000_000L;
+  }
+
+  record Propose(Proposal proposal) implements ReportMessage, AboutPartition {
+    @Override
+    public int partition() {
+      return proposal.partition();
+    }
+  }
+
+  /** The node holds a configuration that the managers have forgotten. */
+  record Newer(Config held) implements ReportMessage {}
+
+  /** A leaving node has no role left that can be handed over. */
+  record MayStop() implements ReportMessage {}
+
+  /** Asks for a {@link Holding}, on behalf of an operator. */
+  record Inspect(int partition) implements ReportMessage {}
+
+  /** Where a node's log of a partition ends, and whether it has the state to go with it. */
+  record Holding(int partition, boolean usable, long lastTerm, long lastIndex)
+      implements ReportMessage {}
+
+  /** From the manager that was told to create the cluster, if another one leads. */
+  record Create(byte[] plan) implements ReportMessage {}
+
+  Codec<ReportMessage> CODEC =
+      new Family<ReportMessage>()
+          .with(Report.class)
+          .with(Reported.class)
+          .with(Ack.class)
+          .with(Synced.class)
+          .with(
+              Configs.class,
+              (message, out) -> ConfigList.CODEC.encode(message.configs, out),
+              in -> new Configs(ConfigList.CODEC.decode(in)))
+          .with(Propose.class)
+          .with(Complaints.class)
+          .with(Probe.class)
+          .with(Ping.class)
+          .with(NotLeader.class)
+          .with(Invite.class)
+          .with(Register.class)
+          .with(Rejected.class)
+          .with(Resync.class)
+          .with(Newer.class)
+          .with(MayStop.class)
+          .with(Inspect.class)
+          .with(Holding.class)
+          .with(Create.class);
+}
