@@ -1,6 +1,9 @@
 package dev.understudy.manager;
 
 import dev.understudy.manager.placement.Layout;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.protocol.wire.Records;
+import java.util.Optional;
 
 /**
  * What a cluster is created with. It never changes.
@@ -23,6 +26,18 @@ public record ClusterPlan(
 
   public ClusterPlan(int partitions, int replicas, int expectedNodes) {
     this(partitions, replicas, expectedNodes, 1, Layout.DEFAULT_COPYSETS);
+  }
+
+  byte[] encode() {
+    return Records.codec(ClusterPlan.class).toBytes(this);
+  }
+
+  static Optional<ClusterPlan> decode(byte[] bytes) {
+    try {
+      return Optional.of(Records.codec(ClusterPlan.class).fromBytes(bytes));
+    } catch (MalformedException bad) {
+      return Optional.empty();
+    }
   }
 
   private static void require(String name, int value, int least, int most) {

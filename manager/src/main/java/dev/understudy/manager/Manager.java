@@ -221,7 +221,8 @@ public final class Manager {
       if (leadership == null) {
         Seat leader = raft.leader();
         boolean other = leader != null && leader.id() != options.id();
-        channel.send(new OperatorMessage.NotLeader(leader != null && other ? leader.address() : null));
+        channel.send(
+            new OperatorMessage.NotLeader(leader != null && other ? leader.address() : null));
       } else if (message instanceof OperatorMessage.AskStatus) {
         channel.send(status());
       } else if (message instanceof OperatorMessage.Request request) {

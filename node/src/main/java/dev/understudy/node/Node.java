@@ -8,6 +8,7 @@ import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage.Health;
 import dev.understudy.node.replica.Replicas;
+import dev.understudy.node.session.ManagerSession;
 import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Observer;
@@ -88,10 +89,6 @@ public final class Node {
     return running == null || running.replicas == null ? NodeStats.NONE : running.replicas.stats();
   }
 
-  private static Managers pendingSession(Object... arguments) {
-    throw new UnsupportedOperationException("the session with the managers is not written yet");
-  }
-
   /** The node once its disk is open. */
   private final class Running implements Managers.Listener, NodeLog.Listener, NodeState.Listener {
     private final NodeLog log;
@@ -109,7 +106,7 @@ public final class Node {
       log.listen(this);
       state.listen(this);
       Managers managers =
-          pendingSession(
+          ManagerSession.start(
               env,
               switchboard,
               log,

@@ -93,8 +93,7 @@ final class Balancer {
   /** Tells the placement of the load on nodes that stay hot, so that passing skew moves nothing. */
   private void weighHotNodes(long now) {
     Placement placement = standing.state.placement();
-    double mean =
-        fleet.views().stream().mapToLong(NodeView::requestsPerSecond).average().orElse(0);
+    double mean = fleet.views().stream().mapToLong(NodeView::requestsPerSecond).average().orElse(0);
     for (NodeView view : fleet.views()) {
       ReportMessage.Report report = view.report();
       if (report == null || view.requestsPerSecond() < Math.max(HOT_REQUESTS, HOT_FACTOR * mean)) {
@@ -105,7 +104,8 @@ final class Balancer {
       // A partition that has counted goes on counting wherever it is, or it would be moved back.
       for (PartitionLoad load : report == null ? List.<PartitionLoad>of() : report.busiest()) {
         int partition = load.partition();
-        if (standing.state.hasPartition(partition) && weighedNanos.replace(partition, now) != null) {
+        if (standing.state.hasPartition(partition)
+            && weighedNanos.replace(partition, now) != null) {
           placement.setLoad(partition, (int) Math.min(load.requestsPerSecond(), Integer.MAX_VALUE));
         }
       }

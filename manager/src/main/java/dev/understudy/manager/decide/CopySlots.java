@@ -140,7 +140,8 @@ public final class CopySlots {
     NodeView sender = fleet.find(from);
     int toRack = fleet.view(to).record().rack();
     int fromRack = sender == null ? toRack : sender.record().rack();
-    List<Gate> needed = new ArrayList<>(List.of(gate(Limit.RECEIVER, to), gate(Limit.SENDER, from)));
+    List<Gate> needed =
+        new ArrayList<>(List.of(gate(Limit.RECEIVER, to), gate(Limit.SENDER, from)));
     if (fromRack != toRack) {
       needed.add(gate(Limit.RACK_IN, toRack));
       needed.add(gate(Limit.RACK_OUT, fromRack));

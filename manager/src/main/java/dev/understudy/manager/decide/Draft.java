@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's next configuration, while a batch is being decided. */
@@ -145,9 +146,13 @@ final class Draft {
     learners.removeIf(learner -> learner.node() == node);
   }
 
-  /** Writes down that the node's copy lacks entries, wherever it was last complete in such a life. */
-  void lose(int node, Predicate<Member> affected) {
-    java.util.function.UnaryOperator<Member> mark =
+  /**
+   * Writes down that the node's copy lacks entries, if it was last complete in such a life. Returns
+   * whether that is news.
+   */
+  boolean lose(int node, Predicate<Member> affected) {
+    Config before = config();
+    UnaryOperator<Member> mark =
         life ->
             life.node() == node && affected.test(life)
                 ? new Member(node, life.disk(), Member.LOST)
@@ -157,6 +162,7 @@ final class Draft {
     if (standIn != null) {
       standIn = new Config.StandIn(mark.apply(standIn.member()), standIn.cover());
     }
+    return !before.equals(config());
   }
 
   boolean isChanged() {

@@ -67,7 +67,8 @@ public final class Planner {
     void invite(NodeLink link);
   }
 
-  public Planner(ClusterState state, Agenda agenda, Judges judges, Raft raft, Policy policy, Replies replies) {
+  public Planner(
+      ClusterState state, Agenda agenda, Judges judges, Raft raft, Policy policy, Replies replies) {
     this.state = state;
     this.agenda = agenda;
     this.fleet = judges.fleet();
@@ -228,7 +229,8 @@ public final class Planner {
     while (!errands.isEmpty()) {
       errands.remove().accept(round);
     }
-    if (!layOutIfDue(round)) {
+    // A registration is answered with the number of partitions, so it waits for the plan.
+    if (state.hasPlan() && !layOutIfDue(round)) {
       registrar.act(round);
     }
     if (state.isLaidOut()) {
@@ -238,9 +240,7 @@ public final class Planner {
   }
 
   private boolean layOutIfDue(Round round) {
-    if (!state.hasPlan()
-        || state.isLaidOut()
-        || fleet.views().size() < state.plan().expectedNodes()) {
+    if (state.isLaidOut() || fleet.views().size() < state.plan().expectedNodes()) {
       return false;
     }
     List<Site> sites =
@@ -249,7 +249,8 @@ public final class Planner {
             .sorted(Comparator.comparingInt(Site::node))
             .toList();
     round.batch.layout = Batch.FirstLayout.of(sites, state.plan());
-    String reason = state.plan().partitions() + " partitions laid out on " + sites.size() + " nodes";
+    String reason =
+        state.plan().partitions() + " partitions laid out on " + sites.size() + " nodes";
     agenda.note(Event.Kind.LAID_OUT, NodeIds.NONE, reason);
     round.afterCommit.add(() -> state.unsettled().forEach(agenda::review));
     return true;
@@ -296,7 +297,7 @@ public final class Planner {
         batch.notes.add(draft.notes());
       }
     }
-    Tally.note(round.drafts.values(), state.plan(), agenda);
+    Tally.note(round.drafts.values(), agenda);
     batch.events.addAll(agenda.takeEvents());
     fleet.drainInto(batch, marksDue);
     marksDue = false;

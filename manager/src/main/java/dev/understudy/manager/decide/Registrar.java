@@ -33,6 +33,7 @@ final class Registrar {
   private final Fleet fleet;
   private final Planner.Replies replies;
   private final Map<Integer, Application> waiting = new LinkedHashMap<>();
+  private boolean schemaInDoubt = true;
 
   private record Application(NodeLink link, ReportMessage.Register form, long sinceNanos) {}
 
@@ -182,8 +183,7 @@ final class Registrar {
     if (view == null || !BootHistory.contradicts(mark, view.record())) {
       return;
     }
-    Predicate<Member> affected =
-        life -> life.node() == view.node() && BootHistory.isAffected(life, mark, view.record());
+    Predicate<Member> affected = life -> BootHistory.isAffected(life, mark, view.record());
     boolean news = false;
     for (int partition : view.entry().partitions()) {
       news |= round.draft(partition).lose(view.node(), affected);
@@ -194,8 +194,6 @@ final class Registrar {
       standing.agenda.note(Event.Kind.DISK_ROLLED_BACK, view.node(), reason);
     }
   }
-
-  private boolean schemaInDoubt = true;
 
   /** Called when the nodes' schemas may have more in common than is enabled. */
   void reconsiderSchemaSoon() {
@@ -220,7 +218,9 @@ final class Registrar {
     if (!Arrays.equals(common, state.enabledSchema())) {
       round.batch.enabledSchema = common;
       standing.agenda.note(
-          Event.Kind.SCHEMA_ENABLED, NodeIds.NONE, "every node can now run the service's new version");
+          Event.Kind.SCHEMA_ENABLED,
+          NodeIds.NONE,
+          "every node can now run the service's new version");
     }
   }
 

@@ -10,7 +10,9 @@ import dev.understudy.protocol.NodeIds;
 import java.util.Arrays;
 import java.util.List;
 
-/** Names learners: formers that are back at once, and full copies when they are due and admitted. */
+/**
+ * Names learners: formers that are back at once, and full copies when they are due and admitted.
+ */
 final class Repairs {
   private static final long RETRY_NANOS = 2_000_000_000L;
 

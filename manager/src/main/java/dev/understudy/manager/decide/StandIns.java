@@ -11,7 +11,9 @@ import java.util.Comparator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Sees to it that a partition with one member has a second disk for its writes, if there is one. */
+/**
+ * Sees to it that a partition with one member has a second disk for its writes, if there is one.
+ */
 final class StandIns {
   private final Standing standing;
   private final Suspicions suspicions;

@@ -28,7 +28,11 @@ final class Tally {
     }
     if (appointed + dropped + standIns > 0) {
       String reason =
-          appointed + " partitions get a new primary, " + dropped + " drop a member and " + standIns
+          appointed
+              + " partitions get a new primary, "
+              + dropped
+              + " drop a member and "
+              + standIns
               + " name a stand-in";
       agenda.note(Event.Kind.RECONFIGURED, NodeIds.NONE, reason);
     }

@@ -45,6 +45,8 @@ public final class Fleet {
   private final Set<Integer> starved = new TreeSet<>();
   private final Backoff probation;
   private long lenientUntilNanos;
+  long copiesReceived;
+  long bytesReceived;
 
   public Fleet(ClusterState state, Agenda agenda, NodeLinks links, long raftTerm) {
     this.state = state;
@@ -202,6 +204,10 @@ public final class Fleet {
     return view.ahead;
   }
 
+  public boolean wasHeardSince(NodeView view, long nanos) {
+    return view.heardNanos > nanos;
+  }
+
   public boolean isFresh(NodeView view) {
     return view.heardNanos != 0 && agenda.now() - view.heardNanos <= FRESH_NANOS && !view.ahead;
   }
@@ -250,6 +256,18 @@ public final class Fleet {
 
   boolean isLenient() {
     return agenda.now() < lenientUntilNanos;
+  }
+
+  /**
+   * Full copies that nodes have reported receiving, in their present lives or during this
+   * leadership.
+   */
+  public long copiesReceived() {
+    return copiesReceived;
+  }
+
+  public long bytesReceived() {
+    return bytesReceived;
   }
 
   public long reportIntervalNanos() {

@@ -1,7 +1,8 @@
 package dev.understudy.manager.health;
 
 /** The parts of one leadership that judge nodes. */
-public record Judges(Fleet fleet, Cuts cuts, Suspicions suspicions, Silence silence, Vitals vitals) {
+public record Judges(
+    Fleet fleet, Cuts cuts, Suspicions suspicions, Silence silence, Vitals vitals) {
   public static Judges of(Fleet fleet) {
     Cuts cuts = new Cuts(fleet);
     Suspicions suspicions = new Suspicions(fleet, cuts);

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What the leader believes of one node. It runs ahead of the committed record by a batch or two. */
+/**
+ * What the leader believes of one node. It runs ahead of the committed record by a batch or two.
+ */
 public final class NodeView {
   final NodeEntry entry;
   NodeRecord record;

@@ -32,7 +32,9 @@ public final class Silence {
     agenda.every(SWEEP_NANOS, this::sweep);
   }
 
-  /** Whether a member on this node should be given up, for a partition whose survivors are these. */
+  /**
+   * Whether a member on this node should be given up, for a partition whose survivors are these.
+   */
   public boolean isGone(NodeView view, int partition, List<Member> members) {
     if (view.health() != Health.UNHEARD) {
       return view.health() == Health.DOWN;

@@ -80,7 +80,7 @@ public final class Suspicions {
   }
 
   /** Whether a node that is up complains of this one. */
-  boolean isAccused(NodeView suspect) {
+  public boolean isAccused(NodeView suspect) {
     return !standing(suspect).isEmpty();
   }
 

@@ -115,7 +115,10 @@ public final class Operations {
     } else if (others < state.plan().replicas() && !nodes.get(0).record().draining()) {
       reply.accept(
           new Refused(
-              "that would leave " + others + " machines for " + state.plan().replicas()
+              "that would leave "
+                  + others
+                  + " machines for "
+                  + state.plan().replicas()
                   + " replicas; add a node first"));
     } else {
       setDraining(nodes, true, () -> then.accept(nodes));
@@ -168,7 +171,9 @@ public final class Operations {
     long left = nodes.stream().mapToLong(node -> node.entry().partitionCount()).sum();
     String name = NodeIds.processName(nodes.get(0).node());
     return new Progress(
-        left == 0, left, name + (left == 0 ? " is " + outcome : " still has " + left + " replicas"));
+        left == 0,
+        left,
+        name + (left == 0 ? " is " + outcome : " still has " + left + " replicas"));
   }
 
   private static Refused unknown(int machine) {

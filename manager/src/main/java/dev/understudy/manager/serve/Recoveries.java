@@ -23,7 +23,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Forced recovery: asks the live nodes what they hold, says what would be lost, and only then acts. */
+/**
+ * Forced recovery: asks the live nodes what they hold, says what would be lost, and only then acts.
+ */
 final class Recoveries {
   private static final long INSPECTION_NANOS = 500_000_000L;
 

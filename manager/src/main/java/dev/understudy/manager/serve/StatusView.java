@@ -30,7 +30,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the cluster, in time that follows its nodes and its troubles, not its partitions. */
@@ -57,6 +59,8 @@ public final class StatusView {
     List<Config> unsettled =
         state.isLaidOut() ? state.unsettled().stream().map(state::config).toList() : List.of();
     List<Config> unavailable = unsettled.stream().filter(config -> !isLed(config)).toList();
+    Set<Integer> inDoubt = new TreeSet<>();
+    unavailable.forEach(config -> inDoubt.add(config.primary().node()));
     int replicas = state.hasPlan() ? state.plan().replicas() : 0;
     int alone = replicas == 1 ? 0 : (int) unsettled.stream().filter(Config::alone).count();
     List<CopyStatus> copies =
@@ -67,7 +71,7 @@ public final class StatusView {
         raft.cluster(),
         state.isLaidOut() ? state.plan().partitions() : 0,
         replicas,
-        state.entries().stream().mapToInt(this::serving).sum(),
+        state.entries().stream().mapToInt(entry -> serving(entry, inDoubt)).sum(),
         state.underReplicated(),
         unavailable.size(),
         alone,
@@ -178,15 +182,16 @@ public final class StatusView {
         && !report.notServing().contains(config.partition());
   }
 
-  private int serving(NodeEntry entry) {
+  /** The nodes in doubt are the primaries of unavailable partitions. */
+  private int serving(NodeEntry entry, Set<Integer> inDoubt) {
     int node = entry.record().node();
     ReportMessage.Report report = reportOf(node);
     if (report == null || !entry.record().health().isAlive()) {
       return 0;
     }
-    if (report.syncedVersion() >= entry.lastChange()
+    if (report.syncedVersion() >= entry.lastAppointment()
         && report.notServing().isEmpty()
-        && entry.unsettledCount() == 0) {
+        && !inDoubt.contains(node)) {
       return entry.primaries();
     }
     return (int)
@@ -288,7 +293,10 @@ public final class StatusView {
       warnings.add("no manager has been told to create the cluster");
     } else if (!state.isLaidOut()) {
       warnings.add(
-          state.entries().size() + " of " + state.plan().expectedNodes() + " nodes have registered");
+          state.entries().size()
+              + " of "
+              + state.plan().expectedNodes()
+              + " nodes have registered");
     }
     if (unavailable > 0) {
       warnings.add(unavailable + " partitions have no live primary");

@@ -70,7 +70,9 @@ final class ManagerGroup {
     return links.stream().noneMatch(link -> link.rejection().isEmpty());
   }
 
-  /** Follows a change of membership, keeping a working link that knows a manager by another name. */
+  /**
+   * Follows a change of membership, keeping a working link that knows a manager by another name.
+   */
   void follow(List<NodeAddress> managers) {
     for (NodeAddress manager : managers) {
       if (links.stream().noneMatch(link -> reaches(link, manager))) {

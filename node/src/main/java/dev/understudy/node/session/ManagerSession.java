@@ -26,6 +26,7 @@ public final class ManagerSession implements Managers {
 
   private static final long UNSETTLED_REPORT_NANOS = 500_000_000L;
   private static final long LEAVE_PATIENCE_NANOS = 10_000_000_000L;
+  private static final long REGISTER_PATIENCE_NANOS = 2_000_000_000L;
 
   private final Environment env;
   private final Switchboard switchboard;
@@ -77,7 +78,20 @@ public final class ManagerSession implements Managers {
             env, switchboard, log, state, new Identity(schema, rack, self), listener);
     switchboard.identify(log.cluster(), log.self());
     managers.stream().distinct().forEach(session.group::add);
+    session.insistOnRegistering();
     return session;
+  }
+
+  /** Until it reports, nothing else would show this node that a connection has died silently. */
+  private void insistOnRegistering() {
+    env.schedule(
+        REGISTER_PATIENCE_NANOS,
+        () -> {
+          if (syncedVersion == 0) {
+            group.all().forEach(link -> link.ask(new ReportMessage.Ping(0)));
+            insistOnRegistering();
+          }
+        });
   }
 
   @Override

@@ -76,6 +76,8 @@ public sealed interface OperatorMessage {
    * @param alone partitions that take writes on one disk although they should have more
    * @param leader the leading manager's id
    * @param reconfigurations changes to partitions since the cluster was laid out
+   * @param fullCopies finished copies as nodes report them; a new leader counts afresh
+   * @param messages those that this manager has received and sent, other than Raft's
    * @param copiesWaiting full copies that are due and have not been admitted
    * @param repairSeconds an estimate for all running and waiting copies, or -1
    */
@@ -92,6 +94,9 @@ public sealed interface OperatorMessage {
       int expectedNodes,
       int leader,
       long reconfigurations,
+      long fullCopies,
+      long bytesCopied,
+      long messages,
       long requestsPerSecond,
       int copiesRunning,
       int copiesWaiting,

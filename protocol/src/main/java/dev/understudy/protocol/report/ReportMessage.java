@@ -113,6 +113,8 @@ public sealed interface ReportMessage {
       List<PartitionLoad> busiest,
       List<Integer> diverged,
       List<CopyProgress> copies,
+      long copiesReceived,
+      long bytesReceived,
       List<Mark> testimony,
       List<Integer> damaged)
       implements ReportMessage {}
