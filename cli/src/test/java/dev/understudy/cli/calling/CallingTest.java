@@ -1,0 +1,260 @@
+package dev.understudy.cli.calling;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertLinesMatch;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.understudy.api.Key;
+import dev.understudy.api.ServiceException;
+import dev.understudy.api.Write;
+import dev.understudy.cli.cluster.LocalProcess;
+import dev.understudy.client.Outcome;
+import dev.understudy.client.RequestId;
+import dev.understudy.env.Address;
+import dev.understudy.gateway.Gateway;
+import dev.understudy.inbox.Inbox;
+import dev.understudy.inbox.Message;
+import dev.understudy.remote.CallFailedException;
+import dev.understudy.remote.Cluster;
+import dev.understudy.remote.Remote;
+import dev.understudy.runtime.Security;
+import dev.understudy.runtime.SetupException;
+import dev.understudy.workload.scenario.Machine;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The typed client and the gateway, against one real cluster. */
+@Timeout(120)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class CallingTest {
+  private static ServingCluster cluster;
+  private static Remote<Inbox> inbox;
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws IOException {
+    cluster = ServingCluster.start(directory);
+    inbox = cluster.client().service(Inbox.class);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void blockingAndAsynchronousCallsGiveTypedResultsAndExceptions() {
+    assertEquals(1, inbox.blocking().append("ann", "one"));
+    assertEquals(2, inbox.async(each -> each.append("ann", "two")).join());
+    inbox.asyncVoid(each -> each.markRead("ann", 1)).join();
+    assertEquals(
+        List.of(new Message(2, "two", false), new Message(1, "one", true)),
+        inbox.blocking().list("ann", 5));
+    assertEquals(
+        "java.lang.IllegalArgumentException",
+        assertThrows(ServiceException.class, () -> inbox.blocking().list("ann", -1)).type());
+  }
+
+  @Test
+  void callsFromManyThreadsEachApplyOnce() {
+    List<CompletableFuture<Long>> ids =
+        IntStream.range(0, 900)
+            .parallel()
+            .mapToObj(i -> inbox.async(each -> each.append("crowd", "m")))
+            .toList();
+    assertEquals(
+        LongStream.rangeClosed(1, 900).boxed().toList(),
+        ids.stream().map(CompletableFuture::join).sorted().toList());
+  }
+
+  @Test
+  void anIdThatWasWrittenDownIsRetriedFromAnotherClient() throws IOException {
+    String id = cluster.client().newId().toString();
+    assertEquals(1, inbox.blocking(RequestId.parse(id)).append("once", "m"));
+    inbox.blocking().append("once", "later");
+    Remote<Inbox> elsewhere;
+    try (Cluster other = Cluster.connect(cluster.address())) {
+      elsewhere = other.service(Inbox.class);
+      assertEquals(1, elsewhere.blocking(RequestId.parse(id)).append("once", "m"));
+      assertEquals(2, elsewhere.blocking().unread("once"));
+    }
+    assertEquals(
+        Outcome.REFUSED,
+        assertThrows(CallFailedException.class, () -> elsewhere.blocking().unread("once"))
+            .outcome());
+  }
+
+  interface Shop {
+    @Write
+    void buy(@Key String user);
+  }
+
+  @Test
+  void misuseIsRefusedBeforeAnythingIsSent() {
+    assertThrows(IllegalArgumentException.class, () -> cluster.client().service(Shop.class));
+    assertThrows(
+        IllegalArgumentException.class, () -> inbox.async(each -> each.append("misuse", "m") + 1));
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> inbox.blocking().append("misuse", "m".repeat(5 << 20)));
+    CompletableFuture<Integer> onTheLoop =
+        cluster.client().environment().call(() -> inbox.blocking().unread("misuse"));
+    assertInstanceOf(
+        IllegalStateException.class,
+        assertThrows(CompletionException.class, onTheLoop::join).getCause());
+    assertEquals(0, inbox.blocking().unread("misuse"));
+  }
+
+  @Test
+  void pipelinedCommandsTakeEffectAndAreAnsweredInOrder() throws IOException {
+    StringBuilder sent = new StringBuilder();
+    StringBuilder wanted = new StringBuilder();
+    for (int round = 1; round <= 30; round++) {
+      for (int user = 0; user < 50; user++) {
+        sent.append("inbox.append p%s m\r\nPING\r\nINBOX.UNREAD p%s\r\n".formatted(user, user));
+        wanted.append(":%s\r\n+PONG\r\n:%s\r\n".formatted(round, round));
+      }
+    }
+    assertEquals(wanted.toString(), exchange(sent.toString()));
+  }
+
+  @Test
+  void aBadCommandGetsAnErrorAndTheConnectionGoesOn() throws IOException {
+    String notUtf8 = "*3\r\n$12\r\nINBOX.APPEND\r\n$3\r\nbad\r\n$1\r\n\377\r\n";
+    List<String> replies =
+        exchange(
+                "GET x\r\nINBOX.APPEND bad\r\nINBOX.DELETE bad x\r\nINBOX.APPEND bad m ID 7\r\n"
+                    + notUtf8
+                    + "INBOX.LIST bad -1\r\nINBOX.APPEND ID ID\r\nQUIT\r\nPING\r\n")
+            .lines()
+            .toList();
+    List<String> wanted =
+        List.of(
+            "-ERR unknown command 'GET'.*",
+            "-ERR wrong number of arguments.*",
+            "-ERR id: 'x' is not a valid long",
+            "-ERR '7' is not a request id.*",
+            "-ERR argument 2 is not valid UTF-8",
+            "-THROWN java.lang.IllegalArgumentException.*",
+            ":1",
+            "+OK");
+    assertLinesMatch(wanted, replies);
+    assertEquals(0, inbox.blocking().unread("bad"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "*1\r\n$500000000\r\n",
+        "*2000000000\r\n",
+        "*2\r\n*2\r\n",
+        "*1\r\n$-1\r\n",
+        "*x\r\n",
+        ":1\r\n",
+        "POST / HTTP/1.1\r\n"
+      })
+  void aMalformedOrOversizedCommandEndsOnlyItsConnection(String bad) throws IOException {
+    String replies = exchange("PING\r\n" + bad + "PING\r\n");
+    assertLinesMatch(List.of("+PONG", "-ERR Protocol error: .*"), replies.lines().toList());
+    assertEquals("+PONG\r\n", exchange("PING\r\n"));
+  }
+
+  @Test
+  void theGatewayLimitsConnectionsAndStaysOnLoopback() throws IOException {
+    assertThrows(
+        SetupException.class,
+        () -> new Gateway(cluster.client(), new Address("0.0.0.0", 0), Security.LOOPBACK, 1));
+    try (Gateway small =
+            new Gateway(cluster.client(), new Address("127.0.0.1", 0), Security.LOOPBACK, 1);
+        Socket first = new Socket(InetAddress.getLoopbackAddress(), small.port());
+        Socket second = new Socket(InetAddress.getLoopbackAddress(), small.port())) {
+      assertTrue(new String(second.getInputStream().readAllBytes(), UTF_8).contains("max number"));
+      first.getOutputStream().write("QUIT\r\n".getBytes(UTF_8));
+      assertEquals("+OK\r\n", new String(first.getInputStream().readAllBytes(), UTF_8));
+    }
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void realRedisClientsCarryOnAcrossAFailover() throws IOException, InterruptedException {
+    Path scripts = Path.of("src/test/node");
+    assumeTrue(Files.exists(scripts.resolve("node_modules")), "needs npm ci in " + scripts);
+    assumeTrue(
+        new ProcessBuilder("sh", "-c", "command -v redis-benchmark").start().waitFor() == 0,
+        "needs redis-tools");
+    String port = String.valueOf(cluster.gateway().port());
+    String id = output(run("redis-cli", "-p", port, "NEWID"));
+    String[] appendOnce = {"redis-cli", "-p", port, "INBOX.APPEND", "cli", "a b", "ID", id};
+    assertEquals("1", output(run(appendOnce)));
+    List<Process> nodeClients = new ArrayList<>();
+    for (String version : List.of("2", "3")) {
+      Process client = run("node", scripts.resolve("failover.js").toString(), port, version);
+      nodeClients.add(client);
+      assertEquals("started", client.inputReader(UTF_8).readLine());
+    }
+    Process benchmark =
+        run(
+            ("redis-benchmark -q -c 8 -P 16 -n 12800 -r 100 -p "
+                    + port
+                    + " INBOX.APPEND b:__rand_int__ m")
+                .split(" ", -1));
+
+    LocalProcess victim = cluster.processes().process(new Machine(Machine.Role.NODE, 0));
+    LocalProcess.stop("KILL", List.of(victim));
+
+    assertTrue(output(benchmark).contains("requests per second"));
+    assertEquals(
+        12_800,
+        IntStream.range(0, 100).map(i -> inbox.blocking().unread("b:%012d".formatted(i))).sum());
+    assertEquals("1", output(run(appendOnce)));
+    for (Process client : nodeClients) {
+      assertTrue(output(client).startsWith("checked "));
+    }
+  }
+
+  private static Process run(String... command) throws IOException {
+    return new ProcessBuilder(command).redirectErrorStream(true).start();
+  }
+
+  private static String output(Process process) throws IOException, InterruptedException {
+    process.getOutputStream().close();
+    try (BufferedReader reader = process.inputReader(UTF_8)) {
+      String text = String.join("\n", reader.lines().toList());
+      assertEquals(0, process.waitFor(), text);
+      return text;
+    }
+  }
+
+  /** Sends bytes to the gateway, and returns all that it answers. */
+  private static String exchange(String bytes) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.gateway().port())) {
+      socket.getOutputStream().write(bytes.getBytes(ISO_8859_1));
+      socket.shutdownOutput();
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+}

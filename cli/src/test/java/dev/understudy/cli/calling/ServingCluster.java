@@ -1,0 +1,50 @@
+package dev.understudy.cli.calling;
+
+import dev.understudy.cli.cluster.ClusterFile;
+import dev.understudy.cli.cluster.FreePorts;
+import dev.understudy.cli.cluster.Launch;
+import dev.understudy.cli.cluster.LocalCluster;
+import dev.understudy.cli.cluster.Shape;
+import dev.understudy.cli.support.Operations;
+import dev.understudy.env.Address;
+import dev.understudy.gateway.Gateway;
+import dev.understudy.remote.Cluster;
+import dev.understudy.runtime.Security;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** Three real nodes and a manager that host the inbox, with a client and a gateway in this JVM. */
+record ServingCluster(LocalCluster processes, Cluster client, Gateway gateway)
+    implements AutoCloseable {
+
+  static ServingCluster start(Path directory) throws IOException {
+    Shape shape = new Shape(3, 3, 1, 12, 3, 1, FreePorts.firstOf(4), 0, Shape.LOOPBACK, 0, 0);
+    ClusterFile file = ClusterFile.describing(shape, Launch.DEFAULTS, 3);
+    LocalCluster processes = new LocalCluster(directory, true, () -> file);
+    try (Operations operations = processes.operations()) {
+      processes.await(
+          operations,
+          processes.start(processes.processes()),
+          Operations::isWhole,
+          Duration.ofSeconds(60));
+    }
+    Cluster client = Cluster.connect(file.address());
+    return new ServingCluster(
+        processes,
+        client,
+        new Gateway(client, new Address("127.0.0.1", 0), Security.LOOPBACK, 100));
+  }
+
+  String address() throws IOException {
+    return ClusterFile.read(processes.root()).address();
+  }
+
+  @Override
+  public void close() throws IOException {
+    gateway.close();
+    client.close();
+    processes.stopAll();
+    processes.close();
+  }
+}

@@ -1,0 +1,11 @@
+package example;
+
+import dev.understudy.simulation.junit.Trial;
+import dev.understudy.simulation.junit.UnderFaults;
+
+class LedgerTest {
+  @UnderFaults(service = Ledger.class, seeds = 20)
+  void keepsEveryPromise(Trial trial) {
+    trial.run();
+  }
+}
