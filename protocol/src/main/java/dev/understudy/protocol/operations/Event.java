@@ -43,6 +43,8 @@ public record Event(
     /** A summary of one batch of changes to partitions. */
     RECONFIGURED,
     SCHEMA_ENABLED,
+    /** Some partitions go on with one copy, as no other node can stand in. */
+    ONE_COPY,
     ALARM
   }
 }
