@@ -26,6 +26,9 @@ public final class GroupTable implements Groups {
   private int epoch;
   private int frozenViews;
 
+  @SuppressWarnings("UnusedVariable") // See Page.warm.
+  private int warmth;
+
   /** The seed keeps chosen names from colliding. Nothing observable depends on it. */
   public GroupTable(long seed) {
     this.seed = seed;
@@ -222,6 +225,9 @@ public final class GroupTable implements Groups {
       if (layoutSeen != layout) {
         slot = slotOf(name, hash);
         layoutSeen = layout;
+        if (slots[slot] instanceof byte[] page) {
+          warmth += Page.warm(page);
+        }
       }
       return slots[slot];
     }

@@ -150,6 +150,27 @@ final class Page {
     return ~low;
   }
 
+  /**
+   * Reads a byte wherever a queue's next turn will look, so that the cache misses of a cold page
+   * overlap instead of following one another. The caller must keep the sum, or no read is made.
+   */
+  static int warm(byte[] page) {
+    int count = count(page);
+    if (count < 3) {
+      return 0;
+    }
+    int sum = page[row(page, 0)] + page[row(page, count - 1)];
+    for (int index = 16; index < Math.min(count, 128); index += 16) {
+      sum += page[slot(page, index)];
+    }
+    boolean growing = get(page, HOLE_END) == 0;
+    int next = growing ? get(page, ROWS_END) : row(page, 1);
+    for (int at = next; at < Math.min(page.length, next + 256); at += 64) {
+      sum += page[at];
+    }
+    return sum;
+  }
+
   /** Sets a row, given what {@link #find} said of its key. */
   static byte[] put(byte[] page, int found, byte[] key, byte[] value) {
     if (found < 0) {
