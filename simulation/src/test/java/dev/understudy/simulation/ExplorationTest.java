@@ -1,0 +1,47 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.understudy.simulation.explore.Explorer;
+import dev.understudy.workload.scenario.Scenario;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ExplorationTest {
+  private final Explorer explorer = new Explorer(Subject.inbox(), null);
+
+  @Test
+  void aFixedSetOfSeedsPasses() {
+    Explorer.Findings findings = explorer.threads(2).shrink(0).explore(1, 60);
+    assertEquals(List.of(), findings.failures().stream().map(failure -> failure.seed() + ": " + failure.violation()).toList());
+    assertEquals(60, findings.seeds());
+  }
+
+  @Test
+  void aDrawnScenarioSurvivesBeingSaved() {
+    for (long seed = 1; seed <= 200; seed++) {
+      Scenario drawn = explorer.scenario(seed);
+      assertEquals(drawn, Scenario.parse(drawn.toToml()));
+    }
+  }
+
+  /** Each file is named for what went wrong, and ends in the seed with which it did. */
+  static List<Path> regressions() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("../scenarios/regressions"))) {
+      return files.filter(file -> file.toString().endsWith(".toml")).sorted().toList();
+    }
+  }
+
+  @ParameterizedTest(allowZeroInvocations = true)
+  @MethodSource("regressions")
+  void aScenarioThatOnceFailedPasses(Path file) {
+    long seed = Long.parseLong(file.getFileName().toString().replaceAll(".*-|\\.toml", ""));
+    assertEquals(List.of(), new Simulation(Scenario.read(file), Subject.inbox(), seed).run().report().violations());
+  }
+}

@@ -1,0 +1,130 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.api.HeapState;
+import dev.understudy.api.Key;
+import dev.understudy.api.Read;
+import dev.understudy.api.Write;
+import dev.understudy.simulation.explore.Explorer;
+import dev.understudy.simulation.junit.Trial;
+import dev.understudy.simulation.junit.UnderFaults;
+import dev.understudy.workload.history.Request;
+import dev.understudy.workload.load.Call;
+import dev.understudy.workload.load.Draw;
+import dev.understudy.workload.load.Workload;
+import dev.understudy.workload.scenario.Scenario;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A service that is not the inbox, as a user would test it. */
+public class OwnServiceTest {
+  public interface Counters {
+    @Write
+    long add(@Key String name, int amount);
+
+    @Read
+    long get(@Key String name);
+  }
+
+  public static class HeapCounters implements Counters, HeapState<Map<String, Long>> {
+    Map<String, Long> counts = new HashMap<>();
+
+    @Override
+    public long add(String name, int amount) {
+      return counts.merge(name, (long) amount, Long::sum);
+    }
+
+    @Override
+    public long get(String name) {
+      return counts.getOrDefault(name, 0L);
+    }
+
+    @Override
+    public Map<String, Long> save() {
+      return counts;
+    }
+
+    @Override
+    public void load(Map<String, Long> state) {
+      counts = state;
+    }
+  }
+
+  /** No answer shows the real clock that it keeps. */
+  public static class ClockReader extends HeapCounters {
+    @Override
+    public long add(String name, int amount) {
+      counts.put("changed at", System.nanoTime());
+      return super.add(name, amount);
+    }
+  }
+
+  /** Forgets its state whenever it is loaded from a checkpoint or a copy. */
+  public static class Forgetful extends HeapCounters {
+    @Override
+    public void load(Map<String, Long> state) {}
+  }
+
+  public static class StaysSmall implements Workload {
+    @Override
+    public Map<String, Double> mix() {
+      return Map.of("add", 1.0);
+    }
+
+    @Override
+    public String filler() {
+      return "add";
+    }
+
+    @Override
+    public Call call(String operation, Draw draw) {
+      return draw.call("add", draw.key(), 1);
+    }
+
+    @Override
+    public List<Call> readBack(Draw draw) {
+      return List.of(draw.call("get", draw.key()));
+    }
+
+    @Override
+    public List<String> violations(String key, List<Request> requests) {
+      return requests.stream().anyMatch(request -> request.result() instanceof Long count && count > 5) ? List.of(key + " passed 5") : List.of();
+    }
+  }
+
+  private static Result run(Subject subject) {
+    return new Simulation(Scenario.parse("[workload]\nusers = 3\nrate = 20\nduration = '1s'"), subject, 1).run();
+  }
+
+  @UnderFaults(service = HeapCounters.class, seeds = 4)
+  void keepsEveryPromise(Trial trial) {
+    assertNotEquals(0, trial.run().number("acked_writes"));
+  }
+
+  @Test
+  void readingTheRealClockIsReportedWithTheFirstWrite() {
+    Result result = run(Subject.of(ClockReader.class, Map.of(), null));
+    assertEquals("divergence", result.firstRule());
+    assertTrue(result.firstViolation().contains("first differ at add(u"), result.firstViolation());
+  }
+
+  @Test
+  void anInvariantOfTheUsersIsChecked() {
+    Result result = run(Subject.of(HeapCounters.class, Map.of(), StaysSmall.class));
+    assertTrue(result.firstViolation().contains("passed 5"), result.firstViolation());
+  }
+
+  @Test
+  void aFailureIsShrunkToAFewFaultsAndReplays() {
+    Subject subject = Subject.of(Forgetful.class, Map.of(), null);
+    Explorer.Failure failure = new Explorer(subject, null).threads(2).stopAfter(1).shrink(1).explore(1, 100).failures().get(0);
+    assertTrue(failure.scenario().faults().size() <= 2, failure.scenario().toToml());
+    Result replay = new Simulation(Scenario.parse(failure.scenario().toToml()), subject, failure.replaySeed()).run();
+    assertEquals(failure.violation(), replay.firstViolation());
+  }
+}
