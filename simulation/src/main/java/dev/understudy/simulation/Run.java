@@ -1,12 +1,15 @@
 package dev.understudy.simulation;
 
+import dev.understudy.client.Outcome;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
+import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
 import dev.understudy.simulation.check.BackInTime;
 import dev.understudy.simulation.check.Violation;
 import dev.understudy.simulation.trace.Timeline;
 import dev.understudy.simulation.trace.Trace;
+import dev.understudy.workload.history.Request;
 import dev.understudy.workload.load.Load;
 import dev.understudy.workload.load.LoadDriver;
 import dev.understudy.workload.load.Part;
@@ -82,9 +85,8 @@ final class Run implements Injector.Listener {
   Result toEnd() throws IOException {
     boolean finished = start() && drive();
     Report report = load.report().with(meter.counts());
-    Double unanswered = report.number("unanswered");
-    if (finished && unanswered != null && unanswered > 0 && owesEveryAnswer()) {
-      watch.verdicts.broken("P4", -1, unanswered.longValue() + " requests were never answered");
+    if (finished && !Objects.equals(report.number("unanswered"), 0.0) && owesEveryAnswer()) {
+      load.history().forEach(this::blameIfNeverAnswered);
     }
     List<Violation> violations = watch.verdicts.violations();
     report =
@@ -162,9 +164,19 @@ final class Run implements Injector.Listener {
     return !mustStop();
   }
 
+  /** A request whose id expired has no outcome either, but was told so before the run gave up. */
+  private void blameIfNeverAnswered(Request request) {
+    long owedFrom = Math.max(disturbedAt, zero + scenario.workload().durationNanos());
+    if (request.outcome() == Outcome.UNKNOWN
+        && request.startNanos() < drainedAt
+        && request.endNanos() - owedFrom > BackInTime.LIMIT.toNanos()) {
+      int partition = Partitioning.partitionOf(request.key(), scenario.fleet().partitions());
+      watch.verdicts.broken("P4", partition, "a request was never answered: " + request);
+    }
+  }
+
   private boolean owesEveryAnswer() {
-    return drainedAt - disturbedAt >= BackInTime.LIMIT.toNanos()
-        && cluster.clients.stream().allMatch(Host::isHealthy)
+    return cluster.clients.stream().allMatch(Host::isHealthy)
         && watch.checkers.backInTime().coversAll(cluster);
   }
 

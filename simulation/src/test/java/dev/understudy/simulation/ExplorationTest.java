@@ -19,7 +19,11 @@ class ExplorationTest {
   @Test
   void aFixedSetOfSeedsPasses() {
     Explorer.Findings findings = explorer.threads(2).shrink(0).explore(1, 60);
-    assertEquals(List.of(), findings.failures().stream().map(failure -> failure.seed() + ": " + failure.violation()).toList());
+    assertEquals(
+        List.of(),
+        findings.failures().stream()
+            .map(failure -> failure.seed() + ": " + failure.violation())
+            .toList());
     assertEquals(60, findings.seeds());
   }
 
@@ -42,6 +46,8 @@ class ExplorationTest {
   @MethodSource("regressions")
   void aScenarioThatOnceFailedPasses(Path file) {
     long seed = Long.parseLong(file.getFileName().toString().replaceAll(".*-|\\.toml", ""));
-    assertEquals(List.of(), new Simulation(Scenario.read(file), Subject.inbox(), seed).run().report().violations());
+    assertEquals(
+        List.of(),
+        new Simulation(Scenario.read(file), Subject.inbox(), seed).run().report().violations());
   }
 }

@@ -93,12 +93,17 @@ public class OwnServiceTest {
 
     @Override
     public List<String> violations(String key, List<Request> requests) {
-      return requests.stream().anyMatch(request -> request.result() instanceof Long count && count > 5) ? List.of(key + " passed 5") : List.of();
+      return requests.stream()
+              .anyMatch(request -> request.result() instanceof Long count && count > 5)
+          ? List.of(key + " passed 5")
+          : List.of();
     }
   }
 
   private static Result run(Subject subject) {
-    return new Simulation(Scenario.parse("[workload]\nusers = 3\nrate = 20\nduration = '1s'"), subject, 1).run();
+    return new Simulation(
+            Scenario.parse("[workload]\nusers = 3\nrate = 20\nduration = '1s'"), subject, 1)
+        .run();
   }
 
   @UnderFaults(service = HeapCounters.class, seeds = 4)
@@ -122,9 +127,18 @@ public class OwnServiceTest {
   @Test
   void aFailureIsShrunkToAFewFaultsAndReplays() {
     Subject subject = Subject.of(Forgetful.class, Map.of(), null);
-    Explorer.Failure failure = new Explorer(subject, null).threads(2).stopAfter(1).shrink(1).explore(1, 100).failures().get(0);
+    Explorer.Failure failure =
+        new Explorer(subject, null)
+            .threads(2)
+            .stopAfter(1)
+            .shrink(1)
+            .explore(1, 100)
+            .failures()
+            .get(0);
     assertTrue(failure.scenario().faults().size() <= 2, failure.scenario().toToml());
-    Result replay = new Simulation(Scenario.parse(failure.scenario().toToml()), subject, failure.replaySeed()).run();
+    Result replay =
+        new Simulation(Scenario.parse(failure.scenario().toToml()), subject, failure.replaySeed())
+            .run();
     assertEquals(failure.violation(), replay.firstViolation());
   }
 }

@@ -52,8 +52,16 @@ class SimulationTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "'kill'", "'power_loss'", "'restart'", "'pause'", "'wipe'", "'rollback'; to = '0s'", "'isolate'",
-        "'cut'; from = 'backups:u0'", "'stall_disk'", "'drain'"
+        "'kill'",
+        "'power_loss'",
+        "'restart'",
+        "'pause'",
+        "'wipe'",
+        "'rollback'; to = '0s'",
+        "'isolate'",
+        "'cut'; from = 'backups:u0'",
+        "'stall_disk'",
+        "'drain'"
       })
   void aFaultOnThePrimaryMovesItAndLosesNothing(String fault) {
     Report report = withFault("target = 'primary:u0'; do = " + fault, 1).run().report();
@@ -78,13 +86,17 @@ class SimulationTest {
   @Test
   void tracingDoesNotChangeTheRun() {
     Report traced = crash(1).trace(new Trace(new StringWriter(), Trace.Filter.NONE)).run().report();
-    assertEquals(crash(1).run().report().with("wall_s", 0).toJson(), traced.with("wall_s", 0).toJson());
+    assertEquals(
+        crash(1).run().report().with("wall_s", 0).toJson(), traced.with("wall_s", 0).toJson());
   }
 
   @Test
   void aFilterKeepsTheNumbersOfItsEvents() {
     Set<String> all = Set.copyOf(traceOf(crash(1), Trace.Filter.NONE).lines().toList());
-    List<String> some = traceOf(crash(1), new Trace.Filter(Set.of("node:1"), Set.of(), List.of("applied"))).lines().toList();
+    List<String> some =
+        traceOf(crash(1), new Trace.Filter(Set.of("node:1"), Set.of(), List.of("applied")))
+            .lines()
+            .toList();
     assertFalse(some.isEmpty());
     assertTrue(some.stream().allMatch(line -> all.contains(line) && line.contains(" node:1 ")));
   }
