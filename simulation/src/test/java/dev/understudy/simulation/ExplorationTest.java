@@ -35,17 +35,18 @@ class ExplorationTest {
     }
   }
 
-  /** Each file is named for what went wrong, and ends in the seed with which it did. */
+  /** Each file is as exploration saved it: the replay command on its first line has the seed. */
   static List<Path> regressions() throws IOException {
-    try (Stream<Path> files = Files.list(Path.of("../scenarios/regressions"))) {
+    try (Stream<Path> files = Files.list(Path.of("src/test/resources/regressions"))) {
       return files.filter(file -> file.toString().endsWith(".toml")).sorted().toList();
     }
   }
 
-  @ParameterizedTest(allowZeroInvocations = true)
+  @ParameterizedTest
   @MethodSource("regressions")
-  void aScenarioThatOnceFailedPasses(Path file) {
-    long seed = Long.parseLong(file.getFileName().toString().replaceAll(".*-|\\.toml", ""));
+  void aScenarioThatOnceFailedPasses(Path file) throws IOException {
+    long seed =
+        Long.parseLong(Files.readAllLines(file).get(0).replaceAll(".*--seed ([0-9]+).*", "$1"));
     assertEquals(
         List.of(),
         new Simulation(Scenario.read(file), Subject.inbox(), seed).run().report().violations());
