@@ -32,6 +32,12 @@ public interface NodeState {
   /** The copies that are being received. */
   List<CopyProgress> copies();
 
+  /** How many full copies this boot has completed. */
+  long copiesReceived();
+
+  /** The bytes that crossed the network for them. */
+  long bytesReceived();
+
   void listen(Listener listener);
 
   /** Hears from the state. */

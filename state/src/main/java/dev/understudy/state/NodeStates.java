@@ -142,6 +142,16 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
+  public long copiesReceived() {
+    return copies.copiesReceived();
+  }
+
+  @Override
+  public long bytesReceived() {
+    return copies.bytesReceived();
+  }
+
+  @Override
   public void listen(Listener listener) {
     listeners.add(listener);
   }

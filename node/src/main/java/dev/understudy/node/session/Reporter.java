@@ -116,8 +116,8 @@ final class Reporter {
             vitals.busiest(),
             vitals.diverged(),
             state.copies(),
-            0,
-            0,
+            state.copiesReceived(),
+            state.bytesReceived(),
             List.copyOf(testimony.keySet()),
             List.copyOf(damaged.keySet()));
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));

@@ -33,6 +33,8 @@ public final class Copies {
   private final Pace pace;
   private final Map<Integer, Transfer> transfers = new LinkedHashMap<>();
   private final Map<String, Timer> orphans = new TreeMap<>();
+  private long copiesReceived;
+  private long bytesReceived;
 
   /**
    * Starts serving copies.
@@ -102,6 +104,16 @@ public final class Copies {
     return transfers.values().stream().map(Transfer::progress).toList();
   }
 
+  /** How many copies have been completed here. */
+  public long copiesReceived() {
+    return copiesReceived;
+  }
+
+  /** The bytes that crossed the network for them. */
+  public long bytesReceived() {
+    return bytesReceived;
+  }
+
   boolean hasRoom(long running, boolean urgent) {
     return running < (urgent ? 2L : 1L) * settings.concurrency();
   }
@@ -121,6 +133,8 @@ public final class Copies {
 
   void onFinished(Transfer transfer) {
     transfers.remove(transfer.partition);
+    copiesReceived++;
+    bytesReceived += transfer.transferredBytes;
     observer.onCopied(transfer.partition, transfer.transferredBytes);
     startWaiting();
   }

@@ -36,6 +36,7 @@ final class Transfer {
   private @Nullable Attempt attempt;
   private @Nullable Timer pause;
   private @Nullable Address lastFailed;
+  private boolean resumed;
   private int failures;
   private long totalBytes;
   private long importedAtTick;
@@ -95,11 +96,12 @@ final class Transfer {
         partition, importedBytes, Math.max(importedBytes, totalBytes), bytesPerSecond);
   }
 
-  void onStarted(long total, long alreadyBytes, boolean resumed) {
+  void onStarted(long total, long alreadyBytes, boolean resuming) {
     totalBytes = total;
     importedBytes = alreadyBytes;
     importedAtTick = alreadyBytes;
-    if (resumed) {
+    if (resuming) {
+      resumed = true;
       env.reached("copy: resumed");
       env.trace(partition, "resuming the copy");
     }
@@ -130,6 +132,12 @@ final class Transfer {
   void onFinished() {
     stop();
     spool.delete();
+    if (resumed) {
+      env.log(
+          Environment.Level.INFO,
+          "the resumed copy of partition %d is complete: %d bytes, of which this boot fetched %d"
+              .formatted(partition, importedBytes, transferredBytes));
+    }
     copies.onFinished(this);
     done.run();
   }
