@@ -1,0 +1,69 @@
+package dev.understudy.cli.web;
+
+import dev.understudy.cli.support.Json;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.OperatorMessage.AskHistory;
+import dev.understudy.protocol.operations.OperatorMessage.AskKey;
+import dev.understudy.protocol.operations.OperatorMessage.AskNodes;
+import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Refused;
+import dev.understudy.protocol.operations.OperatorMessage.Reply;
+import dev.understudy.protocol.operations.OperatorMessage.Request;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The status page. Each request costs the managers one bounded reply, and nodes are fetched a rack
+ * at a time, so the size of the fleet hardly matters.
+ */
+public final class Dashboard implements WebServer.Site {
+  private static final int EVENTS = 100;
+
+  private final Function<Request, CompletableFuture<Reply>> managers;
+  private final Map<String, Response> files = Map.of(
+      "/", file("index.html", "text/html"),
+      "/page.js", file("page.js", "text/javascript"),
+      "/page.css", file("page.css", "text/css"));
+
+  public Dashboard(Function<Request, CompletableFuture<Reply>> managers) {
+    this.managers = managers;
+  }
+
+  @Override
+  public CompletableFuture<Response> get(String path, Map<String, List<String>> query) {
+    return switch (path) {
+      case "/api/status" -> ask(new AskStatus());
+      case "/api/history" -> ask(new AskHistory(Long.MAX_VALUE, EVENTS));
+      case "/api/nodes" -> ask(new AskNodes(0, Integer.parseInt(parameter(query, "rack")), OperatorMessage.MAX_PAGE));
+      case "/api/key" -> ask(new AskKey(parameter(query, "key")));
+      default -> CompletableFuture.completedFuture(files.getOrDefault(path, Response.text(404, "no such page")));
+    };
+  }
+
+  private CompletableFuture<Response> ask(Request request) {
+    return managers.apply(request).thenApply(reply -> new Response(reply instanceof Refused ? 503 : 200, "application/json", Json.line(reply)));
+  }
+
+  private static String parameter(Map<String, List<String>> query, String name) {
+    List<String> values = query.get(name);
+    if (values == null) {
+      throw new IllegalArgumentException("the parameter '" + name + "' is missing");
+    }
+    return values.get(0);
+  }
+
+  private static Response file(String name, String type) {
+    try (InputStream in = Objects.requireNonNull(Dashboard.class.getResourceAsStream(name))) {
+      return new Response(200, type + "; charset=utf-8", new String(in.readAllBytes(), StandardCharsets.UTF_8));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

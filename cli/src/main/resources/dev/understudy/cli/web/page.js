@@ -1,0 +1,167 @@
+// Text from the cluster reaches the page only as text nodes, never as markup.
+
+const REFRESH_MS = 2000;
+const byId = (id) => document.getElementById(id);
+const count = (number) => number.toLocaleString("en-US");
+const megabytes = (bytes) => `${count(Math.round(bytes / 1e6))} MB`;
+const timeLeft = (seconds) => (seconds < 0 ? "unknown" : `${count(seconds)} s`);
+
+function element(tag, className, ...children) {
+  const made = Object.assign(document.createElement(tag), { className });
+  made.append(...children);
+  return made;
+}
+
+// A node's id holds its machine in the low 24 bits and its loop above them.
+function nodeName(id) {
+  if (id < 0) return "none";
+  return `node:${id & 0xffffff}${id >> 24 ? `.${id >> 24}` : ""}`;
+}
+
+function showTable(id, title, columns, rows, total = rows.length) {
+  const section = byId(id);
+  if (!section.firstChild) section.append(element("h2", ""), element("div", "rows"));
+  const [heading, body] = section.children;
+  const sample = total > rows.length ? ` ${count(rows.length)} of ${count(total)}` : "";
+  heading.replaceChildren(title, element("small", "", sample));
+  const line = (tag, cells) => element("tr", "", ...cells.map((cell) => element(tag, "", cell)));
+  const lines = rows.map((row) => line("td", Object.values(columns).map((cell) => cell(row))));
+  body.replaceChildren(
+    rows.length ? element("table", "", line("th", Object.keys(columns)), ...lines) : "None.",
+  );
+  section.hidden = false;
+}
+
+const PARTITION = {
+  Partition: (each) => each.partition,
+  Primary: (each) => nodeName(each.primary),
+  Backups: (each) => each.backups.map(nodeName).join(", "),
+  "Catching up": (each) => each.learners.map(nodeName).join(", "),
+  Note: (each) => each.note,
+};
+
+const NODE = {
+  Node: (each) => nodeName(each.node),
+  State: (each) => each.state,
+  Rack: (each) => each.rack,
+  Address: (each) => each.address,
+  Replicas: (each) => count(each.replicas),
+  Primaries: (each) => count(each.primaries),
+  "Requests/s": (each) => count(each.requests_per_second),
+  Sync: (each) => `${(each.sync_micros / 1000).toFixed(1)} ms`,
+};
+
+const COPY = {
+  Partition: (each) => each.partition,
+  To: (each) => nodeName(each.to),
+  Progress: (each) =>
+    Object.assign(element("progress", ""), { max: each.total_bytes || 1, value: each.received_bytes }),
+  Size: (each) => megabytes(each.total_bytes),
+  "Time left": (each) => timeLeft(each.seconds_left),
+};
+
+const MANAGER = (leader) => ({
+  Manager: (each) => `manager:${each.id}`,
+  Address: (each) => each.address,
+  Role: (each) => (each.id === leader ? "leader" : each.voter ? "voter" : "catching up"),
+  Reachable: (each) => (each.reachable ? "yes" : "no"),
+});
+
+const HOT = {
+  Partition: (each) => each.partition,
+  "Requests/s": (each) => count(each.requests_per_second),
+};
+
+function subjectOf(event) {
+  if (event.subject < 0) return "";
+  if (event.kind === "MANAGER_ELECTED") return `manager:${event.subject}`;
+  return event.kind === "PARTITION_FORCED" ? `partition ${event.subject}` : nodeName(event.subject);
+}
+
+const EVENT = {
+  Time: (each) => new Date(each.wall_millis).toLocaleString(),
+  Decision: (each) => each.kind.toLowerCase().replaceAll("_", " "),
+  About: subjectOf,
+  Reason: (each) => each.reason,
+};
+
+function showFigures(status) {
+  const figure = (name, value, className = "") =>
+    element("div", className, element("dt", "", name), element("dd", "", value));
+  const share = (name, part, whole, ifShort) =>
+    figure(name, `${count(part)} / ${count(whole)}`, whole > 0 && part === whole ? "good" : ifShort);
+  byId("figures").replaceChildren(
+    share("Partitions serving", status.serving, status.partitions, "bad"),
+    figure("Unavailable", count(status.unavailable), status.unavailable ? "bad" : "good"),
+    figure("Under-replicated", count(status.under_replicated), status.under_replicated ? "warn" : "good"),
+    share("Nodes up", status.nodes_up, status.nodes, "warn"),
+    figure("Requests/s", count(status.requests_per_second)),
+    figure("Copies running, waiting", `${count(status.copies_running)}, ${count(status.copies_waiting)}`),
+    figure("Repair time left", status.copies_running + status.copies_waiting ? timeLeft(status.repair_seconds) : "none"),
+  );
+}
+
+// The links are changed in place, so that a refresh takes neither a click nor the focus away.
+function showRacks(racks, chosen) {
+  const links = byId("racks");
+  while (links.children.length > racks.length) links.lastChild.remove();
+  racks.forEach((rack, at) => {
+    const link = links.children[at] ?? links.appendChild(element("a", "", element("b", ""), element("span", "")));
+    link.href = `#rack=${rack.rack}`;
+    link.className = rack.nodes_up === rack.nodes ? "good" : rack.nodes_up ? "warn" : "bad";
+    link.ariaCurrent = String(rack.rack) === chosen ? "true" : null;
+    link.firstChild.textContent = `rack ${rack.rack}`;
+    link.lastChild.textContent = `${rack.nodes_up}/${rack.nodes}`;
+  });
+}
+
+function showStatus(status, rack) {
+  byId("identity").textContent = `${status.replicas} replicas, led by manager:${status.leader}`;
+  byId("warnings").replaceChildren(...status.warnings.map((text) => element("p", "banner warn", text)));
+  showFigures(status);
+  showRacks(status.racks, rack);
+  showTable("unavailable", "Unavailable partitions", PARTITION, status.unavailable_partitions, status.unavailable);
+  showTable("under-replicated", "Under-replicated partitions", PARTITION, status.under_replicated_partitions, status.under_replicated);
+  showTable("troubled", "Nodes in trouble", NODE, status.troubled_nodes, status.nodes - status.nodes_up);
+  showTable("copies", "Copies in progress", COPY, status.copies, status.copies_running);
+  showTable("hot", "Hot partitions", HOT, status.hot_partitions);
+  showTable("managers", "Managers", MANAGER(status.leader), status.managers);
+}
+
+async function ask(name, parameters = {}) {
+  const response = await fetch(`api/${name}?${new URLSearchParams(parameters)}`);
+  if (response.ok) return response.json();
+  throw new Error(response.status === 503 ? (await response.json()).reason : await response.text());
+}
+
+async function refresh() {
+  const chosen = new URLSearchParams(location.hash.slice(1));
+  const [rack, key] = [chosen.get("rack"), chosen.get("key")];
+  let trouble = "";
+  try {
+    showStatus(await ask("status"), rack);
+    showTable("history", "Recent decisions", EVENT, (await ask("history")).events);
+    if (rack === null) byId("nodes").hidden = true;
+    else showTable("nodes", `Nodes of rack ${rack}`, NODE, (await ask("nodes", { rack })).nodes);
+    if (key === null) byId("key").hidden = true;
+    else showTable("key", `Key ${key}`, PARTITION, [await ask("key", { key })]);
+  } catch (failure) {
+    trouble = `Not up to date: ${failure.message}`;
+  }
+  Object.assign(byId("stale"), { textContent: trouble, hidden: !trouble });
+  document.querySelector("main").className = trouble ? "stale" : "";
+}
+
+async function keepRefreshing() {
+  if (!document.hidden || !byId("figures").firstChild) await refresh();
+  setTimeout(keepRefreshing, REFRESH_MS);
+}
+
+byId("lookup").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const chosen = new URLSearchParams(location.hash.slice(1));
+  chosen.set("key", event.target.elements.key.value);
+  location.hash = chosen;
+});
+addEventListener("hashchange", refresh);
+keepRefreshing();

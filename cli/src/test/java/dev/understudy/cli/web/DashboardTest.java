@@ -1,0 +1,104 @@
+package dev.understudy.cli.web;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.understudy.cli.Fleets;
+import dev.understudy.cli.cluster.FreePorts;
+import dev.understudy.env.Address;
+import dev.understudy.env.Rights;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.OperatorMessage.Reply;
+import dev.understudy.protocol.operations.OperatorMessage.Request;
+import dev.understudy.runtime.Keys;
+import dev.understudy.runtime.Security;
+import dev.understudy.runtime.Tls;
+import io.netty.handler.ssl.JdkSslContext;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DashboardTest {
+  private static final Path CHROMIUM = Path.of("/usr/bin/chromium");
+  private static final String MARKUP = "<img src=x>";
+
+  private final Address address = new Address("127.0.0.1", FreePorts.firstOf(1));
+  @TempDir private Path scratch;
+  @AutoClose private @Nullable WebServer server;
+
+  private static Reply fleetWithoutARack(Request request) {
+    if (request instanceof OperatorMessage.AskNodes ask) {
+      return new OperatorMessage.Nodes(Fleets.nodes(4000, 80).stream().filter(node -> node.rack() == ask.rack()).toList(), -1);
+    }
+    if (request instanceof OperatorMessage.AskHistory) {
+      return new OperatorMessage.History(List.of(new Event(1, 0, Event.Kind.NODE_SILENT, 17, -1, "16 peers hear nothing " + MARKUP)));
+    }
+    return request instanceof OperatorMessage.AskKey ? Fleets.partition(4711) : Fleets.status(4000, 80, 17);
+  }
+
+  private void serve(Security security, Function<Request, Reply> managers) {
+    server = WebServer.start(address, security, new Dashboard(managers.andThen(CompletableFuture::completedFuture)));
+  }
+
+  private String render(String fragment) throws IOException, InterruptedException {
+    assumeTrue(Files.isExecutable(CHROMIUM), "Chromium is not installed");
+    Process browser = new ProcessBuilder(
+            CHROMIUM.toString(), "--headless", "--no-sandbox", "--disable-background-networking", "--user-data-dir=" + scratch,
+            "--virtual-time-budget=3000", "--window-size=1400,1700", "--screenshot=target/dashboard.png", "--dump-dom", "http://" + address + "/" + fragment)
+        .redirectError(ProcessBuilder.Redirect.DISCARD)
+        .start();
+    String page = new String(browser.getInputStream().readAllBytes(), UTF_8);
+    assertEquals(0, browser.waitFor());
+    return page;
+  }
+
+  @Test
+  void theFullFleetIsShownInASmallPage() throws Exception {
+    serve(Security.LOOPBACK, DashboardTest::fleetWithoutARack);
+    String page = render("#rack=3&key=%3Cimg%20src%3Dx%3E");
+    for (String expected : List.of("3,950 / 4,000", "rack 79", "0/50", "node:3923", "50 of 11,250", "<progress", "4711", "12,345", "16 peers hear nothing &lt;img")) {
+      assertTrue(page.contains(expected), expected);
+    }
+    assertFalse(page.contains(MARKUP));
+    assertTrue(page.split("<[a-z]", -1).length < 3000, "the page has fewer elements than the fleet has nodes");
+  }
+
+  @Test
+  void thePageSaysWhenNoManagerAnswers() throws Exception {
+    serve(Security.LOOPBACK, request -> new OperatorMessage.Refused("no manager leads"));
+    assertTrue(render("").contains("Not up to date: no manager leads"));
+  }
+
+  @Test
+  void underTlsOnlyOperatorsMayLookAndNobodyMayWrite() throws Exception {
+    Keys.generate(scratch, List.of("127.0.0.1"), Duration.ofDays(1));
+    serve(new Security(Tls.load(scratch, Rights.SERVER), false), DashboardTest::fleetWithoutARack);
+    assertEquals(200, statusOf(Rights.OPERATOR, "GET", "/api/status"));
+    assertEquals(403, statusOf(Rights.CLIENT, "GET", "/api/status"));
+    assertEquals(405, statusOf(Rights.OPERATOR, "POST", "/api/status"));
+    assertEquals(400, statusOf(Rights.OPERATOR, "GET", "/api/nodes?rack=x"));
+    assertEquals(404, statusOf(Rights.OPERATOR, "GET", "/absent"));
+  }
+
+  private int statusOf(Rights role, String method, String path) throws Exception {
+    HttpClient client = HttpClient.newBuilder().sslContext(((JdkSslContext) Tls.load(scratch, role).dialing()).context()).build();
+    HttpRequest request = HttpRequest.newBuilder(URI.create("https://" + address + path)).method(method, HttpRequest.BodyPublishers.noBody()).build();
+    return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+  }
+}
