@@ -1,4 +1,5 @@
 package dev.understudy.cli.cluster;
+import dev.understudy.cli.options.StoreKind;
 
 import dev.understudy.cli.Main;
 import dev.understudy.cli.cluster.Shape.Place;
@@ -53,6 +54,10 @@ final class Commands {
     if (cores != null && isNode(place)) {
       options.addAll(List.of(PINNED, "-XX:ParallelGCThreads=" + launch.coresPerNode()));
     }
+    long heapMb = isNode(place) ? heapMb() : 0;
+    if (heapMb > 0) {
+      options.addAll(List.of("-Xms" + heapMb + "m", "-Xmx" + heapMb + "m", "-XX:+AlwaysPreTouch"));
+    }
     // The JVM refuses two collectors, where for every other option the last one wins.
     if (launch.jvm().stream().anyMatch(Commands::choosesCollector)) {
       options.removeIf(Commands::choosesCollector);
@@ -62,6 +67,15 @@ final class Commands {
     command.addAll(launch.jvm());
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     return command;
+  }
+
+  /** In a virtual machine the first touch of a page is slow, and would fall inside a collection. */
+  private long heapMb() {
+    if (launch.heapMb() > 0 || launch.jvm().stream().anyMatch(option -> option.matches("-Xm[sx].*"))) {
+      return launch.heapMb();
+    }
+    long wanted = launch.coresPerNode() * (launch.store() == StoreKind.MEMORY ? 1536L : 512L);
+    return Math.min(wanted, (Linux.memoryBytes() >> 20) / 2 / nodes.size());
   }
 
   /** The subcommand and its options. */

@@ -8,12 +8,13 @@ import java.util.List;
  * starts.
  *
  * @param coresPerNode 0 leaves the processes unpinned
+ * @param heapMb a node's heap, fixed and touched at the start; 0 lets it grow, unless the node is pinned
  * @param faults whether each process obeys a fault file
  * @param service options for nodes, as are {@code security} and {@code tuning} for every process
  */
 public record Launch(
     StoreKind store,
-    int coresPerNode,
+    int coresPerNode, int heapMb,
     boolean small,
     boolean faults,
     List<String> jvm,
@@ -21,13 +22,13 @@ public record Launch(
     List<String> security,
     List<String> tuning) {
   public static final Launch DEFAULTS =
-      new Launch(StoreKind.DISK, 0, false, false, List.of(), List.of(), List.of(), List.of());
+      new Launch(StoreKind.DISK, 0, 0, false, false, List.of(), List.of(), List.of(), List.of());
 
   public Launch withTuning(List<String> options) {
-    return new Launch(store, coresPerNode, small, faults, jvm, service, security, options);
+    return new Launch(store, coresPerNode, heapMb, small, faults, jvm, service, security, options);
   }
 
   public Launch withFaults(boolean on) {
-    return new Launch(store, coresPerNode, small, on, jvm, service, security, tuning);
+    return new Launch(store, coresPerNode, heapMb, small, on, jvm, service, security, tuning);
   }
 }

@@ -1,4 +1,6 @@
 package dev.understudy.cli.cluster;
+import java.lang.management.ManagementFactory;
+import com.sun.management.OperatingSystemMXBean;
 
 import dev.understudy.cli.support.Failure;
 import java.io.IOException;
@@ -69,6 +71,11 @@ public final class Linux {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  /** The machine's memory, or the container's. */
+  public static long memoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
   public static void deleteTree(Path directory) {

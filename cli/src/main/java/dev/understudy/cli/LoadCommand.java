@@ -1,0 +1,74 @@
+package dev.understudy.cli;
+
+import dev.understudy.cli.cluster.Cores;
+import dev.understudy.cli.load.ClusterWatch;
+import dev.understudy.cli.load.LoadRun;
+import dev.understudy.cli.options.ClusterOptions;
+import dev.understudy.cli.options.OutputOptions;
+import dev.understudy.cli.options.RunOptions;
+import dev.understudy.cli.options.ServiceOptions;
+import dev.understudy.cli.options.TuningOptions;
+import dev.understudy.cli.options.WorkloadOptions;
+import dev.understudy.cli.support.Operations;
+import dev.understudy.env.Rights;
+import dev.understudy.workload.load.Part;
+import dev.understudy.workload.scenario.Scenario;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "load", description = "Runs a scenario's workload, without its faults, against a running cluster, and checks every answer.")
+final class LoadCommand implements Callable<Integer> {
+  private static final Duration SERVING_LIMIT = Duration.ofSeconds(30);
+
+  @Mixin private RunOptions run = new RunOptions();
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+  @Mixin private OutputOptions output = new OutputOptions();
+
+  @Option(names = "--part", paramLabel = "I/N", description = "Run one of N shares, each with its own users; `merge` joins their reports.")
+  private String part = "1/1";
+
+  @Option(names = "--start-at", paramLabel = "UNIX_SECONDS", description = "Start the warm-up then, so that parts run side by side.")
+  private @Nullable Long startAtSeconds;
+
+  @Mixin private TuningOptions tuning = new TuningOptions();
+  @Mixin private ServiceOptions service = new ServiceOptions();
+  @Mixin private WorkloadOptions workload = new WorkloadOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    Scenario scenario = tuning.applyTo(run.scenario());
+    Part share = Part.parse(part);
+    Path history = run.history();
+    LoadRun.Source source = workload.source(service);
+    Cores.keepOffNodesOf(cluster.address());
+    try (Operations operations = cluster.operations()) {
+      operations.status();
+      operations.await("every partition serves", Operations::isServing, SERVING_LIMIT, () -> {});
+      try (ClusterWatch watch = new ClusterWatch(operations);
+          LoadRun load = new LoadRun(scenario, source, share, run.seed(), cluster.managers(), cluster.security(Rights.OPERATOR), null)) {
+        load.claimUsers();
+        load.preload();
+        return output.print(load.run(System.nanoTime() + nanosUntilStart(), watch, history));
+      }
+    }
+  }
+
+  private long nanosUntilStart() {
+    if (startAtSeconds == null) {
+      return 0;
+    }
+    long millis = TimeUnit.SECONDS.toMillis(startAtSeconds) - System.currentTimeMillis();
+    if (millis < 0 || millis > TimeUnit.DAYS.toMillis(1)) {
+      throw new IllegalArgumentException("--start-at must lie within a day after the load is ready, but was " + millis / 1000.0 + " s from then");
+    }
+    System.err.println("Ready; starting in " + millis / 1000 + " s");
+    return TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+}

@@ -1,0 +1,174 @@
+package dev.understudy.cli.load;
+import dev.understudy.service.Services;
+
+import dev.understudy.cli.support.Failure;
+import dev.understudy.cli.support.Operations;
+import dev.understudy.cli.support.ProgressLine;
+import dev.understudy.cli.support.Waiting;
+import dev.understudy.client.Client;
+import dev.understudy.client.ClientSettings;
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.runtime.Halt;
+import dev.understudy.runtime.RealEnvironment;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.runtime.Security;
+import dev.understudy.runtime.faults.Conditions;
+import dev.understudy.runtime.faults.FaultyEnvironment;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Schema;
+import dev.understudy.workload.load.Load;
+import dev.understudy.workload.load.LoadDriver;
+import dev.understudy.workload.load.Part;
+import dev.understudy.workload.load.Workload;
+import dev.understudy.workload.report.ClusterCounts;
+import dev.understudy.workload.report.Report;
+import dev.understudy.workload.scenario.Scenario;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a scenario's clients through the phases of a load, on real loops. */
+public final class LoadRun implements AutoCloseable {
+  private static final long SECOND = 1_000_000_000;
+  private static final long CONNECT_SECONDS = 30;
+  private static final ClientSettings UNTIL_ANSWERED = ClientSettings.DEFAULTS.withTimeoutNanos(Long.MAX_VALUE);
+
+  private final Scenario scenario;
+  private final List<RealEnvironment> loops = new ArrayList<>();
+  private final List<Lane> lanes = new ArrayList<>();
+  private final Load load;
+
+  /** What to send, and the class that models the answers, with the cluster's own settings. */
+  public record Source(Class<?> implementation, Map<String, String> settings, Workload workload) {}
+
+  private record Lane(RealEnvironment loop, LoadDriver driver) {}
+
+  private record Seat(RealEnvironment loop, Environment env, Client client, CompletableFuture<Void> ready) {}
+
+  /**
+   * Connects the clients.
+   *
+   * @param faulty if given, each client gets a machine of its own that can suffer faults
+   */
+  public LoadRun(Scenario scenario, Source source, Part part, long seed, List<Address> managers, Security security, @Nullable BiConsumer<Integer, FaultyEnvironment> faulty) {
+    this.scenario = scenario;
+    List<Seat> seats = new ArrayList<>(List.of(seat(0, managers, security, faulty)));
+    awaitReady(seats.get(0));
+    Schema hosted = Schema.decode(seats.get(0).loop().call(seats.get(0).client()::schema).join());
+    if (!Services.bind(source.implementation(), source.settings()).description().name().equals(hosted.name())) {
+      throw new IllegalArgumentException("the cluster hosts " + hosted.name() + ": name its class with --service and --classpath");
+    }
+    load = new Load(scenario, Services.bind(source.implementation(), hosted.settingValues()), source.workload(), part, seed);
+    for (int index = 1; index < load.clients(); index++) {
+      seats.add(seat(index, managers, security, faulty));
+    }
+    for (Seat seat : seats) {
+      awaitReady(seat);
+      int index = lanes.size();
+      lanes.add(new Lane(seat.loop(), seat.loop().call(() -> load.driver(index, seat.env(), seat.client(), System::nanoTime)).join()));
+    }
+  }
+
+  private Seat seat(int index, List<Address> managers, Security security, @Nullable BiConsumer<Integer, FaultyEnvironment> faulty) {
+    RuntimeOptions options = RuntimeOptions.client("client:" + index, security, Halt::process);
+    Environment env;
+    if (faulty != null) {
+      FaultyEnvironment own = FaultyEnvironment.start(options, Conditions.HEALTHY);
+      faulty.accept(index, own);
+      loops.add(own.real());
+      env = own;
+    } else {
+      if (index == loops.size() && index < Runtime.getRuntime().availableProcessors()) {
+        loops.add(RealEnvironment.start(options));
+      }
+      env = loops.get(index % loops.size());
+    }
+    RealEnvironment loop = loops.get(index % loops.size());
+    CompletableFuture<Void> ready = new CompletableFuture<>();
+    return new Seat(loop, env, loop.call(() -> Client.start(env, managers, UNTIL_ANSWERED, () -> ready.complete(null))).join(), ready);
+  }
+
+  private static void awaitReady(Seat seat) {
+    if (!seat.ready().thenApply(ready -> true).completeOnTimeout(false, CONNECT_SECONDS, TimeUnit.SECONDS).join()) {
+      throw new Failure("cannot reach the cluster: " + seat.loop().call(seat.client()::whyNotReady).join());
+    }
+  }
+
+  /** Makes sure that this load's users start empty, on a cluster that others may have used. */
+  public void claimUsers() {
+    phase(lanes.subList(0, 1), LoadDriver::claimUsers).join();
+  }
+
+  public void preload() {
+    CompletableFuture<Void> done = phase(lanes, LoadDriver::preload);
+    ProgressLine line = new ProgressLine();
+    while (!finishes(done, SECOND)) {
+      line.show("preloaded %,d".formatted(ackedWrites()));
+    }
+  }
+
+  /** Runs the warm-up from the given moment, then everything else, and checks every answer. */
+  public Report run(long startNanos, ClusterWatch watch, @Nullable Path history) throws IOException {
+    CompletableFuture<Void> done = phase(lanes, (driver, then) -> driver.run(startNanos, then));
+    Waiting.until(startNanos);
+    watch.startCounting();
+    long zeroNanos = startNanos + scenario.workload().warmupNanos();
+    long acked = ackedWrites();
+    for (long tick = startNanos + SECOND; !finishes(done, tick - System.nanoTime()); tick += SECOND) {
+      long now = ackedWrites();
+      showProgress(tick - zeroNanos, now - acked, watch);
+      acked = now;
+    }
+    System.err.println("Reading back what was saved");
+    phase(lanes, LoadDriver::readBack).join();
+    ClusterCounts counts = watch.counts();
+    close();
+    if (history != null) {
+      load.writeHistory(history);
+    }
+    System.err.println("Checking every answer");
+    return load.report().with(counts);
+  }
+
+  private void showProgress(long nanos, long writes, ClusterWatch watch) {
+    long longestNanos = lanes.stream().mapToLong(lane -> lane.driver().longestWriteNanos()).max().orElse(0);
+    System.err.printf(
+        Locale.ROOT,
+        "%6.1f s  %,9d writes/s  %s  %s%n",
+        nanos / 1e9,
+        writes,
+        nanos <= 0 ? "(warming up)         " : "longest wait %5d ms".formatted(longestNanos / 1_000_000),
+        Operations.summary(watch.latest()));
+  }
+
+  private long ackedWrites() {
+    return lanes.stream().mapToLong(lane -> lane.driver().ackedWrites()).sum();
+  }
+
+  private static CompletableFuture<Void> phase(List<Lane> lanes, BiConsumer<LoadDriver, Runnable> start) {
+    return CompletableFuture.allOf(lanes.stream().map(lane -> {
+      CompletableFuture<Void> done = new CompletableFuture<>();
+      lane.loop().execute(() -> start.accept(lane.driver(), () -> done.complete(null)));
+      return done;
+    }).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static boolean finishes(CompletableFuture<Void> phase, long withinNanos) {
+    return phase.thenApply(done -> true).completeOnTimeout(false, withinNanos, TimeUnit.NANOSECONDS).join();
+  }
+
+  @Override
+  public void close() {
+    loops.forEach(RealEnvironment::close);
+    loops.clear();
+  }
+}
