@@ -15,7 +15,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "check", description = "Checks recorded histories, each alone, against the promises.")
+@Command(
+    name = "check",
+    description = "Checks recorded histories, each alone, against the promises.")
 final class CheckCommand implements Callable<Integer> {
   @Parameters(paramLabel = "HISTORY", arity = "1..*", description = "Files from --history.")
   private List<Path> files = new ArrayList<>();
@@ -29,7 +31,10 @@ final class CheckCommand implements Callable<Integer> {
     Verdict all = new Verdict(0, List.of());
     ProgressLine line = new ProgressLine();
     for (Path file : files) {
-      all = all.plus(Checker.checkFile(file, service.implementation(), service.settings(), workload.workload(service)));
+      all =
+          all.plus(
+              Checker.checkFile(
+                  file, service.implementation(), service.settings(), workload.workload(service)));
       line.show("checked " + file);
     }
     System.out.println(output.json() ? all.toJson() : all.toText().stripTrailing());

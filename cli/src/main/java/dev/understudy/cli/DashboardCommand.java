@@ -15,7 +15,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "dashboard", description = "Serves a read-only status page. With --tls it needs the server's and the operator's keys.")
+@Command(
+    name = "dashboard",
+    description =
+        "Serves a read-only status page. With --tls it needs the server's and the operator's keys.")
 final class DashboardCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
@@ -24,7 +27,10 @@ final class DashboardCommand implements Callable<Integer> {
   @Option(names = "--port", required = true, paramLabel = "P", description = "Where to listen.")
   private int port;
 
-  @Option(names = "--host", paramLabel = "HOST", description = "The interface to listen on. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description = "The interface to listen on. Default: ${DEFAULT-VALUE}.")
   private String host = "127.0.0.1";
 
   @Override
@@ -32,7 +38,8 @@ final class DashboardCommand implements Callable<Integer> {
     Address address = new Address(host, Ranges.require("--port", port, 1, 65_535));
     Security security = cluster.security(Rights.SERVER);
     Operations operations = cluster.operations();
-    WebServer.start(address, security, new Dashboard(request -> operations.send(request, PATIENCE)));
+    WebServer.start(
+        address, security, new Dashboard(request -> operations.send(request, PATIENCE)));
     System.out.println((security.tls() == null ? "http://" : "https://") + address + "/");
     Waiting.forever();
     return 0;

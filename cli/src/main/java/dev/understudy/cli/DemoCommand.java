@@ -11,7 +11,10 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "demo", description = "Starts a local cluster, loads it, kills a rack, shows the recovery and checks every answer.")
+@Command(
+    name = "demo",
+    description =
+        "Starts a local cluster, loads it, kills a rack, shows the recovery and checks every answer.")
 final class DemoCommand implements Callable<Integer> {
   private static final String SCENARIO =
       """
@@ -43,9 +46,12 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    System.err.println("A chat inbox on nine real processes. Under load, one rack of three is killed, and 5 s later restarted.");
+    System.err.println(
+        "A chat inbox on nine real processes. Under load, one rack of three is killed, and 5 s later restarted.");
     LaunchOptions launch = new LaunchOptions();
-    Report report = new Drill(Scenario.parse(SCENARIO), launch, 1, 0).run(new WorkloadOptions().source(launch.service), null, null);
+    Report report =
+        new Drill(Scenario.parse(SCENARIO), launch, 1, 0)
+            .run(new WorkloadOptions().source(launch.service), null, null);
     return output.print(report);
   }
 }

@@ -23,7 +23,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "load", description = "Runs a scenario's workload, without its faults, against a running cluster, and checks every answer.")
+@Command(
+    name = "load",
+    description =
+        "Runs a scenario's workload, without its faults, against a running cluster, and checks every answer.")
 final class LoadCommand implements Callable<Integer> {
   private static final Duration SERVING_LIMIT = Duration.ofSeconds(30);
 
@@ -31,10 +34,16 @@ final class LoadCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
   @Mixin private OutputOptions output = new OutputOptions();
 
-  @Option(names = "--part", paramLabel = "I/N", description = "Run one of N shares, each with its own users; `merge` joins their reports.")
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description = "Run one of N shares, each with its own users; `merge` joins their reports.")
   private String part = "1/1";
 
-  @Option(names = "--start-at", paramLabel = "UNIX_SECONDS", description = "Start the warm-up then, so that parts run side by side.")
+  @Option(
+      names = "--start-at",
+      paramLabel = "UNIX_SECONDS",
+      description = "Start the warm-up then, so that parts run side by side.")
   private @Nullable Long startAtSeconds;
 
   @Mixin private TuningOptions tuning = new TuningOptions();
@@ -52,7 +61,15 @@ final class LoadCommand implements Callable<Integer> {
       operations.status();
       operations.await("every partition serves", Operations::isServing, SERVING_LIMIT, () -> {});
       try (ClusterWatch watch = new ClusterWatch(operations);
-          LoadRun load = new LoadRun(scenario, source, share, run.seed(), cluster.managers(), cluster.security(Rights.OPERATOR), null)) {
+          LoadRun load =
+              new LoadRun(
+                  scenario,
+                  source,
+                  share,
+                  run.seed(),
+                  cluster.managers(),
+                  cluster.security(Rights.OPERATOR),
+                  null)) {
         load.claimUsers();
         load.preload();
         return output.print(load.run(System.nanoTime() + nanosUntilStart(), watch, history));
@@ -66,7 +83,10 @@ final class LoadCommand implements Callable<Integer> {
     }
     long millis = TimeUnit.SECONDS.toMillis(startAtSeconds) - System.currentTimeMillis();
     if (millis < 0 || millis > TimeUnit.DAYS.toMillis(1)) {
-      throw new IllegalArgumentException("--start-at must lie within a day after the load is ready, but was " + millis / 1000.0 + " s from then");
+      throw new IllegalArgumentException(
+          "--start-at must lie within a day after the load is ready, but was "
+              + millis / 1000.0
+              + " s from then");
     }
     System.err.println("Ready; starting in " + millis / 1000 + " s");
     return TimeUnit.MILLISECONDS.toNanos(millis);

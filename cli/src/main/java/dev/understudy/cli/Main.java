@@ -37,7 +37,12 @@ public final class Main {
 
   private static Map<String, Class<?>> commands() {
     Map<String, Class<?>> commands = new LinkedHashMap<>();
-    commands.put("demo", DemoCommand.class);commands.put("drill", DrillCommand.class);commands.put("load", LoadCommand.class);commands.put("merge", MergeCommand.class);commands.put("check", CheckCommand.class);commands.put("cluster", ClusterCommand.class);
+    commands.put("demo", DemoCommand.class);
+    commands.put("drill", DrillCommand.class);
+    commands.put("load", LoadCommand.class);
+    commands.put("merge", MergeCommand.class);
+    commands.put("check", CheckCommand.class);
+    commands.put("cluster", ClusterCommand.class);
     commands.put("node", NodeCommand.class);
     commands.put("manager", ManagerCommand.class);
     commands.put("status", StatusCommand.class);

@@ -14,7 +14,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "merge", description = "Joins the reports of loads that ran side by side.")
 final class MergeCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "REPORT", arity = "1..*", description = "The output of `load --part I/N --json`.")
+  @Parameters(
+      paramLabel = "REPORT",
+      arity = "1..*",
+      description = "The output of `load --part I/N --json`.")
   private List<Path> files = new ArrayList<>();
 
   @Mixin private OutputOptions output = new OutputOptions();
@@ -25,7 +28,11 @@ final class MergeCommand implements Callable<Integer> {
     for (Path file : files) {
       List<String> lines = Files.readAllLines(file);
       try {
-        reports.add(Report.fromJson(lines.stream().filter(line -> !line.isBlank()).reduce("", (earlier, last) -> last)));
+        reports.add(
+            Report.fromJson(
+                lines.stream()
+                    .filter(line -> !line.isBlank())
+                    .reduce("", (earlier, last) -> last)));
       } catch (IllegalArgumentException bad) {
         throw new IllegalArgumentException(file + ": " + bad.getMessage(), bad);
       }

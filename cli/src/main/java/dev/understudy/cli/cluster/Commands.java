@@ -1,8 +1,8 @@
 package dev.understudy.cli.cluster;
-import dev.understudy.cli.options.StoreKind;
 
 import dev.understudy.cli.Main;
 import dev.understudy.cli.cluster.Shape.Place;
+import dev.understudy.cli.options.StoreKind;
 import dev.understudy.workload.scenario.Machine;
 import java.io.IOException;
 import java.io.InputStream;
@@ -71,7 +71,8 @@ final class Commands {
 
   /** In a virtual machine the first touch of a page is slow, and would fall inside a collection. */
   private long heapMb() {
-    if (launch.heapMb() > 0 || launch.jvm().stream().anyMatch(option -> option.matches("-Xm[sx].*"))) {
+    if (launch.heapMb() > 0
+        || launch.jvm().stream().anyMatch(option -> option.matches("-Xm[sx].*"))) {
       return launch.heapMb();
     }
     long wanted = launch.coresPerNode() * (launch.store() == StoreKind.MEMORY ? 1536L : 512L);

@@ -8,13 +8,15 @@ import java.util.List;
  * starts.
  *
  * @param coresPerNode 0 leaves the processes unpinned
- * @param heapMb a node's heap, fixed and touched at the start; 0 lets it grow, unless the node is pinned
+ * @param heapMb a node's heap, fixed and touched at the start; 0 lets it grow, unless the node is
+ *     pinned
  * @param faults whether each process obeys a fault file
  * @param service options for nodes, as are {@code security} and {@code tuning} for every process
  */
 public record Launch(
     StoreKind store,
-    int coresPerNode, int heapMb,
+    int coresPerNode,
+    int heapMb,
     boolean small,
     boolean faults,
     List<String> jvm,

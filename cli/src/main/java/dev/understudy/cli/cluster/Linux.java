@@ -1,10 +1,10 @@
 package dev.understudy.cli.cluster;
-import java.lang.management.ManagementFactory;
-import com.sun.management.OperatingSystemMXBean;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.understudy.cli.support.Failure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -24,13 +24,16 @@ final class DataFiles {
     return Arrays.stream(entries)
         .sorted()
         .filter(entry -> !entry.getName().matches("process\\.txt|unsynced|LOG.*"))
-        .flatMap(entry -> entry.isDirectory() ? under(entry.toPath()).stream() : Stream.of(entry.toPath()))
+        .flatMap(
+            entry ->
+                entry.isDirectory() ? under(entry.toPath()).stream() : Stream.of(entry.toPath()))
         .toList();
   }
 
   /** Flips one bit at a random place, unless the byte there is zero. */
   static boolean flipUsedBit(Path file, RandomGenerator random) {
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
       long position = random.nextLong(Math.max(1, channel.size()));
       ByteBuffer one = ByteBuffer.allocate(1);
       if (channel.read(one, position) < 1 || one.get(0) == 0) {

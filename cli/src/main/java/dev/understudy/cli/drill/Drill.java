@@ -16,10 +16,10 @@ import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.env.Rights;
 import dev.understudy.simulation.Tuning;
-import dev.understudy.state.machine.Machine;
 import dev.understudy.workload.load.Part;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Fleet;
+import dev.understudy.workload.scenario.Machine;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -60,11 +60,16 @@ public final class Drill {
    * @param kept a new directory for the data and logs, which stays. Without one they go to a
    *     temporary directory, of which only the logs of a failed run stay.
    */
-  public Report run(LoadRun.Source source, @Nullable Path kept, @Nullable Path history) throws IOException {
+  public Report run(LoadRun.Source source, @Nullable Path kept, @Nullable Path history)
+      throws IOException {
     if (kept != null && ClusterFile.existsIn(kept)) {
-      throw new IllegalArgumentException(kept + " already holds a cluster; a drill needs a new directory");
+      throw new IllegalArgumentException(
+          kept + " already holds a cluster; a drill needs a new directory");
     }
-    Path root = kept != null ? Files.createDirectories(kept) : Files.createTempDirectory("understudy-drill-");
+    Path root =
+        kept != null
+            ? Files.createDirectories(kept)
+            : Files.createTempDirectory("understudy-drill-");
     Cleanup cleanup = new Cleanup(root, kept == null);
     Runtime.getRuntime().addShutdownHook(new Thread(cleanup));
     try {
@@ -81,16 +86,33 @@ public final class Drill {
     }
   }
 
-  private Report run(LocalCluster cluster, LoadRun.Source source, @Nullable Path history) throws IOException {
+  private Report run(LocalCluster cluster, LoadRun.Source source, @Nullable Path history)
+      throws IOException {
     Shape shape = cluster.shape();
     Set<Machine> late = Injector.latecomers(scenario);
-    try (Operations operations = cluster.operations(); Injector injector = new Injector(scenario, cluster, operations, seed, linkMbit)) {
-      System.err.printf("Starting %d nodes in %d racks and %d managers at %s%n", shape.nodes(), shape.racks(), shape.managers(), shape.address());
-      List<LocalProcess> started = cluster.start(cluster.processes().stream().filter(process -> !late.contains(process.place().machine())).toList());
-      System.err.println(Operations.summary(cluster.await(operations, started, Operations::isWhole, START_LIMIT)));
+    try (Operations operations = cluster.operations();
+        Injector injector = new Injector(scenario, cluster, operations, seed, linkMbit)) {
+      System.err.printf(
+          "Starting %d nodes in %d racks and %d managers at %s%n",
+          shape.nodes(), shape.racks(), shape.managers(), shape.address());
+      List<LocalProcess> started =
+          cluster.start(
+              cluster.processes().stream()
+                  .filter(process -> !late.contains(process.place().machine()))
+                  .toList());
+      System.err.println(
+          Operations.summary(cluster.await(operations, started, Operations::isWhole, START_LIMIT)));
       Cores.keepOffNodesOf(shape.address());
       try (ClusterWatch watch = new ClusterWatch(operations);
-          LoadRun load = new LoadRun(scenario, source, Part.WHOLE, seed, shape.managerAddresses(), cluster.security(Rights.CLIENT), Limits.needsFaultyClients(scenario) ? injector::addClient : null)) {
+          LoadRun load =
+              new LoadRun(
+                  scenario,
+                  source,
+                  Part.WHOLE,
+                  seed,
+                  shape.managerAddresses(),
+                  cluster.security(Rights.CLIENT),
+                  Limits.needsFaultyClients(scenario) ? injector::addClient : null)) {
         load.preload();
         long startNanos = System.nanoTime();
         injector.start(startNanos + scenario.workload().warmupNanos(), watch);
@@ -103,14 +125,37 @@ public final class Drill {
   private ClusterFile plan(Path root) throws IOException {
     Fleet fleet = scenario.fleet();
     int loops = options.loopsOr(fleet.loops());
-    int port = options.port != null ? options.port : FreePorts.firstOf(fleet.managers() + fleet.nodes() * loops);
-    Shape shape = new Shape(fleet.nodes(), Math.min(fleet.racks(), fleet.nodes()), fleet.managers(), fleet.partitions(), fleet.replicas(), loops, port, Objects.requireNonNullElse(options.httpPort, 0), Shape.LOOPBACK, 0, 0);
+    int port =
+        options.port != null
+            ? options.port
+            : FreePorts.firstOf(fleet.managers() + fleet.nodes() * loops);
+    Shape shape =
+        new Shape(
+            fleet.nodes(),
+            Math.min(fleet.racks(), fleet.nodes()),
+            fleet.managers(),
+            fleet.partitions(),
+            fleet.replicas(),
+            loops,
+            port,
+            Objects.requireNonNullElse(options.httpPort, 0),
+            Shape.LOOPBACK,
+            0,
+            0);
     Path file = Files.writeString(root.resolve("scenario.toml"), scenario.toToml());
-    StoreKind store = StoreKind.valueOf(scenario.settings().text("store", "disk").toUpperCase(Locale.ROOT));
+    StoreKind store =
+        StoreKind.valueOf(scenario.settings().text("store", "disk").toUpperCase(Locale.ROOT));
     boolean faulty = linkMbit > 0 || Limits.needsFaultyProcesses(scenario);
-    Launch launch = options.over(new Launch(store, 0, 0, false, faulty, List.of(), List.of(), List.of(), List.of()))
-        .withTuning(scenario.settings().values().isEmpty() ? List.of() : List.of("--config=" + file.toAbsolutePath()));
-    return ClusterFile.describing(shape, launch, fleet.nodes() - Injector.latecomers(scenario).size());
+    Launch launch =
+        options
+            .over(
+                new Launch(store, 0, 0, false, faulty, List.of(), List.of(), List.of(), List.of()))
+            .withTuning(
+                scenario.settings().values().isEmpty()
+                    ? List.of()
+                    : List.of("--config=" + file.toAbsolutePath()));
+    return ClusterFile.describing(
+        shape, launch, fleet.nodes() - Injector.latecomers(scenario).size());
   }
 
   /** Runs at the end, or when the drill is interrupted. */

@@ -11,9 +11,9 @@ import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Request;
 import dev.understudy.runtime.faults.FaultyEnvironment;
-import dev.understudy.state.machine.Machine;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
+import dev.understudy.workload.scenario.Machine;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Targets;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -37,7 +37,8 @@ import java.util.stream.Collectors;
 
 /**
  * Fires a scenario's faults and undoes them. One thread keeps the timetable, and each process has a
- * thread on which its faults happen in order, so a rack fails at once and a slow stop delays no other.
+ * thread on which its faults happen in order, so a rack fails at once and a slow stop delays no
+ * other.
  */
 final class Injector implements AutoCloseable {
   private final Scenario scenario;
@@ -47,7 +48,8 @@ final class Injector implements AutoCloseable {
   private final Map<Machine, Victim> victims = new TreeMap<>();
   private final Map<Machine, Sufferer> sufferers = new TreeMap<>();
   private final Map<Machine, ExecutorService> lanes = new TreeMap<>();
-  private final ScheduledExecutorService timetable = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("timetable", true));
+  private final ScheduledExecutorService timetable =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("timetable", true));
   private final List<String> failures = new CopyOnWriteArrayList<>();
   private final Object oneReplacementAtATime = new Object();
   private volatile boolean closed;
@@ -55,7 +57,8 @@ final class Injector implements AutoCloseable {
   /** A fault on one machine, and its undo. */
   private record Blow(Runnable strike, Runnable undo) {}
 
-  Injector(Scenario scenario, LocalCluster cluster, Operations operations, long seed, long linkMbit) {
+  Injector(
+      Scenario scenario, LocalCluster cluster, Operations operations, long seed, long linkMbit) {
     this.scenario = scenario;
     this.cluster = cluster;
     this.operations = operations;
@@ -89,21 +92,30 @@ final class Injector implements AutoCloseable {
   void start(long zeroNanos, ClusterWatch watch) {
     Targets targets = new Targets(scenario, watch, random);
     // The watch remembers these answers, for a fault that fires while no manager leads.
-    scenario.faults().forEach(fault -> new Targets(scenario, watch, new Random(0)).resolve(fault.target()));
+    scenario
+        .faults()
+        .forEach(fault -> new Targets(scenario, watch, new Random(0)).resolve(fault.target()));
     for (Fault fault : scenario.faults()) {
       if (fault.kind() == Kind.ROLLBACK) {
         at(zeroNanos + Math.min(fault.toNanos(), fault.atNanos()), () -> snapshot(fault, targets));
       }
-      at(zeroNanos + fault.atNanos(), () -> {
-        watch.onFault();
-        fire(fault, targets, zeroNanos);
-      });
+      at(
+          zeroNanos + fault.atNanos(),
+          () -> {
+            watch.onFault();
+            fire(fault, targets, zeroNanos);
+          });
     }
   }
 
-  /** Whom a role or a draw will name is known only when the fault fires, so then every disk is kept. */
+  /**
+   * Whom a role or a draw will name is known only when the fault fires, so then every disk is kept.
+   */
   private void snapshot(Fault fault, Targets targets) {
-    boolean fixed = fault.target().stream().allMatch(target -> target.toString().matches("(node|rack|manager):[0-9]+|nodes|managers"));
+    boolean fixed =
+        fault.target().stream()
+            .allMatch(
+                target -> target.toString().matches("(node|rack|manager):[0-9]+|nodes|managers"));
     for (Machine machine : fixed ? targets.resolve(fault.target()) : victims.keySet()) {
       on(machine, () -> victim(machine).snapshot(fault.toNanos()));
     }
@@ -113,19 +125,31 @@ final class Injector implements AutoCloseable {
     List<Machine> hit = targets.resolve(fault.target());
     Map<Machine, Blow> blows = new TreeMap<>();
     if (fault.kind() == Kind.CUT) {
-      List<Machine> others = targets.resolve(fault.from()).stream().filter(machine -> !hit.contains(machine)).toList();
-      hit.forEach(machine -> blows.put(machine, lasting(() -> sufferer(machine).cutFrom(listeners(others), true, !fault.oneWay()))));
-      others.forEach(machine -> blows.put(machine, lasting(() -> sufferer(machine).cutFrom(listeners(hit), !fault.oneWay(), true))));
+      List<Machine> others =
+          targets.resolve(fault.from()).stream().filter(machine -> !hit.contains(machine)).toList();
+      hit.forEach(
+          machine ->
+              blows.put(
+                  machine,
+                  lasting(
+                      () -> sufferer(machine).cutFrom(listeners(others), true, !fault.oneWay()))));
+      others.forEach(
+          machine ->
+              blows.put(
+                  machine,
+                  lasting(() -> sufferer(machine).cutFrom(listeners(hit), !fault.oneWay(), true))));
     } else {
       hit.forEach(machine -> blows.put(machine, blow(fault, machine)));
     }
     blows.forEach((machine, blow) -> on(machine, blow.strike()));
     tell(zeroNanos, fault.kind() + " " + hit);
     if (fault.forNanos() != Fault.NEVER || fault.kind() == Kind.RESTART) {
-      at(zeroNanos + fault.atNanos() + Math.max(0, fault.forNanos()), () -> {
-        blows.forEach((machine, blow) -> on(machine, blow.undo()));
-        tell(zeroNanos, "end of " + fault.kind() + " " + hit);
-      });
+      at(
+          zeroNanos + fault.atNanos() + Math.max(0, fault.forNanos()),
+          () -> {
+            blows.forEach((machine, blow) -> on(machine, blow.undo()));
+            tell(zeroNanos, "end of " + fault.kind() + " " + hit);
+          });
     }
   }
 
@@ -141,21 +165,29 @@ final class Injector implements AutoCloseable {
       case PAUSE -> new Blow(victim::pause, victim::resume);
       case POWER_LOSS -> new Blow(victim::losePower, victim::release);
       case WIPE -> new Blow(both(victim::losePower, victim::wipe), victim::release);
-      case ROLLBACK -> new Blow(both(victim::losePower, () -> victim.rollBack(fault.toNanos())), victim::release);
+      case ROLLBACK ->
+          new Blow(
+              both(victim::losePower, () -> victim.rollBack(fault.toNanos())), victim::release);
       case CORRUPT_DISK -> {
         Random bits = new Random(random.nextLong());
         yield new Blow(() -> victim.corrupt(bits), victim::revive);
       }
       case FULL_DISK -> {
         Blow full = lasting(() -> victim.sufferer.suffer(fault));
-        yield new Blow(both(victim::excuseHalting, full.strike()), both(full.undo(), victim::revive));
+        yield new Blow(
+            both(victim::excuseHalting, full.strike()), both(full.undo(), victim::revive));
       }
       case JOIN -> new Blow(isNode ? victim::release : () -> {}, () -> {});
-      case DRAIN -> isNode
-          ? new Blow(() -> order(new OperatorMessage.Drain(machine.index()), false), () -> order(new OperatorMessage.Undrain(machine.index()), false))
-          : new Blow(() -> {}, () -> {});
-      case REPLACE_MANAGER -> new Blow(isNode ? () -> {} : () -> replace(victim, machine.index()), () -> {});
-      case ISOLATE, CUT, BAD_NETWORK, SLOW_DISK, STALL_DISK, CLOCK_DRIFT, CLOCK_JUMP -> lasting(() -> victim.sufferer.suffer(fault));
+      case DRAIN ->
+          isNode
+              ? new Blow(
+                  () -> order(new OperatorMessage.Drain(machine.index()), false),
+                  () -> order(new OperatorMessage.Undrain(machine.index()), false))
+              : new Blow(() -> {}, () -> {});
+      case REPLACE_MANAGER ->
+          new Blow(isNode ? () -> {} : () -> replace(victim, machine.index()), () -> {});
+      case ISOLATE, CUT, BAD_NETWORK, SLOW_DISK, STALL_DISK, CLOCK_DRIFT, CLOCK_JUMP ->
+          lasting(() -> victim.sufferer.suffer(fault));
     };
   }
 
@@ -171,7 +203,9 @@ final class Injector implements AutoCloseable {
 
   /** Repeats a command until the managers have taken it, or until it is done. */
   private void order(Request command, boolean toTheEnd) {
-    while (!closed && !(operations.send(command, Duration.ofSeconds(1)).join() instanceof Progress progress && (progress.done() || !toTheEnd))) {
+    while (!closed
+        && !(operations.send(command, Duration.ofSeconds(1)).join() instanceof Progress progress
+            && (progress.done() || !toTheEnd))) {
       Waiting.millis(200);
     }
   }
@@ -190,7 +224,11 @@ final class Injector implements AutoCloseable {
   }
 
   private List<String> listeners(List<Machine> machines) {
-    return machines.stream().filter(victims::containsKey).flatMap(machine -> cluster.addressesOf(victim(machine).process).stream()).map(Address::toString).toList();
+    return machines.stream()
+        .filter(victims::containsKey)
+        .flatMap(machine -> cluster.addressesOf(victim(machine).process).stream())
+        .map(Address::toString)
+        .toList();
   }
 
   private Victim victim(Machine machine) {
@@ -202,11 +240,16 @@ final class Injector implements AutoCloseable {
   }
 
   private void at(long nanoTime, Runnable task) {
-    var unused = timetable.schedule(guarded(task), nanoTime - System.nanoTime(), TimeUnit.NANOSECONDS);
+    var unused =
+        timetable.schedule(guarded(task), nanoTime - System.nanoTime(), TimeUnit.NANOSECONDS);
   }
 
   private synchronized void on(Machine machine, Runnable task) {
-    lanes.computeIfAbsent(machine, absent -> Executors.newSingleThreadExecutor(new DefaultThreadFactory("faults", true))).execute(guarded(task));
+    lanes
+        .computeIfAbsent(
+            machine,
+            absent -> Executors.newSingleThreadExecutor(new DefaultThreadFactory("faults", true)))
+        .execute(guarded(task));
   }
 
   /** A fault that silently failed to happen would make a run look better than it was. */
@@ -223,7 +266,8 @@ final class Injector implements AutoCloseable {
   }
 
   private static void tell(long zeroNanos, String event) {
-    System.err.printf(Locale.ROOT, "%6.1f s  >>> %s%n", (System.nanoTime() - zeroNanos) / 1e9, event);
+    System.err.printf(
+        Locale.ROOT, "%6.1f s  >>> %s%n", (System.nanoTime() - zeroNanos) / 1e9, event);
   }
 
   /** What went wrong with the drill itself, and the processes that stopped unbidden. */

@@ -1,12 +1,10 @@
 package dev.understudy.cli.drill;
-import dev.understudy.cli.cluster.Linux;
 
-import com.sun.management.OperatingSystemMXBean;
+import dev.understudy.cli.cluster.Linux;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Target;
-import java.lang.management.ManagementFactory;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -16,23 +14,35 @@ final class Limits {
   private static final long BYTES_PER_PROCESS = 100L << 20;
 
   /** A drill's clients are threads of its own process, with no disks. */
-  private static final Set<Kind> POSSIBLE_ON_CLIENTS = EnumSet.of(Kind.ISOLATE, Kind.CUT, Kind.BAD_NETWORK, Kind.CLOCK_DRIFT, Kind.CLOCK_JUMP);
+  private static final Set<Kind> POSSIBLE_ON_CLIENTS =
+      EnumSet.of(Kind.ISOLATE, Kind.CUT, Kind.BAD_NETWORK, Kind.CLOCK_DRIFT, Kind.CLOCK_JUMP);
 
   private static final Set<Kind> DONE_FROM_OUTSIDE =
-      EnumSet.of(Kind.KILL, Kind.RESTART, Kind.PAUSE, Kind.CORRUPT_DISK, Kind.DRAIN, Kind.JOIN, Kind.REPLACE_MANAGER);
+      EnumSet.of(
+          Kind.KILL,
+          Kind.RESTART,
+          Kind.PAUSE,
+          Kind.CORRUPT_DISK,
+          Kind.DRAIN,
+          Kind.JOIN,
+          Kind.REPLACE_MANAGER);
 
   private Limits() {}
 
   static void requireDrillable(Scenario scenario) {
     for (Fault fault : scenario.faults()) {
       if (namesClients(fault.target()) && !POSSIBLE_ON_CLIENTS.contains(fault.kind())) {
-        throw new IllegalArgumentException("a drill cannot inject " + fault.kind() + " into clients, which run inside its own process; `sim` can");
+        throw new IllegalArgumentException(
+            "a drill cannot inject "
+                + fault.kind()
+                + " into clients, which run inside its own process; `sim` can");
       }
     }
     long memory = Linux.memoryBytes();
     if (scenario.fleet().nodes() * BYTES_PER_PROCESS > memory) {
       throw new IllegalArgumentException(
-          "%d nodes do not fit in this machine's %d GB; use `sim`, or `cluster up --hosts` on several machines".formatted(scenario.fleet().nodes(), memory >> 30));
+          "%d nodes do not fit in this machine's %d GB; use `sim`, or `cluster up --hosts` on several machines"
+              .formatted(scenario.fleet().nodes(), memory >> 30));
     }
   }
 
@@ -42,10 +52,13 @@ final class Limits {
   }
 
   static boolean needsFaultyClients(Scenario scenario) {
-    return scenario.faults().stream().anyMatch(fault -> namesClients(fault.target()) || namesClients(fault.from()));
+    return scenario.faults().stream()
+        .anyMatch(fault -> namesClients(fault.target()) || namesClients(fault.from()));
   }
 
   private static boolean namesClients(List<Target> targets) {
-    return targets.stream().anyMatch(target -> target.kind() == Target.Kind.CLIENT || target.kind() == Target.Kind.CLIENTS);
+    return targets.stream()
+        .anyMatch(
+            target -> target.kind() == Target.Kind.CLIENT || target.kind() == Target.Kind.CLIENTS);
   }
 }

@@ -32,15 +32,18 @@ final class Sufferer {
   Runnable cutFrom(List<String> listeners, boolean sending, boolean hearing) {
     List<String> unreached = sending ? listeners : List.of();
     List<String> unheard = hearing ? listeners : List.of();
-    change(() -> {
-      cannotSendTo.addAll(unreached);
-      cannotHear.addAll(unheard);
-    });
+    change(
+        () -> {
+          cannotSendTo.addAll(unreached);
+          cannotHear.addAll(unheard);
+        });
     // Another cut may name the same listener, so only one mention of each goes.
-    return () -> change(() -> {
-      unreached.forEach(cannotSendTo::remove);
-      unheard.forEach(cannotHear::remove);
-    });
+    return () ->
+        change(
+            () -> {
+              unreached.forEach(cannotSendTo::remove);
+              unheard.forEach(cannotHear::remove);
+            });
   }
 
   void publish() {
@@ -49,18 +52,21 @@ final class Sufferer {
 
   private synchronized void change(Runnable change) {
     change.run();
-    apply.accept(new Conditions(
-        all(Kind.ISOLATE).findAny().isPresent() ? 1 : all(Kind.BAD_NETWORK).mapToDouble(Fault::loss).max().orElse(0),
-        all(Kind.BAD_NETWORK).mapToLong(Fault::delayNanos).max().orElse(0),
-        linkMbit,
-        List.copyOf(cannotSendTo),
-        List.copyOf(cannotHear),
-        all(Kind.SLOW_DISK).mapToLong(Fault::syncNanos).max().orElse(0),
-        all(Kind.STALL_DISK).findAny().isPresent(),
-        all(Kind.FULL_DISK).findAny().isPresent(),
-        all(Kind.CLOCK_DRIFT).mapToLong(Fault::ppm).reduce(0, (earlier, latest) -> latest),
-        TimeUnit.NANOSECONDS.toMillis(all(Kind.CLOCK_JUMP).mapToLong(Fault::byNanos).sum()),
-        all(Kind.POWER_LOSS).findAny().isPresent()));
+    apply.accept(
+        new Conditions(
+            all(Kind.ISOLATE).findAny().isPresent()
+                ? 1
+                : all(Kind.BAD_NETWORK).mapToDouble(Fault::loss).max().orElse(0),
+            all(Kind.BAD_NETWORK).mapToLong(Fault::delayNanos).max().orElse(0),
+            linkMbit,
+            List.copyOf(cannotSendTo),
+            List.copyOf(cannotHear),
+            all(Kind.SLOW_DISK).mapToLong(Fault::syncNanos).max().orElse(0),
+            all(Kind.STALL_DISK).findAny().isPresent(),
+            all(Kind.FULL_DISK).findAny().isPresent(),
+            all(Kind.CLOCK_DRIFT).mapToLong(Fault::ppm).reduce(0, (earlier, latest) -> latest),
+            TimeUnit.NANOSECONDS.toMillis(all(Kind.CLOCK_JUMP).mapToLong(Fault::byNanos).sum()),
+            all(Kind.POWER_LOSS).findAny().isPresent()));
   }
 
   private Stream<Fault> all(Kind kind) {

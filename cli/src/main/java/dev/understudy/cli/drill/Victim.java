@@ -9,7 +9,6 @@ import dev.understudy.cli.support.Waiting;
 import dev.understudy.runtime.faults.Conditions;
 import dev.understudy.workload.scenario.Fault;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,8 +16,8 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * One process of a drill. Faults may overlap, so it comes back only when the last that holds it down
- * is undone.
+ * One process of a drill. Faults may overlap, so it comes back only when the last that holds it
+ * down is undone.
  */
 final class Victim {
   private static final Fault POWER_OFF = Fault.of(0, Fault.Kind.POWER_LOSS, List.of(), Fault.NEVER);
@@ -119,7 +118,12 @@ final class Victim {
   synchronized void snapshot(long scenarioNanos) {
     if (Files.exists(process.directory()) && !Files.exists(snapshotAt(scenarioNanos))) {
       pause();
-      Linux.run("cp", "-a", "--reflink=auto", process.directory().toString(), snapshotAt(scenarioNanos).toString());
+      Linux.run(
+          "cp",
+          "-a",
+          "--reflink=auto",
+          process.directory().toString(),
+          snapshotAt(scenarioNanos).toString());
       resume();
     }
   }
@@ -132,7 +136,12 @@ final class Victim {
   synchronized void rollBack(long scenarioNanos) {
     wipe();
     if (Files.exists(snapshotAt(scenarioNanos))) {
-      Linux.run("cp", "-a", "--reflink=auto", snapshotAt(scenarioNanos).toString(), process.directory().toString());
+      Linux.run(
+          "cp",
+          "-a",
+          "--reflink=auto",
+          snapshotAt(scenarioNanos).toString(),
+          process.directory().toString());
     }
   }
 
@@ -148,7 +157,9 @@ final class Victim {
   synchronized void corrupt(RandomGenerator random) {
     mayHalt = true;
     List<Path> files = DataFiles.under(process.directory());
-    for (int flipped = 0, tried = 0; flipped < FLIPPED_BITS && tried < FLIP_ATTEMPTS && !files.isEmpty(); tried++) {
+    for (int flipped = 0, tried = 0;
+        flipped < FLIPPED_BITS && tried < FLIP_ATTEMPTS && !files.isEmpty();
+        tried++) {
       flipped += DataFiles.flipUsedBit(files.get(random.nextInt(files.size())), random) ? 1 : 0;
     }
   }

@@ -17,17 +17,18 @@ import org.jspecify.annotations.Nullable;
 /** Follows a cluster's status through a run, for the report and for the targets of faults. */
 public final class ClusterWatch implements Targets.View, AutoCloseable {
   /** The view before any cluster runs. */
-  public static final Targets.View NO_ROLES = new Targets.View() {
-    @Override
-    public int managerLeader() {
-      return -1;
-    }
+  public static final Targets.View NO_ROLES =
+      new Targets.View() {
+        @Override
+        public int managerLeader() {
+          return -1;
+        }
 
-    @Override
-    public @Nullable Route route(int partition) {
-      return null;
-    }
-  };
+        @Override
+        public @Nullable Route route(int partition) {
+          return null;
+        }
+      };
 
   private static final long LOOK_MILLIS = 200;
   private static final Duration PATIENCE = Duration.ofMillis(300);
@@ -48,13 +49,16 @@ public final class ClusterWatch implements Targets.View, AutoCloseable {
     this.operations = operations;
     latest = operations.status();
     startCounting();
-    var unused = Waiting.inBackground("watch", () -> {
-      while (!closed) {
-        look();
-        Waiting.millis(latest.nodes() > 100 ? 5 * LOOK_MILLIS : LOOK_MILLIS);
-      }
-      return latest;
-    });
+    var unused =
+        Waiting.inBackground(
+            "watch",
+            () -> {
+              while (!closed) {
+                look();
+                Waiting.millis(latest.nodes() > 100 ? 5 * LOOK_MILLIS : LOOK_MILLIS);
+              }
+              return latest;
+            });
   }
 
   /** Leaves out everything so far. */
@@ -113,7 +117,8 @@ public final class ClusterWatch implements Targets.View, AutoCloseable {
 
   @Override
   public @Nullable Route route(int partition) {
-    if (operations.send(new AskPartition(partition), PATIENCE).join() instanceof PartitionStatus found) {
+    if (operations.send(new AskPartition(partition), PATIENCE).join()
+        instanceof PartitionStatus found) {
       routes.put(partition, new Route(found.version(), found.primary(), found.backups()));
     }
     return routes.get(partition);

@@ -1,5 +1,4 @@
 package dev.understudy.cli.load;
-import dev.understudy.service.Services;
 
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
@@ -15,8 +14,8 @@ import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.faults.Conditions;
 import dev.understudy.runtime.faults.FaultyEnvironment;
-import dev.understudy.service.BoundService;
 import dev.understudy.service.Schema;
+import dev.understudy.service.Services;
 import dev.understudy.workload.load.Load;
 import dev.understudy.workload.load.LoadDriver;
 import dev.understudy.workload.load.Part;
@@ -33,14 +32,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a scenario's clients through the phases of a load, on real loops. */
 public final class LoadRun implements AutoCloseable {
   private static final long SECOND = 1_000_000_000;
   private static final long CONNECT_SECONDS = 30;
-  private static final ClientSettings UNTIL_ANSWERED = ClientSettings.DEFAULTS.withTimeoutNanos(Long.MAX_VALUE);
+  private static final ClientSettings UNTIL_ANSWERED =
+      ClientSettings.DEFAULTS.withTimeoutNanos(Long.MAX_VALUE);
 
   private final Scenario scenario;
   private final List<RealEnvironment> loops = new ArrayList<>();
@@ -52,33 +51,60 @@ public final class LoadRun implements AutoCloseable {
 
   private record Lane(RealEnvironment loop, LoadDriver driver) {}
 
-  private record Seat(RealEnvironment loop, Environment env, Client client, CompletableFuture<Void> ready) {}
+  private record Seat(
+      RealEnvironment loop, Environment env, Client client, CompletableFuture<Void> ready) {}
 
   /**
    * Connects the clients.
    *
    * @param faulty if given, each client gets a machine of its own that can suffer faults
    */
-  public LoadRun(Scenario scenario, Source source, Part part, long seed, List<Address> managers, Security security, @Nullable BiConsumer<Integer, FaultyEnvironment> faulty) {
+  public LoadRun(
+      Scenario scenario,
+      Source source,
+      Part part,
+      long seed,
+      List<Address> managers,
+      Security security,
+      @Nullable BiConsumer<Integer, FaultyEnvironment> faulty) {
     this.scenario = scenario;
     List<Seat> seats = new ArrayList<>(List.of(seat(0, managers, security, faulty)));
     awaitReady(seats.get(0));
     Schema hosted = Schema.decode(seats.get(0).loop().call(seats.get(0).client()::schema).join());
-    if (!Services.bind(source.implementation(), source.settings()).description().name().equals(hosted.name())) {
-      throw new IllegalArgumentException("the cluster hosts " + hosted.name() + ": name its class with --service and --classpath");
+    if (!Services.bind(source.implementation(), source.settings())
+        .description()
+        .name()
+        .equals(hosted.name())) {
+      throw new IllegalArgumentException(
+          "the cluster hosts " + hosted.name() + ": name its class with --service and --classpath");
     }
-    load = new Load(scenario, Services.bind(source.implementation(), hosted.settingValues()), source.workload(), part, seed);
+    load =
+        new Load(
+            scenario,
+            Services.bind(source.implementation(), hosted.settingValues()),
+            source.workload(),
+            part,
+            seed);
     for (int index = 1; index < load.clients(); index++) {
       seats.add(seat(index, managers, security, faulty));
     }
     for (Seat seat : seats) {
       awaitReady(seat);
       int index = lanes.size();
-      lanes.add(new Lane(seat.loop(), seat.loop().call(() -> load.driver(index, seat.env(), seat.client(), System::nanoTime)).join()));
+      lanes.add(
+          new Lane(
+              seat.loop(),
+              seat.loop()
+                  .call(() -> load.driver(index, seat.env(), seat.client(), System::nanoTime))
+                  .join()));
     }
   }
 
-  private Seat seat(int index, List<Address> managers, Security security, @Nullable BiConsumer<Integer, FaultyEnvironment> faulty) {
+  private Seat seat(
+      int index,
+      List<Address> managers,
+      Security security,
+      @Nullable BiConsumer<Integer, FaultyEnvironment> faulty) {
     RuntimeOptions options = RuntimeOptions.client("client:" + index, security, Halt::process);
     Environment env;
     if (faulty != null) {
@@ -94,12 +120,21 @@ public final class LoadRun implements AutoCloseable {
     }
     RealEnvironment loop = loops.get(index % loops.size());
     CompletableFuture<Void> ready = new CompletableFuture<>();
-    return new Seat(loop, env, loop.call(() -> Client.start(env, managers, UNTIL_ANSWERED, () -> ready.complete(null))).join(), ready);
+    return new Seat(
+        loop,
+        env,
+        loop.call(() -> Client.start(env, managers, UNTIL_ANSWERED, () -> ready.complete(null)))
+            .join(),
+        ready);
   }
 
   private static void awaitReady(Seat seat) {
-    if (!seat.ready().thenApply(ready -> true).completeOnTimeout(false, CONNECT_SECONDS, TimeUnit.SECONDS).join()) {
-      throw new Failure("cannot reach the cluster: " + seat.loop().call(seat.client()::whyNotReady).join());
+    if (!seat.ready()
+        .thenApply(ready -> true)
+        .completeOnTimeout(false, CONNECT_SECONDS, TimeUnit.SECONDS)
+        .join()) {
+      throw new Failure(
+          "cannot reach the cluster: " + seat.loop().call(seat.client()::whyNotReady).join());
     }
   }
 
@@ -117,13 +152,16 @@ public final class LoadRun implements AutoCloseable {
   }
 
   /** Runs the warm-up from the given moment, then everything else, and checks every answer. */
-  public Report run(long startNanos, ClusterWatch watch, @Nullable Path history) throws IOException {
+  public Report run(long startNanos, ClusterWatch watch, @Nullable Path history)
+      throws IOException {
     CompletableFuture<Void> done = phase(lanes, (driver, then) -> driver.run(startNanos, then));
     Waiting.until(startNanos);
     watch.startCounting();
     long zeroNanos = startNanos + scenario.workload().warmupNanos();
     long acked = ackedWrites();
-    for (long tick = startNanos + SECOND; !finishes(done, tick - System.nanoTime()); tick += SECOND) {
+    for (long tick = startNanos + SECOND;
+        !finishes(done, tick - System.nanoTime());
+        tick += SECOND) {
       long now = ackedWrites();
       showProgress(tick - zeroNanos, now - acked, watch);
       acked = now;
@@ -140,13 +178,16 @@ public final class LoadRun implements AutoCloseable {
   }
 
   private void showProgress(long nanos, long writes, ClusterWatch watch) {
-    long longestNanos = lanes.stream().mapToLong(lane -> lane.driver().longestWriteNanos()).max().orElse(0);
+    long longestNanos =
+        lanes.stream().mapToLong(lane -> lane.driver().longestWriteNanos()).max().orElse(0);
     System.err.printf(
         Locale.ROOT,
         "%6.1f s  %,9d writes/s  %s  %s%n",
         nanos / 1e9,
         writes,
-        nanos <= 0 ? "(warming up)         " : "longest wait %5d ms".formatted(longestNanos / 1_000_000),
+        nanos <= 0
+            ? "(warming up)         "
+            : "longest wait %5d ms".formatted(longestNanos / 1_000_000),
         Operations.summary(watch.latest()));
   }
 
@@ -154,16 +195,24 @@ public final class LoadRun implements AutoCloseable {
     return lanes.stream().mapToLong(lane -> lane.driver().ackedWrites()).sum();
   }
 
-  private static CompletableFuture<Void> phase(List<Lane> lanes, BiConsumer<LoadDriver, Runnable> start) {
-    return CompletableFuture.allOf(lanes.stream().map(lane -> {
-      CompletableFuture<Void> done = new CompletableFuture<>();
-      lane.loop().execute(() -> start.accept(lane.driver(), () -> done.complete(null)));
-      return done;
-    }).toArray(CompletableFuture<?>[]::new));
+  private static CompletableFuture<Void> phase(
+      List<Lane> lanes, BiConsumer<LoadDriver, Runnable> start) {
+    return CompletableFuture.allOf(
+        lanes.stream()
+            .map(
+                lane -> {
+                  CompletableFuture<Void> done = new CompletableFuture<>();
+                  lane.loop().execute(() -> start.accept(lane.driver(), () -> done.complete(null)));
+                  return done;
+                })
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private static boolean finishes(CompletableFuture<Void> phase, long withinNanos) {
-    return phase.thenApply(done -> true).completeOnTimeout(false, withinNanos, TimeUnit.NANOSECONDS).join();
+    return phase
+        .thenApply(done -> true)
+        .completeOnTimeout(false, withinNanos, TimeUnit.NANOSECONDS)
+        .join();
   }
 
   @Override

@@ -25,10 +25,15 @@ public final class LaunchOptions {
           "Pin each node to cores of its own, and keep the managers and the load off them.")
   public @Nullable Integer coresPerNode;
 
-  @Option(names = "--heap-mb", paramLabel = "N", description = "Give each node a fixed heap, touched at the start. Default: one that grows, or for pinned nodes 1536 a core (512 with --store disk).")
+  @Option(
+      names = "--heap-mb",
+      paramLabel = "N",
+      description =
+          "Give each node a fixed heap, touched at the start. Default: one that grows, or for pinned nodes 1536 a core (512 with --store disk).")
   public @Nullable Integer heapMb;
 
-  @Option(names = "--loops",
+  @Option(
+      names = "--loops",
       paramLabel = "N",
       description = "Loops in each node. Default: one for each pinned core, or 1.")
   public @Nullable Integer loops;
@@ -78,7 +83,9 @@ public final class LaunchOptions {
             Objects.requireNonNullElse(coresPerNode, earlier.coresPerNode()),
             0,
             1024),
-        Ranges.require("--heap-mb", Objects.requireNonNullElse(heapMb, earlier.heapMb()), 0, 1 << 24), Objects.requireNonNullElse(small, earlier.small()),
+        Ranges.require(
+            "--heap-mb", Objects.requireNonNullElse(heapMb, earlier.heapMb()), 0, 1 << 24),
+        Objects.requireNonNullElse(small, earlier.small()),
         earlier.faults(),
         orElse(jvm, earlier.jvm()),
         orElse(service.arguments(), earlier.service()),

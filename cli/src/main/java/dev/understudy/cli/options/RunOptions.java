@@ -14,10 +14,16 @@ public final class RunOptions {
   @Parameters(paramLabel = "SCENARIO", description = "A scenario file.")
   private Path file = Path.of("");
 
-  @Option(names = "--seed", paramLabel = "S", description = "Decides the requests, and which nodes `any` draws. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--seed",
+      paramLabel = "S",
+      description = "Decides the requests, and which nodes `any` draws. Default: ${DEFAULT-VALUE}.")
   private long seed = 1;
 
-  @Option(names = "--history", paramLabel = "F", description = "Record every request there, for `check`.")
+  @Option(
+      names = "--history",
+      paramLabel = "F",
+      description = "Record every request there, for `check`.")
   private @Nullable Path history;
 
   public Scenario scenario() {

@@ -27,10 +27,11 @@ public final class Dashboard implements WebServer.Site {
   private static final int EVENTS = 100;
 
   private final Function<Request, CompletableFuture<Reply>> managers;
-  private final Map<String, Response> files = Map.of(
-      "/", file("index.html", "text/html"),
-      "/page.js", file("page.js", "text/javascript"),
-      "/page.css", file("page.css", "text/css"));
+  private final Map<String, Response> files =
+      Map.of(
+          "/", file("index.html", "text/html"),
+          "/page.js", file("page.js", "text/javascript"),
+          "/page.css", file("page.css", "text/css"));
 
   public Dashboard(Function<Request, CompletableFuture<Reply>> managers) {
     this.managers = managers;
@@ -41,14 +42,24 @@ public final class Dashboard implements WebServer.Site {
     return switch (path) {
       case "/api/status" -> ask(new AskStatus());
       case "/api/history" -> ask(new AskHistory(Long.MAX_VALUE, EVENTS));
-      case "/api/nodes" -> ask(new AskNodes(0, Integer.parseInt(parameter(query, "rack")), OperatorMessage.MAX_PAGE));
+      case "/api/nodes" ->
+          ask(
+              new AskNodes(
+                  0, Integer.parseInt(parameter(query, "rack")), OperatorMessage.MAX_PAGE));
       case "/api/key" -> ask(new AskKey(parameter(query, "key")));
-      default -> CompletableFuture.completedFuture(files.getOrDefault(path, Response.text(404, "no such page")));
+      default ->
+          CompletableFuture.completedFuture(
+              files.getOrDefault(path, Response.text(404, "no such page")));
     };
   }
 
   private CompletableFuture<Response> ask(Request request) {
-    return managers.apply(request).thenApply(reply -> new Response(reply instanceof Refused ? 503 : 200, "application/json", Json.line(reply)));
+    return managers
+        .apply(request)
+        .thenApply(
+            reply ->
+                new Response(
+                    reply instanceof Refused ? 503 : 200, "application/json", Json.line(reply)));
   }
 
   private static String parameter(Map<String, List<String>> query, String name) {
@@ -61,7 +72,8 @@ public final class Dashboard implements WebServer.Site {
 
   private static Response file(String name, String type) {
     try (InputStream in = Objects.requireNonNull(Dashboard.class.getResourceAsStream(name))) {
-      return new Response(200, type + "; charset=utf-8", new String(in.readAllBytes(), StandardCharsets.UTF_8));
+      return new Response(
+          200, type + "; charset=utf-8", new String(in.readAllBytes(), StandardCharsets.UTF_8));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

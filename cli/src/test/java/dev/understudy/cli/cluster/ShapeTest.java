@@ -13,7 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShapeTest {
-  private static Shape fleet(int nodes, int racks, List<String> hosts, int managerHosts, int index) {
+  private static Shape fleet(
+      int nodes, int racks, List<String> hosts, int managerHosts, int index) {
     return new Shape(nodes, racks, 5, 1000, 3, 2, 7000, 0, hosts, managerHosts, index);
   }
 
@@ -42,6 +43,8 @@ class ShapeTest {
   @Test
   void aRackWithNoMachineIsRefused() {
     Shape shape = fleet(12, 3, List.of("a/0", "b/2"), 0, 0);
-    assertEquals("no host is in rack 1", assertThrows(IllegalArgumentException.class, shape::places).getMessage());
+    assertEquals(
+        "no host is in rack 1",
+        assertThrows(IllegalArgumentException.class, shape::places).getMessage());
   }
 }

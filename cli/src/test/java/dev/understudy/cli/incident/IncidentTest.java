@@ -16,22 +16,35 @@ class IncidentTest {
 
   @Test
   void symptomsBecomeFaultsAndLullsShrink() {
-    List<Event> events = List.of(
-        at(0, Kind.MANAGER_ELECTED, 0),
-        at(1, Kind.LAID_OUT, -1),
-        at(100, Kind.NODE_DEAD, 1),
-        at(100, Kind.NODE_DEAD, 4),
-        at(108, Kind.NODE_RESTARTED, 1),
-        at(108, Kind.NODE_RESTARTED, 4),
-        at(5000, Kind.NODE_SILENT, 2),
-        at(5010, Kind.DISK_REPLACED, 2),
-        at(5020, Kind.DISK_STOPPED, 0));
-    Scenario scenario = Scenario.parse(Incident.toScenario(Fleets.status(6, 3, -1), Fleets.nodes(6, 3), events).toToml());
+    List<Event> events =
+        List.of(
+            at(0, Kind.MANAGER_ELECTED, 0),
+            at(1, Kind.LAID_OUT, -1),
+            at(100, Kind.NODE_DEAD, 1),
+            at(100, Kind.NODE_DEAD, 4),
+            at(108, Kind.NODE_RESTARTED, 1),
+            at(108, Kind.NODE_RESTARTED, 4),
+            at(5000, Kind.NODE_SILENT, 2),
+            at(5010, Kind.DISK_REPLACED, 2),
+            at(5020, Kind.DISK_STOPPED, 0));
+    Scenario scenario =
+        Scenario.parse(
+            Incident.toScenario(Fleets.status(6, 3, -1), Fleets.nodes(6, 3), events).toToml());
     assertEquals(6, scenario.fleet().nodes());
     assertEquals(
-        List.of("kill [rack:1] at 2 for 8", "wipe [node:2] at 100 for 10", "stall_disk [node:0] at 119 for -1"),
+        List.of(
+            "kill [rack:1] at 2 for 8",
+            "wipe [node:2] at 100 for 10",
+            "stall_disk [node:0] at 119 for -1"),
         scenario.faults().stream()
-            .map(fault -> "%s %s at %d for %d".formatted(fault.kind(), fault.target(), fault.atNanos() / 1_000_000_000, Math.floorDiv(fault.forNanos(), 1_000_000_000)))
+            .map(
+                fault ->
+                    "%s %s at %d for %d"
+                        .formatted(
+                            fault.kind(),
+                            fault.target(),
+                            fault.atNanos() / 1_000_000_000,
+                            Math.floorDiv(fault.forNanos(), 1_000_000_000)))
             .toList());
   }
 }

@@ -44,25 +44,41 @@ class DashboardTest {
 
   private static Reply fleetWithoutARack(Request request) {
     if (request instanceof OperatorMessage.AskNodes ask) {
-      return new OperatorMessage.Nodes(Fleets.nodes(4000, 80).stream().filter(node -> node.rack() == ask.rack()).toList(), -1);
+      return new OperatorMessage.Nodes(
+          Fleets.nodes(4000, 80).stream().filter(node -> node.rack() == ask.rack()).toList(), -1);
     }
     if (request instanceof OperatorMessage.AskHistory) {
-      return new OperatorMessage.History(List.of(new Event(1, 0, Event.Kind.NODE_SILENT, 17, -1, "16 peers hear nothing " + MARKUP)));
+      return new OperatorMessage.History(
+          List.of(
+              new Event(1, 0, Event.Kind.NODE_SILENT, 17, -1, "16 peers hear nothing " + MARKUP)));
     }
-    return request instanceof OperatorMessage.AskKey ? Fleets.partition(4711) : Fleets.status(4000, 80, 17);
+    return request instanceof OperatorMessage.AskKey
+        ? Fleets.partition(4711)
+        : Fleets.status(4000, 80, 17);
   }
 
   private void serve(Security security, Function<Request, Reply> managers) {
-    server = WebServer.start(address, security, new Dashboard(managers.andThen(CompletableFuture::completedFuture)));
+    server =
+        WebServer.start(
+            address, security, new Dashboard(managers.andThen(CompletableFuture::completedFuture)));
   }
 
   private String render(String fragment) throws IOException, InterruptedException {
     assumeTrue(Files.isExecutable(CHROMIUM), "Chromium is not installed");
-    Process browser = new ProcessBuilder(
-            CHROMIUM.toString(), "--headless", "--no-sandbox", "--disable-background-networking", "--user-data-dir=" + scratch,
-            "--virtual-time-budget=3000", "--window-size=1400,1700", "--screenshot=target/dashboard.png", "--dump-dom", "http://" + address + "/" + fragment)
-        .redirectError(ProcessBuilder.Redirect.DISCARD)
-        .start();
+    Process browser =
+        new ProcessBuilder(
+                CHROMIUM.toString(),
+                "--headless",
+                "--no-sandbox",
+                "--disable-background-networking",
+                "--user-data-dir=" + scratch,
+                "--virtual-time-budget=3000",
+                "--window-size=1400,1700",
+                "--screenshot=target/dashboard.png",
+                "--dump-dom",
+                "http://" + address + "/" + fragment)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
     String page = new String(browser.getInputStream().readAllBytes(), UTF_8);
     assertEquals(0, browser.waitFor());
     return page;
@@ -72,11 +88,23 @@ class DashboardTest {
   void theFullFleetIsShownInASmallPage() throws Exception {
     serve(Security.LOOPBACK, DashboardTest::fleetWithoutARack);
     String page = render("#rack=3&key=%3Cimg%20src%3Dx%3E");
-    for (String expected : List.of("3,950 / 4,000", "rack 79", "0/50", "node:3923", "50 of 11,250", "<progress", "4711", "12,345", "16 peers hear nothing &lt;img")) {
+    for (String expected :
+        List.of(
+            "3,950 / 4,000",
+            "rack 79",
+            "0/50",
+            "node:3923",
+            "50 of 11,250",
+            "<progress",
+            "4711",
+            "12,345",
+            "16 peers hear nothing &lt;img")) {
       assertTrue(page.contains(expected), expected);
     }
     assertFalse(page.contains(MARKUP));
-    assertTrue(page.split("<[a-z]", -1).length < 3000, "the page has fewer elements than the fleet has nodes");
+    assertTrue(
+        page.split("<[a-z]", -1).length < 3000,
+        "the page has fewer elements than the fleet has nodes");
   }
 
   @Test
@@ -97,8 +125,14 @@ class DashboardTest {
   }
 
   private int statusOf(Rights role, String method, String path) throws Exception {
-    HttpClient client = HttpClient.newBuilder().sslContext(((JdkSslContext) Tls.load(scratch, role).dialing()).context()).build();
-    HttpRequest request = HttpRequest.newBuilder(URI.create("https://" + address + path)).method(method, HttpRequest.BodyPublishers.noBody()).build();
+    HttpClient client =
+        HttpClient.newBuilder()
+            .sslContext(((JdkSslContext) Tls.load(scratch, role).dialing()).context())
+            .build();
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("https://" + address + path))
+            .method(method, HttpRequest.BodyPublishers.noBody())
+            .build();
     return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
   }
 }

@@ -1,0 +1,69 @@
+package dev.understudy.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.understudy.cli.support.Waiting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** One command, run in a process of its own as a user would run it. */
+record Run(Process process, Path out, Path err) implements AutoCloseable {
+  private static final long LIMIT_SECONDS = 180;
+
+  static Run start(Path scratch, Object... arguments) throws IOException {
+    List<String> command = new ArrayList<>(List.of(
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "@../bin/common.options", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Djava.io.tmpdir=" + scratch,
+        "-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    Arrays.stream(arguments).map(String::valueOf).forEach(command::add);
+    Path out = Files.createTempFile(scratch, "out", "");
+    Path err = Files.createTempFile(scratch, "err", "");
+    return new Run(new ProcessBuilder(command).redirectOutput(out.toFile()).redirectError(err.toFile()).start(), out, err);
+  }
+
+  /** Waits for the end, and returns standard output. */
+  String exits(int code) throws IOException, InterruptedException {
+    if (!process.waitFor(LIMIT_SECONDS, TimeUnit.SECONDS)) {
+      close();
+      fail("the command did not end:\n" + output());
+    }
+    assertEquals(code, process.exitValue(), output());
+    return Files.readString(out).strip();
+  }
+
+  JsonNode json() throws IOException, InterruptedException {
+    return new ObjectMapper().readTree(exits(0).lines().reduce("", (earlier, last) -> last));
+  }
+
+  void refuses(int code, String advice) throws IOException, InterruptedException {
+    exits(code);
+    assertTrue(output().contains(advice) && !output().contains("\tat "), output());
+  }
+
+  Run awaitOutput(String text) throws IOException {
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(LIMIT_SECONDS);
+    while (!output().contains(text)) {
+      assertTrue(process.isAlive() && System.nanoTime() < deadline, output());
+      Waiting.millis(20);
+    }
+    return this;
+  }
+
+  private String output() throws IOException {
+    return Files.readString(err) + Files.readString(out);
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+  }
+}
