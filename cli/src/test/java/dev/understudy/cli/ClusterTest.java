@@ -4,21 +4,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.understudy.cli.cluster.ClusterFile;
 import dev.understudy.cli.cluster.FreePorts;
 import dev.understudy.cli.cluster.Linux;
-import dev.understudy.cli.support.Waiting;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,12 +39,28 @@ class ClusterTest {
 
   @Test
   void acknowledgedWritesSurviveKillingEverythingAndLosingTwoDisks() throws Exception {
-    String address = run("cluster", "up", "--dir", directory(), "--nodes=4", "--racks=4", "--partitions=12", "--small").exits(0);
+    String address =
+        run(
+                "cluster",
+                "up",
+                "--dir",
+                directory(),
+                "--nodes=4",
+                "--racks=4",
+                "--partitions=12",
+                "--small")
+            .exits(0);
     String id = run("call", "--cluster", address, "--new-id").json().asText();
-    assertEquals("1", run("call", "--cluster", address, "--id", id, "append", "alice", "hi").exits(0));
-    Path scenario = Files.writeString(scratch.resolve("load.toml"), "[workload]\nusers = 200\nclients = 2\nrate = 300\nduration = \"5s\"\n[expect]\nunanswered = 0\n");
+    assertEquals(
+        "1", run("call", "--cluster", address, "--id", id, "append", "alice", "hi").exits(0));
+    Path scenario =
+        Files.writeString(
+            scratch.resolve("load.toml"),
+            "[workload]\nusers = 200\nclients = 2\nrate = 300\nduration = \"5s\"\n[expect]\nunanswered = 0\n");
     Path history = scratch.resolve("history.jsonl");
-    try (Run load = run("load", scenario, "--cluster", address, "--history", history, "--json").awaitOutput("longest wait")) {
+    try (Run load =
+        run("load", scenario, "--cluster", address, "--history", history, "--json")
+            .awaitOutput("longest wait")) {
       stop();
       Linux.deleteTree(directory().resolve("node-0"));
       Linux.deleteTree(directory().resolve("node-1"));
@@ -55,14 +68,29 @@ class ClusterTest {
       assertTrue(load.json().get("acked_writes").asLong() > 100);
     }
     assertTrue(run("check", history, "--json").json().get("ok").asBoolean());
-    assertEquals("1", run("call", "--cluster", address, "--id", id, "append", "alice", "hi").exits(0));
+    assertEquals(
+        "1", run("call", "--cluster", address, "--id", id, "append", "alice", "hi").exits(0));
     assertEquals("1", run("call", "--cluster", address, "unread", "alice").exits(0));
   }
 
   @Test
   void aClusterIsWatchedRestartedAndGrown() throws Exception {
     int port = FreePorts.firstOf(20);
-    String address = run("cluster", "up", "--dir", directory(), "--managers=1", "--partitions=6", "--small", "--store=memory", "--port", port, "--http-port", port + 10).exits(0);
+    String address =
+        run(
+                "cluster",
+                "up",
+                "--dir",
+                directory(),
+                "--managers=1",
+                "--partitions=6",
+                "--small",
+                "--store=memory",
+                "--port",
+                port,
+                "--http-port",
+                port + 10)
+            .exits(0);
     JsonNode status = run("status", "--cluster", address, "--key", "alice", "--json").json();
     assertEquals(6, status.get("serving").asInt());
     assertEquals("manager:0", status.get("manager_leader").asText());
@@ -85,7 +113,8 @@ class ClusterTest {
   }
 
   private static String get(int port, String path) throws Exception {
-    HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).build();
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).build();
     return HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString()).body();
   }
 }

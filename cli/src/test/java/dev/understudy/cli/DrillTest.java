@@ -1,25 +1,13 @@
 package dev.understudy.cli;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.understudy.cli.cluster.ClusterFile;
-import dev.understudy.cli.cluster.FreePorts;
-import dev.understudy.cli.cluster.Linux;
-import dev.understudy.cli.support.Waiting;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,8 +38,9 @@ class DrillTest {
   void everyAnswerIsRightUnderTlsThroughAPowerLossAndACut() throws Exception {
     Path keys = scratch.resolve("keys");
     Run.start(scratch, "keys", keys).exits(0);
-    Path scenario = scenario(
-        """
+    Path scenario =
+        scenario(
+            """
         [[fault]]
         at = "500ms"
         do = "power_loss"
@@ -64,7 +53,8 @@ class DrillTest {
         from = "clients"
         for = "1s"
         """);
-    JsonNode report = Run.start(scratch, "drill", scenario, "--tls", keys, "--small", "--json").json();
+    JsonNode report =
+        Run.start(scratch, "drill", scenario, "--tls", keys, "--small", "--json").json();
     assertTrue(report.get("acked_writes").asLong() > 500, report.toString());
     assertTrue(report.get("reconfigurations").asLong() > 0, report.toString());
   }
@@ -72,7 +62,9 @@ class DrillTest {
   @Test
   void anInterruptedDrillLeavesNoProcessNotEvenAPausedOne() throws Exception {
     Path scenario = scenario("[[fault]]\ndo = \"pause\"\ntarget = \"node:0\"\n");
-    try (Run drill = Run.start(scratch, "drill", scenario, "--small", "--store=memory").awaitOutput(">>> pause")) {
+    try (Run drill =
+        Run.start(scratch, "drill", scenario, "--small", "--store=memory")
+            .awaitOutput(">>> pause")) {
       List<ProcessHandle> children = drill.process().children().toList();
       assertTrue(children.size() >= 5);
       drill.process().destroy();
@@ -86,6 +78,7 @@ class DrillTest {
 
   @Test
   void aFaultThatCannotBeInjectedIsRefusedByName() throws Exception {
-    Run.start(scratch, "drill", scenario("[[fault]]\ndo = \"power_loss\"\ntarget = \"clients\"\n")).refuses(2, "cannot inject power_loss");
+    Run.start(scratch, "drill", scenario("[[fault]]\ndo = \"power_loss\"\ntarget = \"clients\"\n"))
+        .refuses(2, "cannot inject power_loss");
   }
 }

@@ -21,7 +21,8 @@ public final class Fleets {
   }
 
   public static PartitionStatus partition(int id) {
-    return new PartitionStatus(id, 1, true, 3, List.of(84), -1, List.of(165), List.of(17), "2 of 3 replicas");
+    return new PartitionStatus(
+        id, 1, true, 3, List.of(84), -1, List.of(165), List.of(17), "2 of 3 replicas");
   }
 
   /** A lost rack of -1 is none. */
@@ -30,9 +31,31 @@ public final class Fleets {
     int down = lostRack < 0 ? 0 : perRack;
     int partitions = 75 * nodes;
     return new Status(
-        1, partitions, 3, partitions, 225 * down, 0, 0, nodes, nodes - down, nodes, 0, 225L * down, 500L * nodes, 4 * down, 221 * down, 0, 0, 0, 420,
+        1,
+        partitions,
+        3,
+        partitions,
+        225 * down,
+        0,
+        0,
+        nodes,
+        nodes - down,
+        nodes,
+        0,
+        225L * down,
+        500L * nodes,
+        4 * down,
+        221 * down,
+        0,
+        0,
+        0,
+        420,
         some(3, id -> new ManagerStatus(id, new Address("m" + id, 7400), true, true)),
-        some(racks, rack -> new RackStatus(rack, perRack, rack == lostRack ? 0 : perRack, 225 * perRack, 75 * perRack)),
+        some(
+            racks,
+            rack ->
+                new RackStatus(
+                    rack, perRack, rack == lostRack ? 0 : perRack, 225 * perRack, 75 * perRack)),
         some(down, at -> node(lostRack + at * racks, racks, "down")),
         List.of(),
         some(down, Fleets::partition),

@@ -1,25 +1,14 @@
 package dev.understudy.cli;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.understudy.cli.cluster.ClusterFile;
+
 import dev.understudy.cli.cluster.FreePorts;
-import dev.understudy.cli.cluster.Linux;
 import dev.understudy.cli.support.Waiting;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,7 +18,19 @@ class MistakesTest {
   private final int port = FreePorts.firstOf(4);
 
   private Run node(int id, int atPort, String option) throws IOException {
-    return Run.start(scratch, "node", "--id", id, "--rack=0", "--dir", scratch.resolve("data"), "--port", atPort, "--managers=127.0.0.1:" + (port + 3), "--store=memory", option);
+    return Run.start(
+        scratch,
+        "node",
+        "--id",
+        id,
+        "--rack=0",
+        "--dir",
+        scratch.resolve("data"),
+        "--port",
+        atPort,
+        "--managers=127.0.0.1:" + (port + 3),
+        "--store=memory",
+        option);
   }
 
   @Test

@@ -46,6 +46,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private Rights rights = Rights.CLIENT;
   private boolean ready;
   private boolean reading = true;
+private boolean queued;
   private volatile boolean closed;
 
   /** Set once the socket is gone. The receiver hears of it after the frames that came before. */
@@ -57,7 +58,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     this.network = network;
     this.dialed = dialed;
     loop = network.loop;
-    sizes = new ReadSizes(network.budget);
+    sizes = new ReadSizes(network.budget, this);
     receiver = receivers.apply(this);
   }
 
@@ -120,12 +121,22 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   public void setReading(boolean now) {
     if (reading != now) {
       reading = now;
-      if (channel != null && channel.isOpen()) {
-        channel.config().setAutoRead(now);
-      }
+      updateInterest();
       if (now && (unread != null || ending != null)) {
         loop.execute(this::deliver);
       }
+    }
+  }
+
+  /** Stops taking bytes from the socket while this client waits for its share of a turn. */
+  void setQueued(boolean now) {
+    queued = now;
+    updateInterest();
+  }
+
+  private void updateInterest() {
+    if (channel != null && channel.isOpen()) {
+      channel.config().setAutoRead(reading && !queued);
     }
   }
 
@@ -312,7 +323,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    end(false, "closed by the other side");
+    if (loop.isStopped()) { dropUnread(); }
+ end(false, "closed by the other side");
   }
 
   @Override

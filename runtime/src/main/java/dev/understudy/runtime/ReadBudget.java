@@ -1,4 +1,5 @@
 package dev.understudy.runtime;
+import java.util.ArrayDeque;
 
 /**
  * Bounds what one turn reads from clients, however many there are, so that a flood of them leaves
@@ -8,15 +9,16 @@ package dev.understudy.runtime;
 final class ReadBudget {
   static final int PEER_READ_BYTES = 256 << 10;
   private static final int CLIENT_BYTES_PER_TURN = 256 << 10;
-  private static final int LEAST_SHARE_BYTES = 512;
-  private static final long MAX_HELD_BYTES = 64L << 20;
+  private static final int CLIENTS_PER_TURN = 16;
+ private static final int LAST_SCRAP_BYTES = 1024;
+  private static final long MAX_HELD_BYTES = Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4);
   private static final int MAX_SCRATCH_BYTES = 2 << 20;
 
   private final Loop loop;
   private final Runnable endTurn = this::endTurn;
-  private byte[] scratch = new byte[0];
-  private int readers;
-  private int earlierReaders = 1;
+  private final ArrayDeque<NettyConnection> waiting = new ArrayDeque<>();
+private byte[] scratch = new byte[0];
+  private int hungry; private int crowd = 1; private boolean endDue;
   private int spentBytes;
   private long heldBytes;
 
@@ -26,23 +28,46 @@ final class ReadBudget {
 
   /** How much the next client may read: an even share, judged by the last turn's crowd. */
   int clientShareBytes() {
-    int left = CLIENT_BYTES_PER_TURN - spentBytes;
-    return Math.max(LEAST_SHARE_BYTES, Math.min(left, CLIENT_BYTES_PER_TURN / earlierReaders));
+    if (spentBytes >= CLIENT_BYTES_PER_TURN) {
+      return LAST_SCRAP_BYTES;
+    }
+    return Math.min(CLIENT_BYTES_PER_TURN - spentBytes + LAST_SCRAP_BYTES, CLIENT_BYTES_PER_TURN / crowd);
   }
 
-  /** Only a client that used its whole share counts as one of the crowd. */
-  void onClientRead(int bytes, boolean wantsMore) {
-    if (spentBytes == 0) {
-      loop.atEndOfTurn(endTurn);
+  /**
+   * Counts a read. When too many want more, smaller shares would spend the turn on system calls, so
+   * they queue instead. A client that did not fill its share never queues.
+   */
+  void onClientRead(NettyConnection client, int bytes, boolean wantsMore) {
+    endTurnSoon();
+    if (wantsMore) {
+      hungry++;
+      if (spentBytes >= CLIENT_BYTES_PER_TURN || !waiting.isEmpty()) {
+        client.setQueued(true);
+        waiting.add(client);
+      }
     }
     spentBytes += bytes;
-    readers += wantsMore ? 1 : 0;
+  }
+
+  private void endTurnSoon() {
+    if (!endDue) {
+      endDue = true;
+      loop.atEndOfTurn(endTurn);
+    }
   }
 
   private void endTurn() {
-    earlierReaders = Math.max(1, readers);
-    readers = 0;
+    crowd = Math.max(1, Math.min(CLIENTS_PER_TURN, Math.max(hungry, waiting.size())));
+    for (int called = 0; called < CLIENTS_PER_TURN && !waiting.isEmpty(); called++) {
+      waiting.remove().setQueued(false);
+    }
+    hungry = 0;
     spentBytes = 0;
+    endDue = false;
+    if (!waiting.isEmpty()) {
+      loop.execute(this::endTurnSoon);
+    }
   }
 
   /** Notes a change in the memory held for clients, and says whether it is within the bound. */

@@ -9,13 +9,13 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int LEAST_GUESS_BYTES = 2048;
 
   private final ReadBudget budget;
-  private boolean rationed;
+  private final NettyConnection connection;
+private boolean rationed;
 
   /** Follows the traffic, so that a quiet connection gets a small buffer from the pool's cache. */
   private int guessBytes = LEAST_GUESS_BYTES;
 
-  ReadSizes(ReadBudget budget) {
-    super(PEER_READS_PER_TURN);
+  ReadSizes(ReadBudget budget, NettyConnection connection) { super(PEER_READS_PER_TURN); this.connection = connection;
     this.budget = budget;
   }
 
@@ -48,7 +48,7 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
                 : Math.max(2 * bytes, guessBytes - guessBytes / 16);
         guessBytes = Math.max(LEAST_GUESS_BYTES, Math.min(wanted, ReadBudget.PEER_READ_BYTES));
         if (rationed) {
-          budget.onClientRead(bytes, full);
+          budget.onClientRead(connection, bytes, full);
         }
       }
 
