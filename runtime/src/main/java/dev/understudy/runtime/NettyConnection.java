@@ -46,7 +46,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private Rights rights = Rights.CLIENT;
   private boolean ready;
   private boolean reading = true;
-private boolean queued;
+  private boolean queued;
   private volatile boolean closed;
 
   /** Set once the socket is gone. The receiver hears of it after the frames that came before. */
@@ -323,8 +323,10 @@ private boolean queued;
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (loop.isStopped()) { dropUnread(); }
- end(false, "closed by the other side");
+    if (loop.isStopped()) {
+      dropUnread();
+    }
+    end(false, "closed by the other side");
   }
 
   @Override

@@ -1,4 +1,5 @@
 package dev.understudy.runtime;
+
 import java.util.ArrayDeque;
 
 /**
@@ -10,15 +11,18 @@ final class ReadBudget {
   static final int PEER_READ_BYTES = 256 << 10;
   private static final int CLIENT_BYTES_PER_TURN = 256 << 10;
   private static final int CLIENTS_PER_TURN = 16;
- private static final int LAST_SCRAP_BYTES = 1024;
-  private static final long MAX_HELD_BYTES = Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4);
+  private static final int LAST_SCRAP_BYTES = 1024;
+  private static final long MAX_HELD_BYTES =
+      Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4);
   private static final int MAX_SCRATCH_BYTES = 2 << 20;
 
   private final Loop loop;
   private final Runnable endTurn = this::endTurn;
   private final ArrayDeque<NettyConnection> waiting = new ArrayDeque<>();
-private byte[] scratch = new byte[0];
-  private int hungry; private int crowd = 1; private boolean endDue;
+  private byte[] scratch = new byte[0];
+  private int hungry;
+  private int crowd = 1;
+  private boolean endDue;
   private int spentBytes;
   private long heldBytes;
 
@@ -31,7 +35,8 @@ private byte[] scratch = new byte[0];
     if (spentBytes >= CLIENT_BYTES_PER_TURN) {
       return LAST_SCRAP_BYTES;
     }
-    return Math.min(CLIENT_BYTES_PER_TURN - spentBytes + LAST_SCRAP_BYTES, CLIENT_BYTES_PER_TURN / crowd);
+    return Math.min(
+        CLIENT_BYTES_PER_TURN - spentBytes + LAST_SCRAP_BYTES, CLIENT_BYTES_PER_TURN / crowd);
   }
 
   /**

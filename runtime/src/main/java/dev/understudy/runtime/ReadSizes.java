@@ -10,12 +10,14 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
 
   private final ReadBudget budget;
   private final NettyConnection connection;
-private boolean rationed;
+  private boolean rationed;
 
   /** Follows the traffic, so that a quiet connection gets a small buffer from the pool's cache. */
   private int guessBytes = LEAST_GUESS_BYTES;
 
-  ReadSizes(ReadBudget budget, NettyConnection connection) { super(PEER_READS_PER_TURN); this.connection = connection;
+  ReadSizes(ReadBudget budget, NettyConnection connection) {
+    super(PEER_READS_PER_TURN);
+    this.connection = connection;
     this.budget = budget;
   }
 

@@ -138,7 +138,8 @@ public final class RuntimeBenchmark {
       System.out.printf(
           "flood, rationed %-5s  a peer's longest round trip %d ms, %d requests/s%n",
           rationed,
-          peer.call(() -> Math.max(lastAndLongest[1], System.nanoTime() - lastAndLongest[0])).join() / 1_000_000,
+          peer.call(() -> Math.max(lastAndLongest[1], System.nanoTime() - lastAndLongest[0])).join()
+              / 1_000_000,
           (clients.call(() -> requests[0]).join() - before) / 5);
     }
   }

@@ -56,7 +56,12 @@ final class Commands {
     }
     long heapMb = isNode(place) ? heapMb() : 0;
     if (heapMb > 0) {
-      options.addAll(List.of("-Xms" + heapMb + "m", "-Xmx" + heapMb + "m", "-XX:+AlwaysPreTouch"));
+      options.addAll(
+          List.of(
+              "-Xms" + heapMb + "m",
+              "-Xmx" + heapMb + "m",
+              "-XX:+AlwaysPreTouch",
+              "-XX:+UseTransparentHugePages"));
     }
     // The JVM refuses two collectors, where for every other option the last one wins.
     if (launch.jvm().stream().anyMatch(Commands::choosesCollector)) {
