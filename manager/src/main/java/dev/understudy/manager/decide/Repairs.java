@@ -3,6 +3,7 @@ package dev.understudy.manager.decide;
 import dev.understudy.manager.Policy;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
@@ -185,6 +186,6 @@ final class Repairs {
   }
 
   private static int[] holders(Draft draft) {
-    return draft.config().nodes().stream().filter(draft::isHolder).mapToInt(n -> n).toArray();
+    return ClusterState.holders(draft.config()).stream().mapToInt(n -> n).toArray();
   }
 }

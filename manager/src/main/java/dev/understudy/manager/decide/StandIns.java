@@ -52,11 +52,19 @@ final class StandIns {
     NodeView view = standing.view(standIn);
     boolean unusable =
         Draft.isLost(standIn)
-            || view.health() == Health.LEAVING
+            || leavesFirst(view, draft)
             || standing.silence.isGone(view, draft.partition, draft.members)
             || standing.isCutFromPrimary(draft, view.node());
     Member last = draft.members.get(0);
     return unusable && standing.confirm(last, draft) && standing.isTrusted(last, draft);
+  }
+
+  /**
+   * When the last member is leaving too, as when a whole cluster stops, any second disk will do.
+   */
+  private boolean leavesFirst(NodeView view, Draft draft) {
+    return view.health() == Health.LEAVING
+        && standing.view(draft.members.get(0)).health() != Health.LEAVING;
   }
 
   private void name(Draft draft, Config.Cover cover) {
@@ -82,7 +90,8 @@ final class StandIns {
     Predicate<NodeView> possible =
         view ->
             NodeIds.machine(view.node()) != NodeIds.machine(last)
-                && (view.health() == Health.UP || view.health() == Health.SLOW)
+                && view.health().isAlive()
+                && !leavesFirst(view, draft)
                 && (!mayBeAlone
                     || standing.hasPassed(standing.mayFollowAtNanos(draft, view.node()), draft));
     Predicate<NodeView> sound =

@@ -38,7 +38,7 @@ final class Tally {
     }
     if (alone > 0) {
       String reason = alone + " partitions now save writes on ONE disk: no other node can stand in";
-      agenda.note(Event.Kind.ALARM, NodeIds.NONE, reason);
+      agenda.note(Event.Kind.ONE_COPY, NodeIds.NONE, reason);
     }
     if (leaderless > 0) {
       String reason = leaderless + " partitions are unavailable: no member has an intact copy";

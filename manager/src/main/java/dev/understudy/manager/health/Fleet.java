@@ -9,7 +9,6 @@ import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
-import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
@@ -284,21 +283,16 @@ public final class Fleet {
     starved.clear();
   }
 
-  /** The nodes with which it exchanges heartbeats: its primaries, and those that it leads. */
+  /** The nodes with which it exchanges heartbeats: those that hold a partition with it. */
   Set<Integer> peersOf(NodeView view) {
     Set<Integer> peers = new TreeSet<>();
     for (int partition : view.entry.partitions()) {
-      Config config = state.config(partition);
-      NodeView primary = views.get(config.primary().node());
-      if (primary != null && primary.life().equals(config.primary())) {
-        List<Integer> backups = config.route().backups();
-        if (primary == view) {
-          peers.addAll(backups);
-        } else if (backups.contains(view.node())) {
-          peers.add(primary.node());
-        }
+      List<Integer> holders = ClusterState.holders(state.config(partition));
+      if (holders.contains(view.node())) {
+        peers.addAll(holders);
       }
     }
+    peers.remove(view.node());
     return peers;
   }
 }

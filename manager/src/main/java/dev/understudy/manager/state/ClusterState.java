@@ -237,14 +237,20 @@ public final class ClusterState {
     listener.onConfig(config, before);
   }
 
-  /** Tells the placement of a configuration, which on the leader may not be committed yet. */
-  public void place(Config config, Notes note) {
+  /** The members, the stand-in and the learners. */
+  public static List<Integer> holders(Config config) {
     List<Integer> holders = new ArrayList<>();
     config.members().forEach(member -> holders.add(member.node()));
     if (config.standIn() != null) {
       holders.add(config.standIn().member().node());
     }
     config.learners().forEach(learner -> holders.add(learner.node()));
+    return holders;
+  }
+
+  /** Tells the placement of a configuration, which on the leader may not be committed yet. */
+  public void place(Config config, Notes note) {
+    List<Integer> holders = holders(config);
     int primary = config.successor() == NodeIds.NONE ? config.primary().node() : config.successor();
     holders.remove((Integer) note.outgoing());
     placement()

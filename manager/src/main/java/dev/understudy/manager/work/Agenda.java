@@ -94,7 +94,14 @@ public final class Agenda {
   public void note(Event.Kind kind, int subject, int other, String reason) {
     if (events.size() < MAX_EVENTS_PER_BATCH) {
       events.add(new Event(0, env.wallMillis(), kind, subject, other, reason));
-      env.log(kind == Event.Kind.ALARM ? Environment.Level.ALARM : Environment.Level.INFO, reason);
+      env.log(
+          switch (kind) {
+            case ALARM -> Environment.Level.ALARM;
+            case ONE_COPY, PARTITION_FORCED, DISK_ROLLED_BACK, DISK_DAMAGED ->
+                Environment.Level.WARN;
+            default -> Environment.Level.INFO;
+          },
+          reason);
     }
     wake();
   }
