@@ -75,6 +75,9 @@ final class InboxBounds {
       checkAbsent(list, id, Math.min(surely, above - 1));
       above = id;
     }
+    if (list.messages() > 0) {
+      list.lastFittingId = lastIdWithAtMost(0, (int) list.id(0));
+    }
     if (list.messages() < list.argument) {
       checkAbsent(list, Math.max(0, possibly - facts.keep), Math.min(surely, above - 1));
     }
@@ -158,5 +161,22 @@ final class InboxBounds {
               .formatted(least, most),
           call);
     }
+    // A full inbox drops a message for each new one, which keeps its count from growing.
+    int floorId = (int) Math.min(possibly, possiblyRead.before(call.end + 1));
+    int deletable = facts.deletableAbove(possibly) - facts.deletableAbove(floorId);
+    if (possibly - floorId <= facts.keep || call.result < facts.keep - deletable) {
+      call.lastFittingId = lastIdWithAtMost((int) call.result, floorId);
+    }
+  }
+
+  /** The highest id up to which, from the floor on, no more than so many are never deleted. */
+  private int lastIdWithAtMost(int count, int floor) {
+    int last = floor + count;
+    for (int i = facts.deletableAbove(floor);
+        i < facts.deletable.length && facts.deletable[i] <= last + 1;
+        i++) {
+      last++;
+    }
+    return last;
   }
 }

@@ -39,6 +39,9 @@ final class InboxCall {
   /** Its number among the answered or the unanswered calls, appends apart. */
   int number;
 
+  /** The call cannot have run once a higher id than this existed. */
+  int lastFittingId = Integer.MAX_VALUE;
+
   /** The next call that may have deleted the same message. */
   @Nullable InboxCall nextDeleter;
 

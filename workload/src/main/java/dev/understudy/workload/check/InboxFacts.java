@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,7 @@ final class InboxFacts {
   /** The ids that some call may have deleted, sorted, and the first such call of each. */
   final int[] deletable;
 
-  private final Map<Integer, InboxCall> deleters = new HashMap<>();
+  private final @Nullable InboxCall[] deleters;
 
   /** The calls must be sorted by their start. */
   InboxFacts(List<InboxCall> calls, int keep) throws Contradiction {
@@ -55,16 +56,18 @@ final class InboxFacts {
     placeAnswered(allAppends);
     placeUnanswered(allAppends);
     boundTimes();
+    deleters = new InboxCall[appends.length];
     for (InboxCall call : calls) {
       if (call.mayHaveDeleted() && call.argument >= 1 && call.argument < appends.length) {
-        call.nextDeleter = deleters.put((int) call.argument, call);
+        call.nextDeleter = deleters[(int) call.argument];
+        deleters[(int) call.argument] = call;
       }
     }
-    deletable = deleters.keySet().stream().mapToInt(id -> id).sorted().toArray();
+    deletable = IntStream.range(1, appends.length).filter(id -> deleters[id] != null).toArray();
   }
 
   @Nullable InboxCall firstDeleter(int id) {
-    return deleters.isEmpty() ? null : deleters.get(id);
+    return deleters[id];
   }
 
   /** The position in {@link #deletable} of the first id above this one. */

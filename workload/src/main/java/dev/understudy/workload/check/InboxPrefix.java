@@ -1,8 +1,9 @@
 package dev.understudy.workload.check;
 
 import dev.understudy.workload.check.InboxCall.Op;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.function.Consumer;
+import java.util.List;
 
 /** The inbox after some of its calls, in five numbers: messages are read and dropped in order. */
 final class InboxPrefix extends Prefix<InboxPrefix> {
@@ -21,6 +22,9 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
   private int unread;
   private long writesHash;
   private int work;
+
+  /** Whether some open call can no longer fit. Seeing that early saves most of the search. */
+  private boolean doomed;
 
   /** The empty inbox. */
   InboxPrefix(InboxFacts facts) {
@@ -69,25 +73,34 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
   }
 
   @Override
-  int extend(Consumer<InboxPrefix> longer) {
+  List<Option<InboxPrefix>> options() {
     long deadline = deadline();
-    int looked = 1;
+    List<Option<InboxPrefix>> options = new ArrayList<>();
     if (newest + 1 < facts.appends.length && facts.earliest[newest + 1] <= deadline) {
-      looked += offer(facts.appends[newest + 1], facts.latest[newest + 1], longer);
+      options.add(option(facts.appends[newest + 1], facts.latest[newest + 1]));
     }
     for (int i = placed.next(0, deadline); i >= 0; i = placed.next(i + 1, deadline)) {
       InboxCall call = facts.answered.get(i);
-      looked += mayWrite(call) && fits(call) ? offer(call, call.end, longer) : 1;
+      if (mayWrite(call) && fits(call)) {
+        options.add(option(call, call.end));
+      }
     }
     for (int i = guessed.nextClearBit(0);
         i < facts.unanswered.size() && facts.unanswered.get(i).start <= deadline;
         i = guessed.nextClearBit(i + 1)) {
       InboxCall call = facts.unanswered.get(i);
-      boolean changes =
-          call.op == Op.DELETE ? holds(call.argument) : Math.min(call.argument, newest) > readUpTo;
-      looked += changes ? offer(call, call.end, longer) : 1;
+      if (call.op == Op.DELETE
+          ? holds(call.argument)
+          : Math.min(call.argument, newest) > readUpTo) {
+        options.add(option(call, call.end));
+      }
     }
-    return looked;
+    return options;
+  }
+
+  @Override
+  int work() {
+    return 20 + work;
   }
 
   /** True at a moment when no call is open, if the calls so far commute. */
@@ -107,10 +120,13 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
         && (newest <= facts.keep || facts.deletable.length == 0);
   }
 
-  private int offer(InboxCall write, long end, Consumer<InboxPrefix> longer) {
-    InboxPrefix prefix = new InboxPrefix(this, write, end);
-    longer.accept(prefix);
-    return 20 + prefix.work;
+  private Option<InboxPrefix> option(InboxCall write, long end) {
+    return new Option<>(
+        end,
+        () -> {
+          InboxPrefix longer = new InboxPrefix(this, write, end);
+          return longer.doomed ? null : longer;
+        });
   }
 
   private void append() {
@@ -162,8 +178,27 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
       work++;
       if (!mayWrite(call) && fits(call)) {
         placed.add(i);
+      } else if (isMissed(call)) {
+        doomed = true;
+        return;
       }
     }
+  }
+
+  private boolean isMissed(InboxCall call) {
+    if (newest > call.lastFittingId) {
+      return true;
+    }
+    if (call.messages() > 0 && call.id(call.messages() - 1) <= droppedUpTo) {
+      return true;
+    }
+    for (int i = call.messages() - 1; i >= 0 && call.id(i) <= newest; i--) {
+      long id = call.id(i);
+      if ((id <= readUpTo && !call.wasRead(i)) || isDeleted((int) id)) {
+        return true;
+      }
+    }
+    return call.mayHaveDeleted() && call.argument <= droppedUpTo;
   }
 
   /** False for a call that changes nothing, here or at any later point. */

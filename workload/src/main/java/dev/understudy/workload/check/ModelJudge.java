@@ -17,7 +17,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,24 +96,33 @@ final class ModelJudge implements Judge {
     }
 
     @Override
-    int extend(Consumer<Run> longer) {
-      int tried = 0;
+    List<Option<Run>> options() {
+      List<Option<Run>> options = new ArrayList<>();
       for (int i = placed.next(0, deadline()); i >= 0; i = placed.next(i + 1, deadline())) {
-        tried++;
         if (answered.get(i).method.write()) {
-          tryWrite(answered.get(i), i, longer);
+          options.add(option(answered.get(i), i));
         }
       }
       for (int i = guessed.nextClearBit(0);
           i < unanswered.size() && unanswered.get(i).request.startNanos() <= deadline();
           i = guessed.nextClearBit(i + 1)) {
-        tried++;
-        tryWrite(unanswered.get(i), i, longer);
+        options.add(option(unanswered.get(i), i));
       }
-      return tried * (1 + (store.size() + heap.length / 32) / 32);
+      return options;
     }
 
-    private void tryWrite(Step write, int number, Consumer<Run> longer) {
+    @Override
+    int work() {
+      return 1 + (store.size() + heap.length / 32) / 32;
+    }
+
+    private Option<Run> option(Step write, int number) {
+      return new Option<>(
+          write.request.answered() ? write.request.endNanos() : Timeline.OPEN,
+          () -> tryWrite(write, number));
+    }
+
+    private @Nullable Run tryWrite(Step write, int number) {
       Run run = new Run(answered, unanswered, new Placed(placed), store.copy());
       StateMachine machine = service.open(run.store);
       try {
@@ -125,7 +133,7 @@ final class ModelJudge implements Judge {
       byte[] result = machine.write(write.command, 0, 0);
       boolean known = write.request.answered();
       if (known && !write.explains(result)) {
-        return;
+        return null;
       }
       run.guessed.or(guessed);
       if (known) {
@@ -136,7 +144,7 @@ final class ModelJudge implements Judge {
       run.writesHash = writesHash + scramble(known ? number : -2 - number);
       run.haste = haste + (known ? (double) write.request.endNanos() - deadline() : 1e10);
       run.settle(machine);
-      longer.accept(run);
+      return run;
     }
 
     /** Saves the state, and places the reads that it explains. */

@@ -62,10 +62,7 @@ final class OrderSearch<P extends Prefix<P>> {
         furthest = best.deadline() > furthest.deadline() ? best : furthest;
         if (level.length % LEVELS_PER_SAVE == 0) {
           saved.add(level);
-          width =
-              best.deadline() > stuckAt && level.prefixes.size() < width / 2 + 2
-                  ? NARROWEST
-                  : width;
+          width = best.deadline() > stuckAt ? NARROWEST : width;
         }
       } else if (level.complete) {
         return Verdict.IMPOSSIBLE;
@@ -97,15 +94,23 @@ final class OrderSearch<P extends Prefix<P>> {
 
   private Level<P> next(Level<P> level, int width) {
     List<P> longer = new ArrayList<>();
+    boolean complete = level.complete;
     for (P prefix : level.prefixes) {
-      int work = prefix.extend(longer::add);
-      spareWork -= width > NARROWEST ? work : 0;
-      if (spareWork < 0) {
-        break;
+      List<Prefix.Option<P>> options = prefix.options();
+      options.sort(Comparator.comparingLong(Prefix.Option::end));
+      int enough = longer.size() + 1 + width;
+      int tried = 0;
+      for (; tried < options.size() && longer.size() < enough && spareWork >= 0; tried++) {
+        P child = options.get(tried).longer().get();
+        spareWork -= width > NARROWEST ? prefix.work() : 0;
+        if (child != null) {
+          longer.add(child);
+        }
       }
+      complete &= tried == options.size();
     }
     List<P> kept = longer.size() > 1 ? withoutRedundant(longer) : longer;
-    boolean complete = level.complete && kept.size() <= width;
+    complete &= kept.size() <= width;
     if (!complete && !kept.isEmpty() && kept.get(0).isInevitable()) {
       return new Level<>(level.length + 1, List.of(kept.get(0)), true);
     }

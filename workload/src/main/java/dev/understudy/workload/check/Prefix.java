@@ -1,6 +1,8 @@
 package dev.understudy.workload.check;
 
-import java.util.function.Consumer;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The start of a possible order of one key's requests, with the state that it leads to. */
 abstract class Prefix<P extends Prefix<P>> {
@@ -19,11 +21,19 @@ abstract class Prefix<P extends Prefix<P>> {
   /** The earliest end among the requests not yet placed; {@link Timeline#OPEN} if there is none. */
   abstract long deadline();
 
+  /** The writes that could come next. */
+  abstract List<Option<P>> options();
+
   /**
-   * Offers each prefix that is one write longer, with every read that then fits placed too, since
-   * placing a read early never hurts. Returns the work done, in requests looked at.
+   * A write that could come next.
+   *
+   * @param longer gives null if the write does not fit. Otherwise it also places every read that
+   *     then fits, since placing a read early never hurts.
    */
-  abstract int extend(Consumer<P> longer);
+  record Option<P>(long end, Supplier<@Nullable P> longer) {}
+
+  /** Roughly what it costs to try an option, in requests looked at. */
+  abstract int work();
 
   /** Whether every valid order must pass through this very state. */
   boolean isInevitable() {

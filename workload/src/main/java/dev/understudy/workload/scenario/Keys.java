@@ -19,6 +19,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Every key of a scenario file, with its limits and default. */
 final class Keys {
@@ -112,6 +114,16 @@ final class Keys {
                   Map.entry("message_cpu", TIME))));
 
   private Keys() {}
+
+  /** The header of the table in which a key is valid, or null. */
+  static @Nullable String tableOf(String name) {
+    Predicate<List<Key<?>>> has = keys -> keys.stream().anyMatch(key -> key.name().equals(name));
+    return has.test(FLEET)
+        ? "[fleet]"
+        : has.test(WORKLOAD)
+            ? "[workload]"
+            : has.test(FAULT) ? "[[fault]]" : SETTINGS.containsKey(name) ? "[settings]" : null;
+  }
 
   /** The keys that make sense for one kind of fault. */
   static List<Key<?>> of(Fault.Kind kind) {

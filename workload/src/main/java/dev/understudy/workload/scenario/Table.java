@@ -53,6 +53,11 @@ final class Table {
   Table allowNames(String what, Collection<String> valid) {
     for (String name : names()) {
       if (!valid.contains(name)) {
+        String home = Keys.tableOf(name);
+        require(
+            name,
+            home == null || path.contains(home.replaceAll("\\W", "")),
+            "this key belongs under " + home);
         throw new ScenarioException(
             place.apply(path + name) + Names.unknown(what, name, valid).getMessage());
       }

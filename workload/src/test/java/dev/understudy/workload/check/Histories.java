@@ -1,0 +1,143 @@
+package dev.understudy.workload.check;
+
+import dev.understudy.client.Outcome;
+import dev.understudy.inbox.StoredInbox;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Services;
+import dev.understudy.service.Signature;
+import dev.understudy.service.StateMachine;
+import dev.understudy.workload.history.Request;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+
+/** Makes histories of one key by running the real inbox at a known moment within each request. */
+final class Histories {
+  int requests = 30;
+  int keep = 1000;
+  int clients = 4;
+
+  /** Requests begin 1,000 apart on average. They take up to this long to reach the inbox. */
+  int delay = 3000;
+
+  /** An answer takes up to this long. */
+  int jitter = 3000;
+
+  /** So many requests, in the middle of the history, are held up and then run in any order. */
+  int stalled;
+
+  double unknown;
+
+  /** The request, in the order run, whose write is forgotten, run twice, or whose read is old. */
+  int lose = -1;
+
+  int twice = -1;
+  int stale = -1;
+
+  private record Timed(long start, long runs) {}
+
+  BoundService service() {
+    return Services.bind(StoredInbox.class, Map.of("keep", String.valueOf(keep)));
+  }
+
+  List<Request> make(long seed) {
+    Random random = new Random(seed);
+    BoundService service = service();
+    ModelStore store = new ModelStore();
+    StateMachine inbox = service.open(store);
+    StateMachine old = inbox;
+    List<TreeMap<Long, Long>> seen = new ArrayList<>();
+    for (int i = 0; i < clients; i++) {
+      seen.add(new TreeMap<>(Map.of(-1L, 1L)));
+    }
+    List<Request> history = new ArrayList<>();
+    for (Timed timed : times(random)) {
+      int step = history.size();
+      int client = random.nextInt(clients);
+      long newest = seen.get(client).floorEntry(timed.start).getValue();
+      int kind =
+          step == lose || step == twice || step == stale - 1
+              ? 0
+              : step == stale ? 70 : random.nextInt(100);
+      String op =
+          kind < 45
+              ? "append"
+              : kind < 65 ? "markRead" : kind < 70 ? "delete" : kind < 85 ? "list" : "unread";
+      List<Object> args =
+          switch (op) {
+            case "append" -> List.of("m" + step);
+            case "markRead" -> List.of(newest - random.nextInt(3));
+            case "delete" -> List.of(newest - random.nextInt((int) Math.min(20, newest)));
+            case "list" -> List.of(20L);
+            default -> List.of();
+          };
+      Signature method = service.description().method(op);
+      byte[] command =
+          ModelJudge.command(
+              method, new Request(0, "", op, "u", args, 0, 0, Outcome.OK, null, null));
+      old = step == stale - 1 ? service.open(store.copy()) : old;
+      boolean known = random.nextDouble() >= unknown;
+      StateMachine used =
+          step == stale
+              ? old
+              : step == lose || (!known && random.nextBoolean())
+                  ? service.open(store.copy())
+                  : inbox;
+      Object result =
+          method.plainResult(method.write() ? used.write(command, 0, 0) : used.read(command));
+      if (step == twice) {
+        result = method.plainResult(inbox.write(command, 0, 0));
+      }
+      long end = timed.runs + random.nextInt(jitter + 1);
+      if (known && op.equals("append")) {
+        seen.get(client).put(end, (Long) result);
+      }
+      history.add(
+          new Request(
+              client,
+              "r" + step,
+              op,
+              "u",
+              args,
+              timed.start,
+              end,
+              known ? Outcome.OK : Outcome.UNKNOWN,
+              known ? result : null,
+              null));
+    }
+    long last = history.stream().mapToLong(Request::endNanos).max().orElseThrow() + 1;
+    Signature list = service.description().method("list");
+    history.add(
+        new Request(
+            0,
+            "last",
+            "list",
+            "u",
+            List.of((long) keep),
+            last,
+            last,
+            Outcome.OK,
+            list.plainResult(inbox.read(list.encodePlain(List.of("u", keep)))),
+            null));
+    return history;
+  }
+
+  private List<Timed> times(Random random) {
+    List<Timed> times = new ArrayList<>();
+    long stallStart = 500L * (requests - stalled);
+    long stallEnd = stallStart + 1000L * stalled;
+    for (int i = 0; i < requests; i++) {
+      long start = 1000L * i + random.nextInt(1000);
+      boolean held = start >= stallStart && start < stallEnd;
+      times.add(
+          new Timed(
+              start,
+              held ? stallEnd + random.nextInt(30 * stalled) : start + random.nextInt(delay + 1)));
+    }
+    times.sort(Comparator.comparingLong(Timed::runs));
+    return times;
+  }
+}

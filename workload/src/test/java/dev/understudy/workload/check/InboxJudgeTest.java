@@ -1,0 +1,118 @@
+package dev.understudy.workload.check;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.client.Outcome;
+import dev.understudy.workload.history.Request;
+import java.util.List;
+import java.util.Random;
+import java.util.function.ObjIntConsumer;
+import org.junit.jupiter.api.Test;
+
+class InboxJudgeTest {
+  private final Histories histories = new Histories();
+
+  @Test
+  void trueHistoriesPassWithUnknownOutcomesAndFullInboxes() {
+    for (int seed = 0; seed < 1500; seed++) {
+      histories.requests = 5 + seed % 200;
+      histories.keep = seed % 2 == 0 ? 1000 : 1 + seed % 9;
+      histories.unknown = seed % 3 == 0 ? 0.1 : 0;
+      assertNull(new InboxJudge(histories.keep).judge(histories.make(seed)), "seed " + seed);
+    }
+  }
+
+  @Test
+  void agreesWithTheInboxClassItselfOnHistoriesWithOneChange() {
+    int rejected = 0;
+    for (int seed = 0; seed < 6000; seed++) {
+      Random random = new Random(seed);
+      histories.requests = 4 + seed % 22;
+      histories.keep = seed % 2 == 0 ? 1000 : 1 + seed % 5;
+      histories.unknown = seed % 3 == 0 ? 0.15 : 0;
+      List<Request> history = histories.make(seed);
+      int changed = random.nextInt(history.size());
+      history.set(changed, change(history.get(changed), random));
+      Finding fast = new InboxJudge(histories.keep).judge(history);
+      Finding slow = new ModelJudge(histories.service()).judge(history);
+      assertEquals(slow == null, fast == null, "seed " + seed + ": " + fast + " / " + slow);
+      assertTrue(fast == null || (fast.certain() && slow.certain()), "seed " + seed);
+      rejected += fast == null ? 0 : 1;
+    }
+    assertTrue(rejected > 1500 && rejected < 5000, rejected + " rejected");
+  }
+
+  private static Request change(Request old, Random random) {
+    long shift = random.nextBoolean() ? 0 : random.nextInt(12_000) - 6000;
+    Object result =
+        shift != 0
+            ? old.result()
+            : old.result() instanceof Long number
+                ? (Object) (number + (random.nextBoolean() ? 1 : -1))
+                : old.result() instanceof Boolean flag
+                    ? (Object) !flag
+                    : old.result() instanceof List<?> list && !list.isEmpty()
+                        ? list.subList(1, list.size())
+                        : old.result();
+    Outcome outcome = random.nextInt(10) == 0 ? Outcome.REFUSED : old.outcome();
+    return new Request(
+        old.client(),
+        old.id(),
+        old.op(),
+        old.key(),
+        old.args(),
+        old.startNanos() + shift,
+        old.endNanos() + shift,
+        outcome,
+        result,
+        null);
+  }
+
+  @Test
+  void catchesALostWrite() {
+    assertCaught("lost write", (planted, step) -> planted.lose = step);
+  }
+
+  @Test
+  void catchesADoubleApply() {
+    assertCaught("applied twice", (planted, step) -> planted.twice = step);
+  }
+
+  @Test
+  void catchesAStaleRead() {
+    histories.delay = 0;
+    histories.jitter = 0;
+    histories.requests = 500;
+    histories.stale = 300;
+    Finding finding = new InboxJudge(1000).judge(histories.make(1));
+    assertTrue(finding.certain() && finding.message().contains("stale read"), finding.toString());
+    assertEquals("r300", finding.requests().get(0).id());
+  }
+
+  @Test
+  void ordersThousandsOfOverlappingRequests() {
+    overlap();
+    assertNull(new InboxJudge(1000).judge(histories.make(1)));
+  }
+
+  private void overlap() {
+    histories.requests = 6000;
+    histories.stalled = 4000;
+    histories.clients = 400;
+    histories.jitter = 30;
+  }
+
+  /** Plants the fault before, among and after 4,000 overlapping requests. */
+  private void assertCaught(String words, ObjIntConsumer<Histories> plant) {
+    overlap();
+    for (int step : new int[] {0, 500, 3000, 5999}) {
+      plant.accept(histories, step);
+      Finding finding = new InboxJudge(1000).judge(histories.make(step));
+      assertTrue(
+          finding != null && finding.certain() && finding.message().contains(words),
+          step + ": " + finding);
+    }
+  }
+}
