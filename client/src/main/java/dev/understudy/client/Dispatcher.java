@@ -7,7 +7,6 @@ import dev.understudy.protocol.routes.RoutePage;
 import dev.understudy.protocol.wire.Switchboard;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +35,7 @@ final class Dispatcher implements Link.Listener {
   private final ClusterClock clock;
   private final Links links;
   private final Navigator navigator;
-  private final Map<Long, Call> calls = new HashMap<>();
+  private final OpenCalls calls = new OpenCalls();
   private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
   private long openBytes;
   private boolean ticking;
@@ -78,7 +77,7 @@ final class Dispatcher implements Link.Listener {
     long now = call.startedNanos;
     Lane lane = call.lane;
     links.recentNanos = now;
-    calls.put(call.serial, call);
+    calls.add(call);
     openBytes += call.command.length;
     lane.add(call);
     Link link = navigator.aim(lane, now);

@@ -247,6 +247,19 @@ class ClientTest {
   }
 
   @Test
+  void aSlowCallIsAnsweredAfterManyLaterOnes() {
+    Client client = warmClient();
+    primary.script = request -> request instanceof CallMessage.ReadRequest ? null : Status.OK;
+    client.read("k", COMMAND, record);
+    for (int i = 0; i < 100; i++) {
+      client.write("k", COMMAND, record);
+      expect(ofMillis(5), Outcome.OK);
+    }
+    primary.script = request -> Status.OK;
+    expect(ofSeconds(4), Outcome.OK);
+  }
+
+  @Test
   void anIdleClientDoesNothing() {
     warmClient();
     world.runFor(ofSeconds(5));

@@ -34,9 +34,17 @@ final class TypedClientBenchmark {
     }
     TimeUnit.SECONDS.sleep(SECONDS);
     long before = run.done.sum();
+    long cpuBefore = cpuNanos();
     TimeUnit.SECONDS.sleep(SECONDS);
-    System.out.println((run.done.sum() - before) / SECONDS + " writes/s");
+    long writes = run.done.sum() - before;
+    System.out.printf(
+        "%d writes/s, %d ns of this process's CPU a write%n",
+        writes / SECONDS, (cpuNanos() - cpuBefore) / writes);
     System.exit(0);
+  }
+
+  private static long cpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
   }
 
   private static String user() {
