@@ -16,7 +16,6 @@ import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
@@ -28,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Leadership implements NodeLinks.Listener {
   private final ClusterState state;
   private final Raft raft;
+  private final NodeLinks links;
   private final Agenda agenda;
   private final Fleet fleet;
   private final Judges judges;
@@ -40,6 +40,7 @@ final class Leadership implements NodeLinks.Listener {
       Environment env, ManagerOptions options, ClusterState state, Raft raft, NodeLinks links) {
     this.state = state;
     this.raft = raft;
+    this.links = links;
     agenda = new Agenda(env);
     fleet = new Fleet(state, agenda, links, raft.term());
     judges = Judges.of(fleet);
@@ -54,12 +55,13 @@ final class Leadership implements NodeLinks.Listener {
     if (options.init() != null) {
       planner.create(options.init());
     }
-    takeOver(links.all());
+    takeOver();
   }
 
   /** Acts on the complaints heard as a follower, and speaks to those nodes first. */
-  private void takeOver(List<NodeLink> links) {
-    for (NodeLink link : links) {
+  private void takeOver() {
+    List<NodeLink> open = links.all();
+    for (NodeLink link : open) {
       NodeView view = registered(link);
       if (view != null
           && !pusher.isAhead(view, link)
@@ -69,7 +71,7 @@ final class Leadership implements NodeLinks.Listener {
         pusher.enqueue(view.node());
       }
     }
-    pusher.introduce(links.iterator());
+    pusher.introduce(open.iterator());
   }
 
   Operations operations() {
@@ -185,8 +187,6 @@ final class Leadership implements NodeLinks.Listener {
                     raft.term(),
                     report.sequence(),
                     judges.vitals().intervalNanos(view) / 1_000_000,
-                    raft.seats().stream()
-                        .map(seat -> new NodeAddress(seat.id(), seat.address()))
-                        .toList())));
+                    links.managers())));
   }
 }

@@ -11,6 +11,7 @@ import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.state.Snapshot;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.report.ReportMessage;
@@ -58,7 +59,7 @@ public final class Manager {
         };
     state = new ClusterState(env::nanos, new Changes());
     switchboard = new Switchboard(env, 0, self());
-    links = new NodeLinks(env, switchboard, counter);
+    links = new NodeLinks(env, switchboard, this::addresses, counter);
     routes = new RouteServer(env, switchboard, () -> state, counter);
     switchboard.accept(Hello.Purpose.OPERATIONS, OperatorMessage.CODEC, Operators::new);
     raft = Raft.start(env, switchboard, options.raft(), new Log());
@@ -107,6 +108,10 @@ public final class Manager {
     List<Runnable> released = List.copyOf(leavers);
     leavers.clear();
     released.forEach(Runnable::run);
+  }
+
+  private List<NodeAddress> addresses() {
+    return raft.seats().stream().map(seat -> new NodeAddress(seat.id(), seat.address())).toList();
   }
 
   private Member self() {

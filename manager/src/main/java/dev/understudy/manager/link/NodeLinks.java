@@ -2,6 +2,7 @@ package dev.understudy.manager.link;
 
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
@@ -11,11 +12,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts nodes' connections, and passes what they say to the leader if it is this manager. */
 public final class NodeLinks {
   private final Environment env;
+  private final Supplier<List<NodeAddress>> managers;
   private final Observer observer;
   private final Map<Member, NodeLink> links = new LinkedHashMap<>();
   private @Nullable Listener leader;
@@ -27,10 +30,20 @@ public final class NodeLinks {
     void onClosed(NodeLink link);
   }
 
-  public NodeLinks(Environment env, Switchboard switchboard, Observer observer) {
+  public NodeLinks(
+      Environment env,
+      Switchboard switchboard,
+      Supplier<List<NodeAddress>> managers,
+      Observer observer) {
     this.env = env;
+    this.managers = managers;
     this.observer = observer;
     switchboard.accept(Hello.Purpose.REPORTS, ReportMessage.CODEC, Handler::new);
+  }
+
+  /** The managers of the group, each with its id in place of a node's. */
+  public List<NodeAddress> managers() {
+    return managers.get();
   }
 
   public void listen(@Nullable Listener listener) {
@@ -79,7 +92,7 @@ public final class NodeLinks {
       if (leader != null) {
         leader.onMessage(from, message);
       } else if (message instanceof ReportMessage.Ping || message instanceof ReportMessage.Report) {
-        from.send(new ReportMessage.NotLeader());
+        from.send(new ReportMessage.NotLeader(managers.get()));
       }
     }
 

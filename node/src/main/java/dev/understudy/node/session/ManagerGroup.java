@@ -70,15 +70,18 @@ final class ManagerGroup {
     return links.stream().noneMatch(link -> link.rejection().isEmpty());
   }
 
-  /**
-   * Follows a change of membership, keeping a working link that knows a manager by another name.
-   */
-  void follow(List<NodeAddress> managers) {
+  /** Dials new managers, unless a working link knows them by another name. */
+  void learn(List<NodeAddress> managers) {
     for (NodeAddress manager : managers) {
       if (links.stream().noneMatch(link -> reaches(link, manager))) {
         add(manager.address());
       }
     }
+  }
+
+  /** Also forgets the managers that are not listed. Only the leader's list is current enough. */
+  void follow(List<NodeAddress> managers) {
+    learn(managers);
     if (links.size() > managers.size()) {
       for (ManagerLink link : List.copyOf(links)) {
         if (link != leader && managers.stream().noneMatch(manager -> reaches(link, manager))) {

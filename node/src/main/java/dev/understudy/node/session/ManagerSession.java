@@ -253,8 +253,11 @@ public final class ManagerSession implements Managers {
         link.send(new ReportMessage.Ack(syncedVersion));
       } else if (message instanceof ReportMessage.Invite invite) {
         onInvite(link, invite);
-      } else if (message instanceof ReportMessage.NotLeader && group.onNotLeader(link)) {
-        reporter.reportWithin(0);
+      } else if (message instanceof ReportMessage.NotLeader follower) {
+        group.learn(follower.managers());
+        if (group.onNotLeader(link)) {
+          reporter.reportWithin(0);
+        }
       } else if (message instanceof ReportMessage.MayStop) {
         releaseLeavers();
       } else if (message instanceof ReportMessage.Inspect inspect) {

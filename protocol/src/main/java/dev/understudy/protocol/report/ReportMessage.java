@@ -29,8 +29,8 @@ public sealed interface ReportMessage {
   /** A node's first message on a connection, and a rare keep-alive. */
   record Ping(long syncedVersion) implements ReportMessage {}
 
-  /** A follower's answer to a {@link Ping} or {@link Report}. */
-  record NotLeader() implements ReportMessage {}
+  /** A follower's answer to a {@link Ping} or {@link Report}, with the managers that it knows. */
+  record NotLeader(List<NodeAddress> managers) implements ReportMessage {}
 
   /** Asks a life that is not the registered one to register. */
   record Invite(long raftTerm, long cluster, long registeredBoot) implements FromLeader {}
