@@ -56,6 +56,7 @@ public final class Main {
     commands.put("remove-manager", OperatorCommands.RemoveManager.class);
     commands.put("recover", OperatorCommands.Recover.class);
     commands.put("incident", IncidentCommand.class);
+    commands.put("replay", ReplayCommand.class);
     commands.put("sim", SimCommand.class);
     commands.put("keys", KeysCommand.class);
     return commands;

@@ -96,7 +96,7 @@ public final class RocksStore implements DiskStore {
     try {
       Files.createDirectories(directory);
       db = RocksDB.open(tuning().options, directory.toString());
-      Directories.sync(directory.toAbsolutePath().getParent());
+      Directories.sync(directory.resolve(".."));
     } catch (RocksDBException e) {
       throw Failures.of(e);
     } catch (IOException e) {

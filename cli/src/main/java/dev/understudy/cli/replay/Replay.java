@@ -1,0 +1,176 @@
+package dev.understudy.cli.replay;
+
+import dev.understudy.cli.support.Failure;
+import dev.understudy.log.LogSettings;
+import dev.understudy.log.NodeLog;
+import dev.understudy.log.PartitionLog;
+import dev.understudy.log.SharedLog;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.rocks.RocksStore;
+import dev.understudy.runtime.Halt;
+import dev.understudy.runtime.RealEnvironment;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.runtime.Security;
+import dev.understudy.service.Service;
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.NodeState;
+import dev.understudy.state.NodeStates;
+import dev.understudy.state.PartitionState;
+import dev.understudy.state.StateSettings;
+import dev.understudy.state.StoreChoice;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one partition's log to its stored state, with the very code that a node uses. Nothing
+ * here has a time-out, so a debugger may stop it for as long as it likes.
+ */
+public final class Replay implements AutoCloseable {
+  private static final int READ_BYTES = 1 << 20;
+
+  private final RealEnvironment env;
+  private final @Nullable DiskStore store;
+  private final PartitionLog log;
+  private final PartitionState state;
+  private volatile CompletableFuture<?> pending = new CompletableFuture<>();
+  private volatile @Nullable Throwable fatal;
+
+  /** What an entry or a read came to. */
+  public record Outcome(Status status, byte[] result) {}
+
+  /** Starts from the empty state if the whole log is there, and otherwise from the stored one. */
+  public Replay(ScratchCopy copy, Service service, int partition) {
+    env =
+        RealEnvironment.start(
+            new RuntimeOptions(
+                "replay", null, copy.directory(), Security.LOOPBACK, 0, this::onFatal));
+    boolean onDisk = StoreChoice.isDisk(env.disk().filesAtStart().keySet());
+    store = onDisk ? new RocksStore(copy.directory().resolve("store")) : null;
+    NodeLog logs =
+        await(then -> SharedLog.open(env, copy.node(), LogSettings.DEFAULTS, Observer.NONE, then));
+    NodeState states =
+        await(
+            then -> {
+              Switchboard switchboard = new Switchboard(env, logs.cluster(), logs.self());
+              NodeStates.open(
+                  env,
+                  switchboard,
+                  logs,
+                  service,
+                  StateSettings.DEFAULTS,
+                  store,
+                  Observer.NONE,
+                  then);
+            });
+    if (!onLoop(logs::partitions).contains(partition)) {
+      List<Integer> held = onLoop(logs::partitions);
+      close();
+      throw new IllegalArgumentException(
+          "this loop has no partition "
+              + partition
+              + ", but has "
+              + held.stream().limit(100).toList());
+    }
+    log = onLoop(() -> logs.partition(partition));
+    state =
+        onLoop(
+            () -> {
+              if (log.baseIndex() == 0) {
+                states.remove(partition);
+              }
+              return states.partition(partition);
+            });
+  }
+
+  /** The index of the last entry applied. */
+  public long index() {
+    return onLoop(state::appliedIndex);
+  }
+
+  public long lastIndex() {
+    return onLoop(log::lastIndex);
+  }
+
+  /** Applies entries through the first that is chosen, and returns whether there was one. */
+  public boolean runThrough(Predicate<Entry> chosen, BiConsumer<Entry, Outcome> watcher) {
+    while (index() < lastIndex()) {
+      requireState();
+      List<Entry> entries = await(then -> log.read(state.appliedIndex() + 1, READ_BYTES, then));
+      if (entries.isEmpty()) {
+        throw new Failure("the log is damaged after index " + index() + ": use another replica");
+      }
+      for (Entry entry : entries) {
+        boolean last = chosen.test(entry);
+        if (last) {
+          beforeChosenWrite(entry);
+        }
+        watcher.accept(entry, call(answer -> state.apply(entry, answer)));
+        if (last) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * The place for a breakpoint: every earlier entry has been applied, and the service's next call
+   * is this one.
+   */
+  static void beforeChosenWrite(@SuppressWarnings("unused") Entry entry) {}
+
+  public Outcome read(byte[] command) {
+    requireState();
+    return call(answer -> state.read(command, answer));
+  }
+
+  private Outcome call(Consumer<PartitionState.Answer> work) {
+    Outcome outcome =
+        await(then -> work.accept((status, result) -> then.accept(new Outcome(status, result))));
+    if (outcome.status() != Status.OK) {
+      requireState();
+    }
+    return outcome;
+  }
+
+  private void requireState() {
+    if (!onLoop(state::exists)) {
+      throw new Failure("this node has no intact state for that partition: use another replica");
+    }
+  }
+
+  private <T> T onLoop(Supplier<T> value) {
+    return await(then -> then.accept(value.get()));
+  }
+
+  private <T> T await(Consumer<Consumer<T>> work) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    pending = result;
+    if (fatal != null) {
+      result.completeExceptionally(fatal);
+    }
+    env.execute(() -> work.accept(result::complete));
+    return result.join();
+  }
+
+  private void onFatal(Throwable cause) {
+    fatal = cause instanceof Halt ? new Failure(String.valueOf(cause.getMessage())) : cause;
+    pending.completeExceptionally(fatal);
+  }
+
+  @Override
+  public void close() {
+    env.close();
+    if (store != null) {
+      store.close();
+    }
+  }
+}
