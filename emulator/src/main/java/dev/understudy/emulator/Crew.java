@@ -30,8 +30,12 @@ final class Crew implements AutoCloseable {
     Round current = new Round(tasks, task);
     round = current;
     current.work();
-    while (current.unfinished.get() > 0) {
-      Thread.onSpinWait();
+    for (int spins = 0; current.unfinished.get() > 0; spins++) {
+      if (spins < SPINS) {
+        Thread.onSpinWait();
+      } else {
+        LockSupport.parkNanos(NAP_NANOS);
+      }
     }
     if (current.failure instanceof Error error) {
       throw error;

@@ -39,6 +39,7 @@ public final class Machine {
   private final Clock clock;
   private final Drive drive;
   private long nextOrder;
+  private long nextLetter;
 
   Machine(World world, Shard shard, int index, String name, int rack) {
     this.world = world;
@@ -53,6 +54,7 @@ public final class Machine {
     clock = new Clock(shard);
     drive = new Drive(world.hardware, random);
     nextOrder = (long) index << SEQUENCE_BITS;
+    nextLetter = nextOrder;
   }
 
   /**
@@ -140,6 +142,14 @@ public final class Machine {
    */
   public void tell(Runnable action) {
     shard.notices.add(new Shard.Notice(shard.now, index, action));
+  }
+
+  /**
+   * As {@link #tell(Runnable)}, for an action that changes only state that belongs to the key. It
+   * runs during the next window, beside those of other keys, and must not call the world.
+   */
+  public void tell(int key, Runnable action) {
+    world.mailroom.post(key, shard.now, nextLetter++, action);
   }
 
   /** True time, as of the event that this machine is handling. */

@@ -22,11 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class World implements AutoCloseable {
   private static final int SHARDS_PER_THREAD = 8;
+  private static final int LANES_PER_THREAD = 2;
   private static final Comparator<Shard.Notice> NOTICE_ORDER =
       Comparator.comparingLong(Shard.Notice::time).thenComparingInt(Shard.Notice::machine);
 
   final Hardware hardware;
   final Fabric fabric;
+  final Mailroom mailroom;
   Monitor monitor = new Monitor() {};
   @Nullable Breakpoint breakpoint;
   boolean tracing;
@@ -57,6 +59,7 @@ public final class World implements AutoCloseable {
     fabric = new Fabric(hardware);
     shards = new Shard[threads == 1 ? 1 : threads * SHARDS_PER_THREAD];
     Arrays.setAll(shards, i -> new Shard());
+    mailroom = new Mailroom(threads == 1 ? 1 : threads * LANES_PER_THREAD);
     crew = new Crew(threads);
   }
 
@@ -131,7 +134,13 @@ public final class World implements AutoCloseable {
 
   /** Runs until the condition holds, and says whether it did within the limit. */
   public boolean runUntil(BooleanSupplier condition, Duration limit) {
-    long deadline = now + limit.toNanos();
+    boolean held = runWindows(condition, now + limit.toNanos());
+    mailroom.collect();
+    crew.run(mailroom.lanes(), mailroom::deliver);
+    return held;
+  }
+
+  private boolean runWindows(BooleanSupplier condition, long deadline) {
     while (true) {
       while (!actions.isEmpty() && actions.element().time() <= now) {
         actions.remove().task().run();
@@ -161,10 +170,21 @@ public final class World implements AutoCloseable {
       first = Math.min(first, shard.nextTime());
     }
     long end = Math.min(limit, first + hardware.latencyNanos());
+    mailroom.collect();
     if (shards.length == 1) {
+      mailroom.deliver(0);
       shards[0].runBefore(end);
     } else {
-      crew.run(shards.length, i -> shards[i].runBefore(end));
+      int lanes = mailroom.lanes();
+      crew.run(
+          lanes + shards.length,
+          task -> {
+            if (task < shards.length) {
+              shards[task].runBefore(end);
+            } else {
+              mailroom.deliver(task - shards.length);
+            }
+          });
     }
     now = end;
   }

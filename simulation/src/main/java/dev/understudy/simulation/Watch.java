@@ -65,7 +65,7 @@ final class Watch {
   }
 
   Observer observer(int node, Machine machine, Environment env) {
-    return new Witness(checkers.observer(node, machine::tell), machine, env);
+    return new Witness(checkers.observer(node, machine), machine, env);
   }
 
   void onRunning(String process, boolean running) {

@@ -1,19 +1,20 @@
 package dev.understudy.simulation.check;
 
+import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 
 /**
  * Feeds what every process does to the checkers. An observer digests on its machine's thread, and
- * leaves the judging to the world's, so a verdict does not depend on the number of threads.
+ * leaves the judging for after the window, partition by partition, so a verdict does not depend on
+ * the number of threads.
  */
 public final class Checkers {
   private final Configurations configurations;
@@ -50,38 +51,35 @@ public final class Checkers {
     return primaries.allHaveStarted();
   }
 
-  /**
-   * The observer for one node or manager.
-   *
-   * @param judge runs an action on the world's thread
-   */
-  public Observer observer(int node, Consumer<Runnable> judge) {
-    return new Feed(node, judge);
+  /** The observer for the node or manager on a machine. */
+  public Observer observer(int node, Machine machine) {
+    return new Feed(node, machine);
   }
 
   private final class Feed implements Observer {
     private final int node;
-    private final Consumer<Runnable> judge;
+    private final Machine machine;
     private final CRC32C checksum = new CRC32C();
 
-    Feed(int node, Consumer<Runnable> judge) {
+    Feed(int node, Machine machine) {
       this.node = node;
-      this.judge = judge;
+      this.machine = machine;
     }
 
     @Override
     public void onConfigured(Config config) {
-      judge.accept(() -> configurations.onConfigured(config));
+      machine.tell(() -> configurations.onConfigured(config));
     }
 
     @Override
     public void onLogged(int partition, long index, long term) {
-      judge.accept(() -> saved.onLogged(node, partition, index, term));
+      machine.tell(partition, () -> saved.onLogged(node, partition, index, term));
     }
 
     @Override
     public void onCommitted(Config config, long index, long entryTerm) {
-      judge.accept(
+      machine.tell(
+          config.partition(),
           () -> {
             saved.onCommitted(config, index, entryTerm);
             primaries.onCommitted(node, config, index, entryTerm);
@@ -91,7 +89,7 @@ public final class Checkers {
     @Override
     public void onRead(int partition, long term, long index, boolean leased) {
       if (leased) {
-        judge.accept(() -> primaries.onLeasedRead(node, partition, term));
+        machine.tell(partition, () -> primaries.onLeasedRead(node, partition, term));
       }
     }
 
@@ -107,7 +105,8 @@ public final class Checkers {
       int entryDigest = (int) stamp ^ (write == null ? 0 : digest(write.command()));
       int resultDigest = digest(result) + status.ordinal();
       boolean executed = write != null && status == CallMessage.Status.OK;
-      judge.accept(
+      machine.tell(
+          partition,
           () -> {
             if (replicas.onApplied(node, partition, entry, entryDigest, resultDigest) && executed) {
               once.onExecuted(partition, entry, id, resultDigest);

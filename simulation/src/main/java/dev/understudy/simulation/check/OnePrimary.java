@@ -2,6 +2,7 @@ package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** P2: no primary reads on its leases once a successor has committed, and no commit is undone. */
 final class OnePrimary {
@@ -9,7 +10,7 @@ final class OnePrimary {
   private final long[] firstIndexOfTerm;
   private final long[] committedIndex;
   private final Verdicts verdicts;
-  private int started;
+  private final AtomicInteger started = new AtomicInteger();
 
   OnePrimary(int partitions, Verdicts verdicts) {
     newestTerm = new long[partitions];
@@ -28,7 +29,9 @@ final class OnePrimary {
             "%s began its term at entry %s, although %s had been committed"
                 .formatted(NodeIds.processName(node), index, committedIndex[partition]));
       }
-      started += newestTerm[partition] == 0 ? 1 : 0;
+      if (newestTerm[partition] == 0) {
+        started.incrementAndGet();
+      }
       newestTerm[partition] = entryTerm;
       firstIndexOfTerm[partition] = index;
       committedIndex[partition] = index;
@@ -57,6 +60,6 @@ final class OnePrimary {
   }
 
   boolean allHaveStarted() {
-    return started == newestTerm.length;
+    return started.get() == newestTerm.length;
   }
 }

@@ -2,6 +2,8 @@ package dev.understudy.simulation.check;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.World;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
@@ -9,6 +11,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -16,11 +19,14 @@ import org.junit.jupiter.api.Test;
 
 /** Each checker is told a short story that is fine, and then one step that is not. */
 class CheckersTest {
-  private final Verdicts verdicts = new Verdicts(() -> 0);
+  private final World world = new World(1);
+  private final Machine machine = world.add("all");
+  private final Verdicts verdicts = new Verdicts(world::nanos);
   private final Checkers checkers = new Checkers(1, 3, Entry::toString, () -> 0, verdicts);
 
   private Observer node(int node) {
-    return checkers.observer(node, Runnable::run);
+    world.runFor(Duration.ofMillis(1));
+    return checkers.observer(node, machine);
   }
 
   private Config configure(long term, int... nodes) {
@@ -54,6 +60,7 @@ class CheckersTest {
   }
 
   private void assertBroken(String... rules) {
+    world.runFor(Duration.ofMillis(1));
     assertEquals(List.of(rules), verdicts.violations().stream().map(Violation::rule).toList());
   }
 
@@ -108,6 +115,7 @@ class CheckersTest {
     apply(1, 1, 1, 10);
     assertBroken();
     apply(2, 1, 1, 11);
+    assertBroken("divergence");
     apply(2, 1, 2, 10);
     assertBroken("divergence", "P2");
   }
@@ -126,6 +134,7 @@ class CheckersTest {
   @Test
   void aDeadMemberIsBlamedOnlyWhileTheManagersCanDropIt() {
     commit(configure(1, 0, 1, 2), 1);
+    assertBroken();
     checkers.backInTime().judge(new NodeTwoDown(false), Set.of(0));
     assertBroken();
     checkers.backInTime().judge(new NodeTwoDown(true), Set.of(0));
