@@ -83,7 +83,7 @@ final class DiskLane extends Event {
     }
     Operation operation = queue.element();
     if (machine.drive().isStalled()) {
-      machine.drive().whenMoving(() -> machine.schedule(0, this));
+      machine.drive().whenMoving(machine.shard.now, () -> machine.schedule(0, this));
     } else if (operation.bytes > 0) {
       machine.schedule(nextSliceNanos(operation), this);
     } else {

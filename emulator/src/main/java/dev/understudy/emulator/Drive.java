@@ -17,6 +17,7 @@ public final class Drive {
   private final SeededRandom random;
   private final List<Runnable> hung = new ArrayList<>();
   private long syncNanos;
+  private long hungSince;
   private int syncsToFail;
   private boolean stalled;
 
@@ -48,6 +49,11 @@ public final class Drive {
       hung.forEach(Runnable::run);
       hung.clear();
     }
+  }
+
+  /** Whether an operation has been hanging since that true time, or longer. */
+  public boolean hangsSince(long nanos) {
+    return !hung.isEmpty() && hungSince <= nanos;
   }
 
   /** While full, a write that would make a file longer fails. */
@@ -136,7 +142,10 @@ public final class Drive {
     return stalled;
   }
 
-  void whenMoving(Runnable action) {
+  void whenMoving(long now, Runnable action) {
+    if (hung.isEmpty()) {
+      hungSince = now;
+    }
     hung.add(action);
   }
 

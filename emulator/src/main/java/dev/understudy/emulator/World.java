@@ -214,6 +214,10 @@ public final class World implements AutoCloseable {
     return now;
   }
 
+  public Hardware hardware() {
+    return hardware;
+  }
+
   public long seed() {
     return seed;
   }

@@ -19,10 +19,16 @@ final class Host {
   private static final int MAX_RESTART_DOUBLINGS = 5;
   private static final Duration LEAVE_LIMIT = Duration.ofSeconds(30);
 
+  /** Nobody can know that a disk has stalled until something has waited for it a while. */
+  private static final long NOTICED_HANG_NANOS = 5_000_000_000L;
+
   final String name;
   final List<Machine> loops;
   final List<Fault> faults = new ArrayList<>();
   boolean damaged;
+
+  /** Whether an operator is replacing this manager, so that it may have no vote. */
+  boolean unseated;
 
   /** Whether its disk has ever given it a reason to stop. */
   boolean mayHalt;
@@ -126,7 +132,8 @@ final class Host {
     return (!isRunning() && halts == 0)
         || has(Kind.PAUSE)
         || has(Kind.ISOLATE)
-        || has(Kind.STALL_DISK);
+        || loops.stream()
+            .allMatch(loop -> loop.drive().hangsSince(world.nanos() - NOTICED_HANG_NANOS));
   }
 
   private boolean has(Kind kind) {
@@ -139,7 +146,11 @@ final class Host {
       machine.rejoin();
       machine.degradeNetwork(0, Duration.ZERO);
       machine.clock().drift(0);
-      machine.drive().heal();
+      if (!has(Kind.STALL_DISK)) {
+        machine.drive().stall(false);
+      }
+      machine.drive().fill(false);
+      machine.drive().slow(Duration.ofNanos(world.hardware().syncNanos()));
       if (!has(Kind.PAUSE)) {
         machine.resume();
       }

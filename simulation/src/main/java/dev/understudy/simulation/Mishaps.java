@@ -13,9 +13,6 @@ import java.util.Arrays;
 final class Mishaps implements Monitor {
   private static final int STACK_FRAMES = 6;
 
-  /** This alarm is owed whenever all nodes but one seem down. */
-  private static final String ALONE = "on ONE disk";
-
   private final World world;
   private final Cluster cluster;
   private final Watch watch;
@@ -41,7 +38,7 @@ final class Mishaps implements Monitor {
   @Override
   public void onLog(long nanos, Machine machine, Environment.Level level, String message) {
     watch.note(nanos, machine.name(), level + " " + message);
-    if (level == Environment.Level.ALARM && !message.contains(ALONE) && !cluster.mayAlarm()) {
+    if (level == Environment.Level.ALARM && !cluster.mayAlarm()) {
       watch.verdicts.broken("alarm", -1, machine + ": " + message);
     }
   }
