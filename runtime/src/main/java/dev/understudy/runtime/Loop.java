@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,8 @@ final class Loop {
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
   private final Runnable endTurn = this::endTurn;
   private boolean endDue;
+  private long turnGapNanos;
+  private long nextTurnNanos;
   private volatile boolean stopped;
 
   Loop(String name, Consumer<Throwable> onFatal) {
@@ -79,6 +82,14 @@ final class Loop {
       guard(task);
     }
     endDue = false;
+    if (turnGapNanos > 0) {
+      LockSupport.parkNanos(nextTurnNanos - System.nanoTime());
+      nextTurnNanos = System.nanoTime() + turnGapNanos;
+    }
+  }
+
+  void setTurnGap(long nanos) {
+    turnGapNanos = nanos;
   }
 
   void guard(Runnable task) {

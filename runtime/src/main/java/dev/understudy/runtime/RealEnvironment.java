@@ -68,6 +68,14 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     return CompletableFuture.supplyAsync(task, this);
   }
 
+  /**
+   * Keeps turns at least this far apart. Under sparse traffic each message otherwise pays for a
+   * wake-up, and each write for a sync, of its own. Every hop may wait this long.
+   */
+  public void setTurnGap(long nanos) {
+    execute(() -> loop.setTurnGap(nanos));
+  }
+
   public boolean inLoop() {
     return loop.netty().inEventLoop();
   }

@@ -32,11 +32,13 @@ public final class Server {
   public static final String READY = " is ready";
 
   private static final long HANDOVER_SECONDS = 15;
+  private static final long MAX_TURN_GAP_NANOS = 20_000_000;
   private static final long ANSWER_SECONDS = 2;
 
   private final String name;
   private final ServerOptions options;
   private final Security security;
+  private final long turnGapNanos;
   private final List<Hosted> hosted = new ArrayList<>();
   private final @Nullable FaultFile faults;
   private volatile boolean leaving;
@@ -52,6 +54,11 @@ public final class Server {
     this.name = name;
     this.options = options;
     security = options.security.security(Rights.SERVER);
+    turnGapNanos = options.settings().number("turn_gap", 0);
+    if (turnGapNanos > MAX_TURN_GAP_NANOS) {
+      throw new IllegalArgumentException(
+          "turn_gap must be at most 20ms, or heartbeats would be late");
+    }
     faults = options.faults == null ? null : new FaultFile(options.faults);
     if (options.tethered) {
       var unused = Waiting.inBackground("tether", Server::stopAtEndOfInput);
@@ -110,6 +117,7 @@ public final class Server {
   private void host(RuntimeOptions runtime, int loop, Path directory, Starter starter) {
     FaultyEnvironment faulty = faults == null ? null : faults.start(runtime);
     RealEnvironment real = faulty == null ? RealEnvironment.start(runtime) : faulty.real();
+    real.setTurnGap(turnGapNanos);
     Environment env = faulty == null ? real : faulty;
     hosted.add(new Hosted(real, real.call(() -> starter.start(env, loop, directory)).join()));
   }

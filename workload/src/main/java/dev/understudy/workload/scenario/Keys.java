@@ -109,6 +109,7 @@ final class Keys {
                   Map.entry("log_bytes", SIZE),
                   Map.entry("checkpoint_bytes", SIZE),
                   Map.entry("copy_delay", TIME),
+                  Map.entry("turn_gap", TIME),
                   Map.entry("pacing", FLAG),
                   Map.entry("rare_branches", real(0, 1)),
                   Map.entry("message_cpu", TIME))));
