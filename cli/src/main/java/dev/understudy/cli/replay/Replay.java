@@ -8,7 +8,6 @@ import dev.understudy.log.SharedLog;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
-import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.rocks.RocksStore;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
@@ -16,12 +15,17 @@ import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import dev.understudy.service.Service;
 import dev.understudy.state.DiskStore;
-import dev.understudy.state.NodeState;
-import dev.understudy.state.NodeStates;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.StoreChoice;
+import dev.understudy.state.disk.DiskEngine;
+import dev.understudy.state.engine.Engine;
+import dev.understudy.state.engine.Host;
+import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.memory.MemoryEngine;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -39,7 +43,7 @@ public final class Replay implements AutoCloseable {
   private final RealEnvironment env;
   private final @Nullable DiskStore store;
   private final PartitionLog log;
-  private final PartitionState state;
+  private final LiveState state;
   private volatile CompletableFuture<?> pending = new CompletableFuture<>();
   private volatile @Nullable Throwable fatal;
 
@@ -50,44 +54,41 @@ public final class Replay implements AutoCloseable {
   public Replay(ScratchCopy copy, Service service, int partition) {
     env =
         RealEnvironment.start(
-            new RuntimeOptions(
-                "replay", null, copy.directory(), Security.LOOPBACK, 0, this::onFatal));
+            new RuntimeOptions("replay", null, copy.directory(), Security.LOOPBACK, 0, this::fail));
     boolean onDisk = StoreChoice.isDisk(env.disk().filesAtStart().keySet());
     store = onDisk ? new RocksStore(copy.directory().resolve("store")) : null;
+    log = openLog(copy.node(), partition);
+
+    Host host = new Host(env, service, StateSettings.DEFAULTS, Observer.NONE, new Watch());
+    Engine engine =
+        onLoop(() -> store == null ? new MemoryEngine(host) : new DiskEngine(host, store));
+    TreeMap<Integer, Position> stored = await(engine::open);
+    state = onLoop(() -> attach(engine, partition, stored.getOrDefault(partition, Position.EMPTY)));
+  }
+
+  private PartitionLog openLog(int node, int partition) {
     NodeLog logs =
-        await(then -> SharedLog.open(env, copy.node(), LogSettings.DEFAULTS, Observer.NONE, then));
-    NodeState states =
-        await(
-            then -> {
-              Switchboard switchboard = new Switchboard(env, logs.cluster(), logs.self());
-              NodeStates.open(
-                  env,
-                  switchboard,
-                  logs,
-                  service,
-                  StateSettings.DEFAULTS,
-                  store,
-                  Observer.NONE,
-                  then);
-            });
-    if (!onLoop(logs::partitions).contains(partition)) {
-      List<Integer> held = onLoop(logs::partitions);
-      close();
+        await(then -> SharedLog.open(env, node, LogSettings.DEFAULTS, Observer.NONE, then));
+    List<Integer> held = onLoop(logs::partitions);
+    if (!held.contains(partition)) {
       throw new IllegalArgumentException(
           "this loop has no partition "
               + partition
               + ", but has "
               + held.stream().limit(100).toList());
     }
-    log = onLoop(() -> logs.partition(partition));
-    state =
-        onLoop(
-            () -> {
-              if (log.baseIndex() == 0) {
-                states.remove(partition);
-              }
-              return states.partition(partition);
-            });
+    return onLoop(() -> logs.partition(partition));
+  }
+
+  private LiveState attach(Engine engine, int partition, Position stored) {
+    if (log.baseIndex() == 0) {
+      engine.erase(partition);
+      return engine.attach(partition, Position.EMPTY);
+    }
+    if (!stored.isIn(log)) {
+      throw new Failure("this node has no state that its log goes on from: use another replica");
+    }
+    return engine.attach(partition, stored);
   }
 
   /** The index of the last entry applied. */
@@ -102,7 +103,6 @@ public final class Replay implements AutoCloseable {
   /** Applies entries through the first that is chosen, and returns whether there was one. */
   public boolean runThrough(Predicate<Entry> chosen, BiConsumer<Entry, Outcome> watcher) {
     while (index() < lastIndex()) {
-      requireState();
       List<Entry> entries = await(then -> log.read(state.appliedIndex() + 1, READ_BYTES, then));
       if (entries.isEmpty()) {
         throw new Failure("the log is damaged after index " + index() + ": use another replica");
@@ -128,23 +128,11 @@ public final class Replay implements AutoCloseable {
   static void beforeChosenWrite(@SuppressWarnings("unused") Entry entry) {}
 
   public Outcome read(byte[] command) {
-    requireState();
     return call(answer -> state.read(command, answer));
   }
 
   private Outcome call(Consumer<PartitionState.Answer> work) {
-    Outcome outcome =
-        await(then -> work.accept((status, result) -> then.accept(new Outcome(status, result))));
-    if (outcome.status() != Status.OK) {
-      requireState();
-    }
-    return outcome;
-  }
-
-  private void requireState() {
-    if (!onLoop(state::exists)) {
-      throw new Failure("this node has no intact state for that partition: use another replica");
-    }
+    return await(then -> work.accept((status, result) -> then.accept(new Outcome(status, result))));
   }
 
   private <T> T onLoop(Supplier<T> value) {
@@ -156,12 +144,13 @@ public final class Replay implements AutoCloseable {
     pending = result;
     if (fatal != null) {
       result.completeExceptionally(fatal);
+    } else {
+      env.execute(() -> work.accept(result::complete));
     }
-    env.execute(() -> work.accept(result::complete));
     return result.join();
   }
 
-  private void onFatal(Throwable cause) {
+  private void fail(Throwable cause) {
     fatal = cause instanceof Halt ? new Failure(String.valueOf(cause.getMessage())) : cause;
     pending.completeExceptionally(fatal);
   }
@@ -171,6 +160,19 @@ public final class Replay implements AutoCloseable {
     env.close();
     if (store != null) {
       store.close();
+    }
+  }
+
+  private final class Watch implements Host.Events {
+    @Override
+    public void onReady(int partition) {}
+
+    @Override
+    public void onDurable(int partition, Position position, long costBytes) {}
+
+    @Override
+    public void onDamaged(int partition, String reason) {
+      fail(new Failure("the state is damaged, so use another replica: " + reason));
     }
   }
 }
