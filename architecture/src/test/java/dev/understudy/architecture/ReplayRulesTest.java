@@ -28,7 +28,7 @@ class ReplayRulesTest {
           "|",
           "java\\.lang\\.(Thread.*|Process.*|Runtime|ref\\..*|management\\..*)",
           "java\\.util\\.(Timer|Date|Calendar|WeakHashMap|IdentityHashMap)",
-          "java\\.util\\.concurrent\\.(?!TimeUnit).*",
+          "java\\.util\\.concurrent\\.(?!TimeUnit|atomic|Concurrent).*",
           "java\\.security\\.SecureRandom",
           "java\\.(net|nio\\.file|nio\\.channels)\\..*",
           "java\\.io\\.(File.*|RandomAccessFile|Console|ObjectInputStream|ObjectOutputStream)",
@@ -57,6 +57,13 @@ class ReplayRulesTest {
                   describe(
                       "the target reaches the real world",
                       access -> access.getTarget().getFullName().matches(FORBIDDEN_MEMBERS))),
+          noClasses()
+              .that()
+              .resideOutsideOfPackage("dev.understudy.workload.load")
+              .should()
+              .dependOnClassesThat(nameMatching("java\\.util\\.concurrent\\.(atomic|Concurrent).*"))
+              .because("only the load driver shares its tallies between loops")
+              .allowEmptyShould(true),
           fields()
               .that()
               .areStatic()
