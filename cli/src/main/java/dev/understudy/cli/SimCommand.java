@@ -57,6 +57,11 @@ final class SimCommand implements Callable<Integer> {
       description = "Your own requests and invariants for the service.")
   private @Nullable String workload;
 
+  @Option(
+      names = "--weigh",
+      description = "Report the heap that a node and a manager take at the end.")
+  private boolean weigh;
+
   @Mixin private SimTracing tracing = new SimTracing();
   @Mixin private SimExploration exploration = new SimExploration();
   @Mixin private ServiceOptions service = new ServiceOptions();
@@ -101,6 +106,7 @@ final class SimCommand implements Callable<Integer> {
           Simulation made =
               new Simulation(actual, subject, chosen)
                   .history(history)
+                  .weigh(weigh)
                   .progress(System.err::println);
           return threads == null ? made : made.threads(threads);
         };

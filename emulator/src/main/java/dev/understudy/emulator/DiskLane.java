@@ -79,6 +79,7 @@ final class DiskLane extends Event {
   @Override
   void fire() {
     if (!process.alive) {
+      queue.clear();
       return;
     }
     Operation operation = queue.element();

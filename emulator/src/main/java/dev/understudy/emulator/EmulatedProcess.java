@@ -276,6 +276,13 @@ final class EmulatedProcess implements Environment {
     }
 
     @Override
+    void releaseIfDead() {
+      if (!alive) {
+        cancel();
+      }
+    }
+
+    @Override
     public void cancel() {
       task = null;
     }

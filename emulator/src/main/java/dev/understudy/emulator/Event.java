@@ -9,6 +9,9 @@ abstract class Event {
 
   abstract void fire();
 
+  /** Lets go of what it holds of a process that has ended. */
+  void releaseIfDead() {}
+
   static Event of(Runnable action) {
     return new Event() {
       @Override

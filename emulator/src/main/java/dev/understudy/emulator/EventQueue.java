@@ -29,6 +29,12 @@ final class EventQueue {
     put(hole, event.time, event);
   }
 
+  void releaseDead() {
+    for (int slot = 0; slot < size; slot++) {
+      events[slot].releaseIfDead();
+    }
+  }
+
   Event removeFirst() {
     Event first = events[0];
     long lastTime = times[--size];

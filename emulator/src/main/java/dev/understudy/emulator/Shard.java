@@ -62,6 +62,10 @@ final class Shard {
     now = end;
   }
 
+  void releaseDead() {
+    queue.releaseDead();
+  }
+
   long checksum(byte[] bytes) {
     checksum.reset();
     checksum.update(bytes, 0, bytes.length);

@@ -209,6 +209,11 @@ public final class World implements AutoCloseable {
     }
   }
 
+  /** Lets the collector take processes that have ended, which their timers would keep until due. */
+  public void releaseDeadProcesses() {
+    Arrays.stream(shards).forEach(Shard::releaseDead);
+  }
+
   /** True time since the world began. */
   public long nanos() {
     return now;

@@ -24,6 +24,7 @@ import dev.understudy.workload.scenario.Machine.Role;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Targets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -164,6 +165,10 @@ final class Cluster implements Targets.View, Conditions {
         || managers.stream().anyMatch(host -> host.mayHalt);
   }
 
+  void forgetManagers() {
+    Arrays.fill(running, null);
+  }
+
   boolean isClient(Host host) {
     return clients.contains(host);
   }
@@ -210,7 +215,9 @@ final class Cluster implements Targets.View, Conditions {
 
   @Override
   public boolean hasManagerQuorum() {
-    return managers.stream().filter(host -> host.isHealthy() && !host.damaged).count()
+    return managers.stream()
+            .filter(host -> host.isHealthy() && !host.damaged && !host.unseated)
+            .count()
         > managers.size() / 2;
   }
 

@@ -7,6 +7,7 @@ import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -176,6 +177,7 @@ final class Host {
     life++;
     leaving = 0;
     loops.forEach(how);
+    Collections.fill(farewells, Runnable::run);
     onRunning.accept(false);
   }
 

@@ -215,9 +215,11 @@ final class Injector {
       return;
     }
     replacements.add(
-        () ->
-            operations.repeat(
-                new OperatorMessage.RemoveManager(id), () -> true, () -> replace(id, host)));
+        () -> {
+          host.unseated = true;
+          operations.repeat(
+              new OperatorMessage.RemoveManager(id), () -> true, () -> replace(id, host));
+        });
     if (replacements.size() == 1) {
       replacements.element().run();
     }
@@ -233,6 +235,7 @@ final class Injector {
         () -> {
           cluster.note(host.name, "replaced");
           host.damaged = wasDamaged;
+          host.unseated = false;
           replacements.remove();
           if (!replacements.isEmpty()) {
             replacements.element().run();

@@ -47,6 +47,7 @@ final class Run implements Injector.Listener {
   private final World world;
   private final long startedAt = System.nanoTime();
   private final @Nullable Timeline timeline;
+  private final BoundService service;
   private final Watch watch;
   private final Cluster cluster;
   private final Clients clients;
@@ -64,7 +65,7 @@ final class Run implements Injector.Listener {
     this.world = world;
     scenario = options.scenario;
     timeline = options.timeline == null ? null : new Timeline();
-    BoundService service = options.subject.service(scenario);
+    service = options.subject.service(scenario);
     watch =
         new Watch(
             world, scenario.fleet(), service, !options.subject.isInbox(), options.trace, timeline);
@@ -93,6 +94,14 @@ final class Run implements Injector.Listener {
         meter.addTo(report.withViolations(violations.stream().map(Violation::toString).toList()));
     report =
         report
+            .with(
+                "untouched_write_p99_ms",
+                Bystanders.writeP99(
+                    load.history(),
+                    service.description(),
+                    watch.checkers.configurations(),
+                    zero,
+                    zero + scenario.workload().durationNanos()))
             .with("seed", options.seed)
             .with("trace_hash", HexFormat.of().toHexDigits(world.traceHash()))
             .with("events", world.events())
@@ -109,6 +118,9 @@ final class Run implements Injector.Listener {
           "Seed " + options.seed + (report.ok() ? ": all held" : ": failed"),
           zero,
           world.nanos());
+    }
+    if (options.weighs) {
+      report = Scales.weigh(world, cluster, report);
     }
     if (violations.isEmpty()) {
       return new Result(

@@ -18,6 +18,7 @@ public final class Simulation {
   final Subject subject;
   final long seed;
   int threads;
+  boolean weighs;
   @Nullable Trace trace;
   @Nullable Path history;
   @Nullable Path timeline;
@@ -58,6 +59,15 @@ public final class Simulation {
   /** Calls {@link Breakpoint#reached} where an earlier run with this seed traced that event. */
   public Simulation breakAt(Trace.@Nullable Place place) {
     breakpoint = place;
+    return this;
+  }
+
+  /**
+   * Adds the heap of a node and of a manager to the report. Only for a run that has the JVM to
+   * itself.
+   */
+  public Simulation weigh(boolean wanted) {
+    weighs = wanted;
     return this;
   }
 

@@ -2,6 +2,7 @@ package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
+import java.util.BitSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ public final class Configurations {
   private final int replicas;
   private final LongSupplier clock;
   private final Verdicts verdicts;
+  private final BitSet changed = new BitSet();
   private long changes;
   private int underReplicated;
   private long wholeSince;
@@ -33,7 +35,10 @@ public final class Configurations {
       return false;
     }
     newest[config.partition()] = config;
-    changes += known == null ? 0 : 1;
+    if (known != null) {
+      changes++;
+      changed.set(config.partition());
+    }
     int before = underReplicated;
     underReplicated += lacking(config) - lacking(known);
     if (before > 0 && underReplicated == 0) {
@@ -55,6 +60,10 @@ public final class Configurations {
 
   public @Nullable Config of(int partition) {
     return newest[partition];
+  }
+
+  public boolean hasChanged(int partition) {
+    return changed.get(partition);
   }
 
   public int partitions() {
