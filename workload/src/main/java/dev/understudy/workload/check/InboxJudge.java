@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks an inbox without running it, fast enough for millions of requests to one key. */
 final class InboxJudge implements Judge {
-  private static final long SPARE_WORK = 300_000_000;
+  private static final long SPARE_WORK = 100_000_000;
 
   private final int keep;
 

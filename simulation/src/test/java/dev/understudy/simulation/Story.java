@@ -1,0 +1,159 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.World;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.service.BoundService;
+import dev.understudy.simulation.trace.Trace;
+import dev.understudy.workload.scenario.Scenario;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/**
+ * A cluster for tests that go step by step, where a fault must fall between two given events. All
+ * the emulator's checkers watch, and closing the story fails the test if one of them objected.
+ */
+final class Story implements AutoCloseable {
+  /** The user whose partition the stories are about. */
+  static final String USER = "alice";
+
+  /** P4's limit, which is also the longest that any step may take. */
+  static final Duration LIMIT = Duration.ofSeconds(15);
+
+  final World world;
+  final Cluster cluster;
+  final BoundService inbox;
+  final StoryClient client;
+  private final Watch watch;
+  private final int partitions;
+  private final StringWriter trace = new StringWriter();
+  private int traceRead;
+
+  /** Starts a cluster of one partition on three nodes, unless the keys and values say otherwise. */
+  Story(long seed, Object... keysAndValues) {
+    Scenario scenario = Scenario.parse("[fleet]\nnodes = 3\npartitions = 1");
+    for (int i = 0; i < keysAndValues.length; i += 2) {
+      scenario = scenario.with((String) keysAndValues[i], keysAndValues[i + 1]);
+    }
+    partitions = scenario.fleet().partitions();
+    inbox = Subject.inbox().service(scenario);
+    world = new World(seed, Tuning.hardware(scenario), 1);
+    watch =
+        new Watch(world, scenario.fleet(), inbox, false, new Trace(trace, Trace.Filter.NONE), null);
+    cluster = new Cluster(world, scenario, watch);
+    world.monitor(new Mishaps(world, cluster, watch, true));
+    cluster.start();
+    await(watch.checkers::allHaveStarted);
+    client = new StoryClient(this);
+    // A node that has just started owes the longest grace, which would hide a missing wait.
+    run(Duration.ofSeconds(3));
+  }
+
+  Config config() {
+    return config(USER);
+  }
+
+  Config config(String user) {
+    return Objects.requireNonNull(
+        watch.checkers.configurations().of(Partitioning.partitionOf(user, partitions)));
+  }
+
+  int primary() {
+    return config().primary().node();
+  }
+
+  List<Integer> backups() {
+    return config().members().stream().map(Member::node).filter(node -> node != primary()).toList();
+  }
+
+  Machine node(int number) {
+    return cluster.nodes.get(number).loops.get(0);
+  }
+
+  List<Machine> nodes() {
+    return machines(cluster.nodes);
+  }
+
+  List<Machine> managers() {
+    return machines(cluster.managers);
+  }
+
+  /** Stops a node in the given way. It stays down until {@link #start}. */
+  void stop(int node, Consumer<Machine> how) {
+    cluster.nodes.get(node).hold(how);
+  }
+
+  void wipe(int node) {
+    cluster.nodes.get(node).mayHalt = true;
+    stop(node, Machine::wipe);
+  }
+
+  void start(int node) {
+    cluster.nodes.get(node).release();
+  }
+
+  void run(Duration time) {
+    world.runFor(time);
+    skipEvents();
+  }
+
+  void await(BooleanSupplier condition) {
+    boolean met =
+        world.runUntil(() -> condition.getAsBoolean() || !watch.verdicts.isClean(), LIMIT);
+    assertEquals(List.of(), watch.verdicts.violations());
+    assertTrue(met, "seed " + world.seed() + ": still waiting after " + LIMIT.toSeconds() + " s");
+  }
+
+  /** Runs until the trace gets a new line in which the pattern is found. */
+  void awaitEvent(String regex) {
+    Pattern pattern = Pattern.compile(regex);
+    skipEvents();
+    await(
+        () -> {
+          String news = trace.getBuffer().substring(traceRead);
+          skipEvents();
+          return pattern.matcher(news).find();
+        });
+  }
+
+  /** How often the pattern is found in the whole trace. */
+  long count(String regex) {
+    return Pattern.compile(regex).matcher(trace.getBuffer()).results().count();
+  }
+
+  /** Runs until the user's partition has so many members again, and nothing else. */
+  void awaitWhole(int members) {
+    await(
+        () ->
+            config().members().size() == members
+                && config().learners().isEmpty()
+                && config().standIn() == null
+                && config().members().stream()
+                    .allMatch(
+                        member -> member.boot() != Member.LOST && node(member.node()).isRunning()));
+  }
+
+  @Override
+  public void close() {
+    world.close();
+    assertEquals(List.of(), watch.verdicts.violations());
+  }
+
+  private void skipEvents() {
+    traceRead = trace.getBuffer().length();
+  }
+
+  private static List<Machine> machines(List<Host> hosts) {
+    return hosts.stream().map(host -> host.loops.get(0)).toList();
+  }
+}
