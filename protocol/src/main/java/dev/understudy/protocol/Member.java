@@ -18,6 +18,17 @@ public record Member(int node, long disk, long boot) {
     return node == other.node && disk == other.disk;
   }
 
+  // Written out because the generated one is slow until it is fully compiled, and acks call it.
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Member member && sameDisk(member) && boot == member.boot;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode((disk * 31 + boot) * 31 + node);
+  }
+
   @Override
   public String toString() {
     return "%d/%04x/%04x".formatted(node, disk & 0xFFFF, boot & 0xFFFF);

@@ -80,7 +80,8 @@ public final class Calls {
 
   private final class ClientConnection implements Channel.Handler<CallMessage>, Caller {
     private @Nullable Channel<CallMessage> channel;
-    private @Nullable Config lastTold;
+    private int toldPartition;
+    private long toldVersion;
     private int uncheckedBytes;
     private boolean isMuted;
 
@@ -114,8 +115,9 @@ public final class Calls {
     @Override
     public void redirect(long tag, int partition, Status status) {
       Config config = replicas.configOf(partition);
-      if (config != null && !config.equals(lastTold)) {
-        lastTold = config;
+      if (config != null && (partition != toldPartition || config.version() != toldVersion)) {
+        toldPartition = partition;
+        toldVersion = config.version();
         send(locator.located(partition));
       }
       answer(tag, status, EMPTY);
