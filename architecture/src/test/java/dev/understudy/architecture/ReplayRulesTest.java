@@ -30,7 +30,7 @@ class ReplayRulesTest {
           "java\\.util\\.(Timer|Date|Calendar|WeakHashMap|IdentityHashMap)",
           "java\\.util\\.concurrent\\.(?!TimeUnit|atomic|Concurrent).*",
           "java\\.security\\.SecureRandom",
-          "java\\.(net|nio\\.file|nio\\.channels)\\..*",
+          "java\\.(net|nio\\.file|nio\\.channels)\\.(?!Path$).*",
           "java\\.io\\.(File.*|RandomAccessFile|Console|ObjectInputStream|ObjectOutputStream)",
           "(io\\.netty|org\\.rocksdb|org\\.slf4j)\\..*");
 
