@@ -12,7 +12,7 @@ import java.util.TreeSet;
 /** Pairs of live nodes that cannot work together, and are kept apart for longer each time. */
 public final class Cuts {
   private static final long FIRST_NANOS = 1_000_000_000L;
-  private static final long LONGEST_NANOS = 54_000_000_000L;
+  private static final long LONGEST_NANOS = 60_000_000_000L;
 
   /** A primary is not moved onto a link that failed within this many lengths of its penalty. */
   private static final int DOUBTED_LENGTHS = 30;

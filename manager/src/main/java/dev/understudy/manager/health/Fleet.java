@@ -52,7 +52,7 @@ public final class Fleet {
     this.agenda = agenda;
     this.links = links;
     this.raftTerm = raftTerm;
-    probation = new Backoff(agenda, SECOND_NANOS / 4, 60 * SECOND_NANOS);
+    probation = new Backoff(agenda, SECOND_NANOS / 2, 60 * SECOND_NANOS);
     state.entries().forEach(entry -> views.put(entry.record().node(), new NodeView(entry)));
   }
 

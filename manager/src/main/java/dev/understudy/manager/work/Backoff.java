@@ -3,7 +3,7 @@ package dev.understudy.manager.work;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Penalties that triple with each offence, and are forgotten after five quiet minutes. */
+/** Penalties that double with each offence, and are forgotten after five quiet minutes. */
 public final class Backoff {
   private static final long MEMORY_NANOS = 300_000_000_000L;
 
@@ -30,7 +30,7 @@ public final class Backoff {
   /** Starts the next penalty. */
   public void strike(long key) {
     Penalty last = penalties.get(key);
-    long length = last == null ? firstNanos : Math.min(longestNanos, 3 * last.lengthNanos());
+    long length = last == null ? firstNanos : Math.min(longestNanos, 2 * last.lengthNanos());
     penalties.put(key, new Penalty(length, agenda.now() + length));
   }
 
