@@ -50,7 +50,7 @@ class ClusterTest {
                 "--partitions=12",
                 "--small")
             .exits(0);
-    String id = run("call", "--cluster", address, "--new-id").json().asText();
+    String id = run("call", "--cluster", address, "--new-id").exits(0);
     assertEquals(
         "1", run("call", "--cluster", address, "--id", id, "append", "alice", "hi").exits(0));
     Path scenario =
