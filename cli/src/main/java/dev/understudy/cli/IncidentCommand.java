@@ -5,16 +5,12 @@ import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.cli.support.Ranges;
-import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.AskHistory;
-import dev.understudy.protocol.operations.OperatorMessage.AskNodes;
-import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -46,7 +42,7 @@ final class IncidentCommand implements Callable<Integer> {
         throw new Failure("the cluster has not been laid out yet");
       }
       Scenario scenario =
-          Incident.toScenario(status, nodes(operations), events(operations, sinceMillis));
+          Incident.toScenario(status, operations.nodes(), events(operations, sinceMillis));
       System.out.printf(
           "# Cluster %016x, inferred from the managers' history. The workload is a guess.%n",
           status.cluster());
@@ -57,18 +53,6 @@ final class IncidentCommand implements Callable<Integer> {
               + " faults. Save this as a file, and run it with `understudy sim FILE`.");
     }
     return 0;
-  }
-
-  private static List<NodeStatus> nodes(Operations operations) {
-    List<NodeStatus> nodes = new ArrayList<>();
-    for (int next = 0; next != NodeIds.NONE; ) {
-      OperatorMessage.Nodes page =
-          operations.ask(
-              new AskNodes(next, -1, OperatorMessage.MAX_PAGE), OperatorMessage.Nodes.class);
-      nodes.addAll(page.nodes());
-      next = page.nextNode();
-    }
-    return nodes;
   }
 
   private static List<Event> events(Operations operations, long sinceMillis) {

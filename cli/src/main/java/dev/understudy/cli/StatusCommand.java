@@ -8,6 +8,7 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage.AskKey;
 import dev.understudy.protocol.operations.OperatorMessage.CopyStatus;
 import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
+import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
 import java.util.Comparator;
@@ -32,6 +33,9 @@ final class StatusCommand implements Callable<Integer> {
   @Option(names = "--key", paramLabel = "K", description = "Also show this key's partition.")
   private @Nullable String key;
 
+  @Option(names = "--nodes", description = "Also list every node.")
+  private boolean listNodes;
+
   @Mixin private OutputOptions output = new OutputOptions();
 
   @Override
@@ -40,10 +44,16 @@ final class StatusCommand implements Callable<Integer> {
       Status status = operations.status();
       PartitionStatus partition =
           key == null ? null : operations.ask(new AskKey(key), PartitionStatus.class);
+      List<NodeStatus> nodes = listNodes ? operations.nodes() : List.of();
       if (output.json()) {
-        System.out.println(Json.line(fields(status, partition)));
+        Map<String, @Nullable Object> fields = fields(status, partition);
+        if (listNodes) {
+          fields.put("node_list", nodes);
+        }
+        System.out.println(Json.line(fields));
       } else {
         print(status, partition);
+        nodes.forEach(StatusCommand::print);
       }
     }
     return 0;
@@ -129,6 +139,18 @@ final class StatusCommand implements Callable<Integer> {
           names(partition.backups()),
           partition.note());
     }
+  }
+
+  private static void print(NodeStatus node) {
+    System.out.printf(
+        "%-10s rack %-3d %-21s %-8s %5d replicas %5d primaries %8d requests/s%n",
+        name(node.node()),
+        node.rack(),
+        node.address(),
+        node.state(),
+        node.replicas(),
+        node.primaries(),
+        node.requestsPerSecond());
   }
 
   private static String timeLeft(long seconds) {

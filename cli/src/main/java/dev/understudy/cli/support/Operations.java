@@ -2,7 +2,11 @@ package dev.understudy.cli.support;
 
 import dev.understudy.env.Address;
 import dev.understudy.manager.Operator;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.OperatorMessage.AskNodes;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
+import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
@@ -13,6 +17,7 @@ import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -47,6 +52,17 @@ public final class Operations implements AutoCloseable {
 
   public Status status() {
     return ask(new AskStatus(), Status.class);
+  }
+
+  public List<NodeStatus> nodes() {
+    List<NodeStatus> nodes = new ArrayList<>();
+    for (int next = 0; next != NodeIds.NONE; ) {
+      OperatorMessage.Nodes page =
+          ask(new AskNodes(next, -1, OperatorMessage.MAX_PAGE), OperatorMessage.Nodes.class);
+      nodes.addAll(page.nodes());
+      next = page.nextNode();
+    }
+    return nodes;
   }
 
   /** Repeats a command until it is done. The managers carry it on if this process is stopped. */

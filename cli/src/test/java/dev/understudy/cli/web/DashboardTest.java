@@ -63,7 +63,7 @@ class DashboardTest {
             address, security, new Dashboard(managers.andThen(CompletableFuture::completedFuture)));
   }
 
-  private String render(String fragment) throws IOException, InterruptedException {
+  private String render(String picture, String fragment) throws IOException, InterruptedException {
     assumeTrue(Files.isExecutable(CHROMIUM), "Chromium is not installed");
     Process browser =
         new ProcessBuilder(
@@ -74,7 +74,7 @@ class DashboardTest {
                 "--user-data-dir=" + scratch,
                 "--virtual-time-budget=3000",
                 "--window-size=1400,1700",
-                "--screenshot=target/dashboard.png",
+                "--screenshot=target/" + picture + ".png",
                 "--dump-dom",
                 "http://" + address + "/" + fragment)
             .redirectError(ProcessBuilder.Redirect.DISCARD)
@@ -87,7 +87,7 @@ class DashboardTest {
   @Test
   void theFullFleetIsShownInASmallPage() throws Exception {
     serve(Security.LOOPBACK, DashboardTest::fleetWithoutARack);
-    String page = render("#rack=3&key=%3Cimg%20src%3Dx%3E");
+    String page = render("full-fleet", "#rack=3&key=%3Cimg%20src%3Dx%3E");
     for (String expected :
         List.of(
             "3,950 / 4,000",
@@ -110,7 +110,7 @@ class DashboardTest {
   @Test
   void thePageSaysWhenNoManagerAnswers() throws Exception {
     serve(Security.LOOPBACK, request -> new OperatorMessage.Refused("no manager leads"));
-    assertTrue(render("").contains("Not up to date: no manager leads"));
+    assertTrue(render("no-leader", "").contains("Not up to date: no manager leads"));
   }
 
   @Test
