@@ -86,6 +86,12 @@ public sealed interface PeerMessage {
   /** Asks a fenced replica with a better log for its entries. */
   record Fetch(int partition, long fromIndex) implements ToReplica {}
 
+  /**
+   * Tells a successor that the sender will read no more in that term, and that it had itself
+   * outwaited every earlier primary.
+   */
+  record Resigned(int partition, long term) implements ToReplica {}
+
   /** A follower's message to its primary. */
   sealed interface ToPrimary extends ToReplica {
     long ticket();
@@ -134,7 +140,8 @@ public sealed interface PeerMessage {
           .with(Align.class)
           .with(Fetch.class)
           .with(Fetched.class)
-          .with(Withdraw.class);
+          .with(Withdraw.class)
+          .with(Resigned.class);
 
   private static void encodeHeartbeat(Heartbeat beat, Encoder out) {
     out.putLong(beat.sentNanos).putLong(beat.sentWallMillis);

@@ -37,6 +37,7 @@ final class Primary {
   private final Reads reads;
   private final Proposer proposer;
   private final NodeParts parts;
+  private final long previousTerm;
   private @Nullable Takeover takeover;
   private Phase phase = Phase.FENCING;
   private List<Member> suggestedSuccessor = List.of();
@@ -51,7 +52,14 @@ final class Primary {
   /** Requests since the node last reported its load. */
   int recentRequests;
 
-  Primary(Replica replica) {
+  /**
+   * Starts fencing.
+   *
+   * @param previousTerm the term that this node last followed as a member, or 0. No term since can
+   *     have served, as it would have needed this node's acks.
+   */
+  Primary(Replica replica, long previousTerm) {
+    this.previousTerm = previousTerm;
     this.replica = replica;
     this.parts = replica.node.parts;
     this.term = replica.config().term();
@@ -257,6 +265,15 @@ final class Primary {
     return outwaitedGrace;
   }
 
+  /** A deposed primary that is still in touch spares its successor the wait. */
+  void onResigned(long resignedTerm) {
+    if (resignedTerm == previousTerm && !outwaitedGrace) {
+      parts.env().reached("a resignation ends the grace early");
+      outwaitedGrace = true;
+      advance();
+    }
+  }
+
   /** A planned handover (R8): stops first, so that the successor need not wait. */
   private void release() {
     Member successor = replica.config().member(replica.config().successor());
@@ -295,7 +312,11 @@ final class Primary {
   void resign() {
     phase = Phase.RESIGNED;
     // The successor hears first, so that it is ready for the clients that are sent to it.
-    replica.node.links.tell(replica.config().primary().node(), replica.news());
+    int successor = replica.config().primary().node();
+    replica.node.links.tell(successor, replica.news());
+    if (outwaitedGrace) {
+      replica.node.links.tell(successor, new PeerMessage.Resigned(replica.partition, term));
+    }
     for (Follower follower : followers) {
       follower.detach();
     }

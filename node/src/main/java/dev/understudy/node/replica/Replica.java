@@ -28,6 +28,7 @@ final class Replica {
   private @Nullable Primary primary;
   private @Nullable Backup backup;
   private long commitIndex;
+  private long followedTerm;
   private long graceEndNanos;
   private boolean owesGraceOfEarlierBoot = true;
   private boolean retaining;
@@ -96,7 +97,9 @@ final class Replica {
       node.parts.managers().reportDamage(partition);
     }
     if (newTerm && config.primary().equals(node.self)) {
-      primary = new Primary(this);
+      boolean member = config.member(node.self.node()) != null;
+      primary = new Primary(this, member ? followedTerm : 0);
+      followedTerm = 0;
     }
     if (primary != null) {
       primary.onConfigured();
@@ -166,6 +169,7 @@ final class Replica {
       return;
     }
     stopFollowing();
+    followedTerm = config.term();
     backup = new Backup(this, link, open.ticket());
     long graceNanos = Math.max(0, graceEndNanos() - node.parts.env().nanos());
     link.send(

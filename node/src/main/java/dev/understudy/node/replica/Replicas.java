@@ -196,6 +196,8 @@ public final class Replicas implements Links.Listener {
       backup.onMessage(message);
     } else if (primary != null && message instanceof PeerMessage.ToPrimary answer) {
       primary.onMessage(link, answer);
+    } else if (primary != null && message instanceof PeerMessage.Resigned resigned) {
+      primary.onResigned(resigned.term());
     }
   }
 
