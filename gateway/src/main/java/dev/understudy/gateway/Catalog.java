@@ -28,7 +28,8 @@ final class Catalog {
     load();
   }
 
-  private void load() {
+  /** Takes the schema as the client last heard it. */
+  void load() {
     Schema schema = cluster.schema();
     for (Signature method : schema.methods()) {
       methods.put((schema.name() + "." + method.name()).toUpperCase(Locale.ROOT), method);
@@ -42,23 +43,19 @@ final class Catalog {
     return lines;
   }
 
-  /** Throws {@link IllegalArgumentException} if the command is not a valid call. */
-  Invocation parse(String name, Command command) {
-    try {
-      return parseAsKnown(name, command);
-    } catch (IllegalArgumentException bad) {
-      // The command may belong to a version of the service that has been rolled out meanwhile.
-      long now = cluster.environment().nanos();
-      if (now >= nextRefreshNanos) {
-        nextRefreshNanos = now + REFRESH_EVERY_NANOS;
-        cluster.refreshSchema();
-      }
-      load();
-      return parseAsKnown(name, command);
+  /** Asks for the schema, unless that was done a moment ago. Returns whether it did. */
+  boolean askForNews() {
+    long now = cluster.environment().nanos();
+    if (now < nextRefreshNanos) {
+      return false;
     }
+    nextRefreshNanos = now + REFRESH_EVERY_NANOS;
+    cluster.refreshSchema();
+    return true;
   }
 
-  private Invocation parseAsKnown(String name, Command command) {
+  /** Throws {@link IllegalArgumentException} if the command is not a valid call. */
+  Invocation parse(String name, Command command) {
     Signature method = methods.get(name);
     if (method == null) {
       throw new IllegalArgumentException(

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Session extends ChannelInboundHandlerAdapter {
   static final int MAX_PIPELINED_COMMANDS = 1024;
   private static final int MAX_PIPELINED_BYTES = 8 << 20;
+  private static final long NEWS_NANOS = 100_000_000;
 
   private final Channel channel;
   private final Cluster cluster;
@@ -44,6 +45,7 @@ final class Session extends ChannelInboundHandlerAdapter {
   private long pipelinedBytes;
   private boolean resp3;
   private boolean flushDue;
+  private boolean awaitingNews;
   private boolean ending;
   private @Nullable Object lastWords;
 
@@ -87,22 +89,27 @@ final class Session extends ChannelInboundHandlerAdapter {
   }
 
   private boolean hasRoom() {
-    return exchanges.size() < MAX_PIPELINED_COMMANDS
+    return !awaitingNews
+        && exchanges.size() < MAX_PIPELINED_COMMANDS
         && pipelinedBytes < MAX_PIPELINED_BYTES
         && (channel.isWritable() || !channel.isActive());
   }
 
   private void start(Command command) {
     Exchange exchange = new Exchange(command.bytes());
-    exchanges.add(exchange);
-    pipelinedBytes += command.bytes();
     String name = command.keyword(0);
     try {
       exchange.reply = answerHere(name, command);
       exchange.invocation = exchange.reply == null ? catalog.parse(name, command) : null;
     } catch (IllegalArgumentException bad) {
+      if (catalog.askForNews()) {
+        retryAfterNews(command);
+        return;
+      }
       exchange.reply = Replies.Failure.usage(bad.getMessage());
     }
+    exchanges.add(exchange);
+    pipelinedBytes += command.bytes();
     exchange.resp3 = resp3;
     if (exchange.invocation == null) {
       flushSoon();
@@ -114,6 +121,19 @@ final class Session extends ChannelInboundHandlerAdapter {
     } else {
       previous.nextOnKey = exchange;
     }
+  }
+
+  /** The command may belong to a version of the service that has just been rolled out. */
+  private void retryAfterNews(Command command) {
+    unstarted.addFirst(command);
+    awaitingNews = true;
+    Runnable resume =
+        () -> {
+          awaitingNews = false;
+          catalog.load();
+          flushSoon();
+        };
+    cluster.environment().schedule(NEWS_NANOS, resume);
   }
 
   private @Nullable Object answerHere(String name, Command command) {

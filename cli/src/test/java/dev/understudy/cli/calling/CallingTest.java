@@ -199,6 +199,23 @@ class CallingTest {
   }
 
   @Test
+  void aLineThatNeverEndsIsCutOff() throws IOException {
+    for (String start : List.of("+", "*", "x")) {
+      try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.gateway().port())) {
+        socket.getOutputStream().write(start.getBytes(UTF_8));
+        byte[] filler = "1".repeat(1 << 20).getBytes(UTF_8);
+        assertThrows(
+            IOException.class,
+            () -> {
+              for (int i = 0; i < 64; i++) {
+                socket.getOutputStream().write(filler);
+              }
+            });
+      }
+    }
+  }
+
+  @Test
   @Order(Integer.MAX_VALUE)
   void realRedisClientsCarryOnAcrossAFailover() throws IOException, InterruptedException {
     Path scripts = Path.of("src/test/node");
