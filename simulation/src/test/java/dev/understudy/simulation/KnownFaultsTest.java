@@ -208,8 +208,9 @@ class KnownFaultsTest {
       story.world.cutOneWay(story.nodes(), List.of(story.node(old)));
       probe.read();
       story.awaitEvent("node:[^" + old + "] p0 is serving");
-      // A client with the new route, so that the write ends well within the old leases.
+      // Once every manager has the new route, a new client writes, well within the old leases.
       long handedOver = story.world.nanos();
+      story.await(() -> story.count("p0 configured .*primary " + story.primary() + "/") >= 3);
       new StoryClient(story).append("new");
       assertTrue(story.world.nanos() - handedOver <= ofMillis(200).toNanos());
       probe.read();

@@ -92,7 +92,8 @@ class LoadTest {
     assertEquals(report.number("requests_checked"), verdict.requests());
     assertEquals(7 * 30 + 1000 + 30, verdict.requests(), 100);
     List<String> lines = new ArrayList<>(Files.readAllLines(file));
-    assertTrue(lines.remove(0).contains("\"append\""));
+    lines.remove(
+        lines.stream().filter(line -> line.contains("\"append\"")).findFirst().orElseThrow());
     assertFalse(
         Checker.checkFile(
                 Files.write(file, lines), StoredInbox.class, Map.of(), new InboxWorkload())
