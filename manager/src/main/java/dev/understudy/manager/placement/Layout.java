@@ -82,8 +82,10 @@ public final class Layout {
       int[] members = members(partition);
       placement.setPartition(partition, members[0], members);
     }
-    for (List<Move> moves; !(moves = placement.moves(Integer.MAX_VALUE, any -> true)).isEmpty(); ) {
-      for (Move move : moves) {
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      for (Move move : placement.moves(Integer.MAX_VALUE, any -> true)) {
+        moved = true;
         int[] members =
             Arrays.stream(members(move.partition()))
                 .map(

@@ -41,7 +41,7 @@ public final class RequestLog {
   }
 
   public void add(String key, Encoder packed) {
-    List<Encoder> chunks = shards.get(Math.floorMod(key.hashCode() * 0x9E3779B1 >> 16, SHARDS));
+    List<Encoder> chunks = shards.get(Math.floorMod((key.hashCode() * 0x9E3779B1) >> 16, SHARDS));
     int needed = packed.length() + 3 * key.length() + 20;
     Encoder last = chunks.isEmpty() ? null : chunks.get(chunks.size() - 1);
     if (last == null || last.array().length - last.length() < needed) {

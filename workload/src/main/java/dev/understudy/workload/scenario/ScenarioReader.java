@@ -60,8 +60,6 @@ final class ScenarioReader {
       return TOML.readTree(toml) instanceof ObjectNode root ? root : TOML.createObjectNode();
     } catch (JacksonException bad) {
       throw syntaxError(toml, bad);
-    } catch (IOException impossible) {
-      throw new java.io.UncheckedIOException(impossible);
     }
   }
 
