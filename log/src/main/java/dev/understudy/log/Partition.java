@@ -25,7 +25,10 @@ final class Partition implements PartitionLog {
   private long writtenIndex;
 
   private long uncachedIndex;
+
+  /** Starts at 0 in each boot, because the state may have come back older than it was. */
   private long checkpointedIndex;
+
   private long retainedAfter = Long.MAX_VALUE;
 
   /** Counts truncations and resets, which overtake work on the entries they drop. */
@@ -44,22 +47,19 @@ final class Partition implements PartitionLog {
   long checkpointCost;
   long checkpointAskedNanos;
 
+  /** How often a checkpoint was asked for since one last moved forward. */
+  int unansweredAsks;
+
   Partition(SharedLog log, int number) {
-    this(log, number, new Shape(), null, 0, false);
+    this(log, number, new Shape(), null, false);
   }
 
   Partition(
-      SharedLog log,
-      int number,
-      Shape shape,
-      @Nullable SectionIndex sections,
-      long checkpointedIndex,
-      boolean damaged) {
+      SharedLog log, int number, Shape shape, @Nullable SectionIndex sections, boolean damaged) {
     this.log = log;
     this.number = number;
     this.shape = shape;
     this.sections = sections;
-    this.checkpointedIndex = checkpointedIndex;
     this.damaged = damaged;
     this.storedIndex = shape.lastIndex();
     this.writtenIndex = storedIndex;
@@ -148,11 +148,12 @@ final class Partition implements PartitionLog {
 
   @Override
   public void checkpointed(long index) {
-    checkpointedIndex = Math.max(checkpointedIndex, index);
-    if (checkpointAskedNanos != 0) {
+    if (index > checkpointedIndex && unansweredAsks > 0) {
+      unansweredAsks = 0;
       checkpointAskedNanos = 0;
       log.trimmer.reviewSoon();
     }
+    checkpointedIndex = index;
   }
 
   @Override

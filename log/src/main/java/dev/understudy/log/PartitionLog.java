@@ -49,7 +49,10 @@ public interface PartitionLog {
    */
   void read(long fromIndex, int maxBytes, Consumer<List<Entry>> then);
 
-  /** Says that the applied state is durable through this index, so the base may rise to it. */
+  /**
+   * Says that the applied state is durable through this index, so the base may rise to it. The last
+   * call counts, also if it says less than the one before. Each boot starts from 0.
+   */
   void checkpointed(long index);
 
   /**

@@ -22,6 +22,9 @@ final class Trimmer {
   private static final int MAX_CARRIES = 128;
   private static final int LEAST_CHECKPOINTS = 8;
 
+  /** Tells a partition that cannot checkpoint from one that is waiting for its turn. */
+  private static final int ASKS_BEFORE_CARRYING = 2;
+
   private final SharedLog log;
   private final LogSettings settings;
   private @Nullable Timer timer;
@@ -89,6 +92,7 @@ final class Trimmer {
   private void release(List<Partition> pinning, List<Partition> holders, long end) {
     long size = log.segments.liveBytes();
     boolean nearLimit = size > settings.limitBytes() / 4 * 3;
+    boolean farOver = size > settings.limitBytes() / 8 * 9;
     // What is carried by choice stays within a quarter of the replay size.
     long share = settings.replayBytes() / 4 / holders.size();
     // Some partitions cannot checkpoint, such as those that wait for a copy. Carrying them is
@@ -106,7 +110,7 @@ final class Trimmer {
           && (nearLimit || bytesAfter(partition, checkpointed) >= partition.checkpointCost)) {
         due.add(partition);
       }
-      if (cheap || forced) {
+      if (cheap || (forced && (farOver || partition.unansweredAsks >= ASKS_BEFORE_CARRYING))) {
         carry(partition, end);
       }
     }
@@ -127,6 +131,7 @@ final class Trimmer {
     int room = Math.max(0, atOnce - (due.size() - ready.size()));
     for (Partition partition : ready.subList(0, Math.min(room, ready.size()))) {
       partition.checkpointAskedNanos = now;
+      partition.unansweredAsks++;
       log.listener.onCheckpointWanted(partition.number);
     }
   }

@@ -104,6 +104,20 @@ class SharedLogTest {
   }
 
   @Test
+  void aStateThatCameBackOlderKeepsItsEntries() {
+    host.append(1, 10);
+    host.sync();
+    host.partition(1).checkpointed(10);
+    host.log().join(99, () -> {});
+    host.sync();
+    host.machine.powerLoss();
+    host.open().partition(1).checkpointed(4);
+    load(0, 1000);
+    assertEquals(4, host.partition(1).baseIndex());
+    assertEquals(6, host.verify(1));
+  }
+
+  @Test
   void aCostlyCheckpointIsAskedForLessOften() {
     load(0, 2000);
     int cheap = host.checkpointsWanted.size();

@@ -24,9 +24,9 @@ final class Pace {
   private static final double TOLERANCE = 1.3;
   private static final long TOLERANCE_NANOS = 100_000;
   private static final double RISE = 1.1;
-  private static final double FALL = 0.8;
+  private static final double FALL = 0.85;
 
-  /** The baseline is the median of this many windows, so that one failover does not move it. */
+  /** The baseline comes from this many windows in which copies were at most at their floor. */
   private static final int QUIET_WINDOWS = 7;
 
   /** Latencies are counted in units of 2^14 ns, in 16 buckets to a doubling. */
@@ -44,6 +44,7 @@ final class Pace {
   private int quietWindows;
   private int writes;
   private long windowStartNanos;
+  private long lastTailNanos;
   private long sentBytes;
   private long receivedBytes;
   private double rate;
@@ -106,7 +107,9 @@ final class Pace {
       if (achieved <= floor * RISE || quietWindows == 0) {
         quietTails[quietWindows++ % QUIET_WINDOWS] = tail;
       }
-      boolean hurts = tail > baselineNanos() * TOLERANCE + TOLERANCE_NANOS;
+      // One bad window is as likely to be a collection or a neighbour.
+      boolean hurts = Math.min(tail, lastTailNanos) > baselineNanos() * TOLERANCE + TOLERANCE_NANOS;
+      lastTailNanos = tail;
       probing = achieved == 0 || (probing && !hurts);
       next = hurts ? Math.min(rate, achieved) * FALL : rate * (probing ? RISE * RISE * RISE : RISE);
     }
@@ -114,10 +117,12 @@ final class Pace {
     rate = Math.min(cap, Math.max(floor, Math.min(next, 2 * achieved)));
   }
 
+  /** A high tail among the quiet windows, but not so high that a failover or two could set it. */
   private long baselineNanos() {
     long[] tails = Arrays.copyOf(quietTails, Math.min(quietWindows, QUIET_WINDOWS));
     Arrays.sort(tails);
-    return tails[(tails.length - 1) / 2];
+    long median = tails[(tails.length - 1) / 2];
+    return Math.min(tails[Math.max(0, tails.length - 2)], median * 3 / 2);
   }
 
   private long tailNanos() {
