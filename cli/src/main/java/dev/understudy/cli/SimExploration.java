@@ -5,6 +5,7 @@ import dev.understudy.simulation.explore.Explorer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -120,7 +121,7 @@ final class SimExploration {
             failures,
             coverage,
             never,
-            (System.nanoTime() - start) / 1_000_000 / 1000.0);
+            Duration.ofNanos(System.nanoTime() - start).toMillis() / 1000.0);
     System.out.println(json ? Json.line(summary) : text(summary));
     return summary.ok() ? 0 : 1;
   }

@@ -12,6 +12,11 @@ public final class Coverage {
     counts.computeIfAbsent(branch, name -> new long[1])[0] += times;
   }
 
+  /** Notes that a branch exists, whether or not it runs. */
+  public void expect(String branch) {
+    count(branch, 0);
+  }
+
   public void addAll(Coverage other) {
     other.counts.forEach((branch, count) -> count(branch, count[0]));
   }

@@ -105,7 +105,7 @@ final class Run implements Injector.Listener {
             .with("seed", options.seed)
             .with("trace_hash", HexFormat.of().toHexDigits(world.traceHash()))
             .with("events", world.events())
-            .with("wall_s", (System.nanoTime() - startedAt) / 1_000_000 / 1000.0);
+            .with("wall_s", Duration.ofNanos(System.nanoTime() - startedAt).toMillis() / 1000.0);
     if (options.history != null) {
       load.writeHistory(options.history);
     }

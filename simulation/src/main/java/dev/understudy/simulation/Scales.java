@@ -24,8 +24,8 @@ final class Scales {
     long withoutNodes = used(world);
     return report
         .with("heap_mb", all >> 20)
-        .with("manager_heap_kb", (all - withoutManagers) / managers >> 10)
-        .with("node_heap_kb", (withoutManagers - withoutNodes) / nodes >> 10);
+        .with("manager_heap_kb", (all - withoutManagers) / managers / 1024)
+        .with("node_heap_kb", (withoutManagers - withoutNodes) / nodes / 1024);
   }
 
   private static long stop(List<Host> hosts) {

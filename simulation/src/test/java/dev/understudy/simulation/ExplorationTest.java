@@ -1,6 +1,7 @@
 package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.simulation.explore.Explorer;
 import dev.understudy.workload.scenario.Scenario;
@@ -8,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +28,13 @@ class ExplorationTest {
             .map(failure -> failure.seed() + ": " + failure.violation())
             .toList());
     assertEquals(60, findings.seeds());
+  }
+
+  @Test
+  void theCoverageReportNamesBranchesThatNeverRan() {
+    Map<String, Long> counts = explorer.threads(1).explore(1, 0).coverage().counts();
+    assertTrue(counts.size() > 30);
+    assertEquals(Set.of(0L), Set.copyOf(counts.values()));
   }
 
   @Test

@@ -23,6 +23,12 @@ final class AppliedOnce {
     this.verdicts = verdicts;
   }
 
+  /** An operator has accepted a loss of writes, whose retries may now be applied anew. */
+  void forget(int partition) {
+    tables[partition] = NONE;
+    sizes[partition] = 0;
+  }
+
   void onExecuted(int partition, Entry entry, long idDigest, int resultDigest) {
     if (3 * (sizes[partition] + 1) > tables[partition].length) {
       tables[partition] = doubled(tables[partition]);

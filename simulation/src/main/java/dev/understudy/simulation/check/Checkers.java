@@ -24,6 +24,9 @@ public final class Checkers {
   private final AppliedOnce once;
   private final BackInTime back;
 
+  /** For each partition, the last forced recovery that the checkers have allowed for. */
+  private final long[] forgivenAt;
+
   public Checkers(
       int partitions,
       int replicaCount,
@@ -35,6 +38,7 @@ public final class Checkers {
     primaries = new OnePrimary(partitions, verdicts);
     replicas = new EqualReplicas(partitions, describe, verdicts);
     once = new AppliedOnce(partitions, describe, verdicts);
+    forgivenAt = new long[partitions];
     back = new BackInTime(configurations, primaries, verdicts);
   }
 
@@ -54,6 +58,17 @@ public final class Checkers {
   /** The observer for the node or manager on a machine. */
   public Observer observer(int node, Machine machine) {
     return new Feed(node, machine);
+  }
+
+  private void onTermOpened(int partition, Entry entry) {
+    Config config = configurations.of(partition);
+    if (config != null
+        && config.forcedAt() == entry.term()
+        && forgivenAt[partition] != entry.term()) {
+      forgivenAt[partition] = entry.term();
+      replicas.forgetFrom(partition, entry.index());
+      once.forget(partition);
+    }
   }
 
   private final class Feed implements Observer {
@@ -108,6 +123,9 @@ public final class Checkers {
       machine.tell(
           partition,
           () -> {
+            if (write == null) {
+              onTermOpened(partition, entry);
+            }
             if (replicas.onApplied(node, partition, entry, entryDigest, resultDigest) && executed) {
               once.onExecuted(partition, entry, id, resultDigest);
             }

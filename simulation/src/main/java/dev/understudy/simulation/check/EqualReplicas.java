@@ -22,6 +22,11 @@ final class EqualReplicas {
     this.verdicts = verdicts;
   }
 
+  /** An operator has given up the entries from this index on. */
+  void forgetFrom(int partition, long index) {
+    digests[partition] = Arrays.copyOf(digests[partition], Math.toIntExact(index));
+  }
+
   /** Says whether this replica is the first to apply that index. */
   boolean onApplied(int node, int partition, Entry entry, int entryDigest, int resultDigest) {
     int index = Math.toIntExact(entry.index());

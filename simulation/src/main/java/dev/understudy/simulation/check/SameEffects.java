@@ -72,7 +72,7 @@ public final class SameEffects {
               + describe.apply(command)
               + ", which left another state on "
               + process
-              + ". Does the service read the real clock, or use randomness or a static field of its own?");
+              + ". Do save and load cover all of the state? Does the service read the real clock, or use randomness or a static field of its own?");
     }
   }
 

@@ -105,6 +105,7 @@ public final class Explorer {
           .mapToObj(i -> pool.submit(search::work))
           .toList()
           .forEach(task -> task.join());
+      Branches.all().forEach(search.coverage::expect);
       Set<Long> chosen = toShrink(search.failed);
       List<Failure> failures =
           pool.submit(

@@ -7,14 +7,19 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.extension.ConditionEvaluationResult;
+import org.junit.jupiter.api.extension.ExecutionCondition;
 import org.junit.jupiter.api.extension.Extension;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
 import org.junit.jupiter.api.extension.TestTemplateInvocationContext;
 import org.junit.jupiter.api.extension.TestTemplateInvocationContextProvider;
+import org.junit.jupiter.api.extension.TestWatcher;
 
 /** Makes one invocation of an {@link UnderFaults} test for each seed. */
 final class SeedsExtension implements TestTemplateInvocationContextProvider {
@@ -50,11 +55,26 @@ final class SeedsExtension implements TestTemplateInvocationContextProvider {
             .map(seed -> LongStream.of(Long.parseLong(seed)))
             .orElseGet(() -> LongStream.range(test.firstSeed(), test.firstSeed() + test.seeds()));
     Path directory = Path.of("target", "understudy", context.getRequiredTestMethod().getName());
-    return seeds.mapToObj(seed -> new Invocation(new Trial(subject, seed, replay, directory)));
+    AtomicBoolean failed = new AtomicBoolean();
+    return seeds.mapToObj(
+        seed -> new Invocation(new Trial(subject, seed, replay, directory), failed));
   }
 
-  private record Invocation(Trial trial)
-      implements TestTemplateInvocationContext, ParameterResolver {
+  private record Invocation(Trial trial, AtomicBoolean failed)
+      implements TestTemplateInvocationContext, ParameterResolver, ExecutionCondition, TestWatcher {
+    /** Shrinking takes a while, and one failure is enough to work on. */
+    @Override
+    public ConditionEvaluationResult evaluateExecutionCondition(ExtensionContext context) {
+      return failed.get()
+          ? ConditionEvaluationResult.disabled("an earlier seed failed")
+          : ConditionEvaluationResult.enabled("no seed has failed");
+    }
+
+    @Override
+    public void testFailed(ExtensionContext context, @Nullable Throwable cause) {
+      failed.set(true);
+    }
+
     @Override
     public String getDisplayName(int index) {
       return "seed " + trial.seed();

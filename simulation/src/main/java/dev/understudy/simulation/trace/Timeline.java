@@ -26,6 +26,7 @@ public final class Timeline {
   private final List<Item> items = new ArrayList<>();
   private final Set<String> processes = new LinkedHashSet<>();
   private final Map<String, Item> open = new HashMap<>();
+  private final Map<String, Set<String>> roles = new HashMap<>();
   private final Map<Integer, Long> versions = new HashMap<>();
   private boolean truncated;
 
@@ -51,6 +52,9 @@ public final class Timeline {
     processes.add(process);
     close("down " + process, nanos);
     if (!running) {
+      for (String key : roles.getOrDefault(process, Set.of())) {
+        close(key, nanos);
+      }
       open.put("down " + process, add("down", process, -1, "not running", nanos));
     }
   }
@@ -65,6 +69,9 @@ public final class Timeline {
     String key = "role " + process + " " + partition;
     close(key, nanos);
     if (hasRoom()) {
+      roles
+          .computeIfAbsent(process.replaceFirst("[.][0-9]+$", ""), host -> new LinkedHashSet<>())
+          .add(key);
       open.put(key, add("role", process, partition, role, nanos));
     }
   }
@@ -123,7 +130,7 @@ public final class Timeline {
         + (config.alone() ? ", alone" : "");
   }
 
-  /** Writes the page. Its times count from {@code zero}, the end of the warm-up. */
+  /** Writes the page. The times of the scenario count from {@code zero}, the end of the warm-up. */
   public void write(Path file, String title, long zero, long end) throws IOException {
     List<List<Object>> rows = new ArrayList<>();
     for (Item item : items) {
@@ -133,8 +140,8 @@ public final class Timeline {
               item.process,
               item.partition,
               item.text,
-              (item.start - zero) / 1000,
-              (Math.min(end, item.end) - zero) / 1000));
+              item.start / 1000,
+              Math.min(end, item.end) / 1000));
     }
     Map<String, Object> run =
         new TreeMap<>(
@@ -145,10 +152,10 @@ public final class Timeline {
                 processes,
                 "items",
                 rows,
-                "from",
-                -zero / 1000,
+                "zero",
+                zero / 1000,
                 "to",
-                (end - zero) / 1000,
+                end / 1000,
                 "truncated",
                 truncated));
     // Users' text must not be able to end the script element that holds it.
