@@ -1,7 +1,6 @@
 package dev.understudy.rocks;
 
 import dev.understudy.api.Rows;
-import java.util.Arrays;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -11,11 +10,6 @@ import org.rocksdb.Slice;
 /** One pass over a range of keys. */
 final class RangeScan {
   private RangeScan() {}
-
-  /** The lowest key above another. */
-  static byte[] after(byte[] key) {
-    return Arrays.copyOf(key, key.length + 1);
-  }
 
   /** Visits the keys with {@code from <= key < end}, and returns whether the visitor stopped it. */
   static boolean run(

@@ -165,7 +165,7 @@ public final class RocksStore implements DiskStore {
   @Override
   public void scan(byte[] from, byte[] to, boolean descending, Rows.Visitor visitor) {
     try (ReadOptions options = new ReadOptions()) {
-      RangeScan.run(db(), options, from, RangeScan.after(to), descending, visitor);
+      RangeScan.run(db(), options, from, to, descending, visitor);
     } catch (RocksDBException e) {
       throw Failures.of(e);
     }

@@ -22,7 +22,7 @@ final class RocksView implements DiskStore.View {
     this.db = db;
     snapshot = db.getSnapshot();
     next = from.clone();
-    end = RangeScan.after(to);
+    end = to.clone();
   }
 
   @Override
@@ -46,7 +46,7 @@ final class RocksView implements DiskStore.View {
           end,
           false,
           (key, value) -> {
-            next = RangeScan.after(key);
+            next = DiskStore.after(key);
             return visitor.visit(key, value);
           });
     } catch (RocksDBException e) {

@@ -8,6 +8,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.zip.CRC32C;
 
@@ -17,6 +18,7 @@ import java.util.zip.CRC32C;
  */
 final class ScriptedService implements Service {
   private static final String[] GROUPS = {"", "a", "a\0", "ab", "é", "\uD800", "\uD801", "big"};
+  private static final byte[] COUNTER = {0, 0, 0};
   private static final byte[] LOWEST = {};
   private static final byte[] HIGHEST = {-1, -1, -1, -1, -1, -1, -1, -1, -1};
 
@@ -83,7 +85,9 @@ final class ScriptedService implements Service {
     Rows rows = store.rows(group);
     byte[] key = key(random, group);
     int choice = random.nextInt(100);
-    if (choice < 45) {
+    if (choice < 15) {
+      turnQueue(rows, random, seen);
+    } else if (choice < 45) {
       byte[] value = new byte[random.nextInt(random.nextInt(200) == 0 ? 100_000 : 300)];
       random.nextBytes(value);
       rows.put(key, value);
@@ -100,6 +104,19 @@ final class ScriptedService implements Service {
     } else {
       throw new ArithmeticException("what the write changed so far stays");
     }
+  }
+
+  /** Adds a highest row, and removes one that may be just as new, as an inbox does. */
+  private static void turnQueue(Rows rows, Random random, CRC32C seen) {
+    byte[] counter = rows.get(COUNTER);
+    long next = counter == null ? 1L << 62 : Rows.number(counter) + 1;
+    rows.put(COUNTER, Rows.key(next));
+    byte[] removed = Rows.key(next - random.nextInt(4));
+    for (byte[] key : List.of(Rows.key(next), removed)) {
+      seen.update(rows.get(key) == null ? 0 : 1);
+    }
+    rows.put(Rows.key(next), new byte[random.nextInt(200)]);
+    rows.delete(removed);
   }
 
   private static byte[] key(Random random, String group) {

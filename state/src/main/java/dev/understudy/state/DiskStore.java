@@ -3,6 +3,7 @@ package dev.understudy.state;
 import dev.understudy.api.Rows;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +24,13 @@ public interface DiskStore extends AutoCloseable {
 
   byte @Nullable [] get(byte[] key);
 
-  /** Visits the keys with {@code from <= key <= to}. The visitor may read this store. */
+  /** Visits the keys with {@code from <= key < to}. The visitor may read this store. */
   void scan(byte[] from, byte[] to, boolean descending, Rows.Visitor visitor);
 
   /** Applies all of the changes, or none. */
   void write(Consumer<Batch> changes);
 
-  /** The keys with {@code from <= key <= to} as they are now, whatever is written later. */
+  /** The keys with {@code from <= key < to} as they are now, whatever is written later. */
   View view(byte[] from, byte[] to);
 
   /**
@@ -43,6 +44,11 @@ public interface DiskStore extends AutoCloseable {
    */
   @Override
   void close();
+
+  /** The lowest key above another. */
+  static byte[] after(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
 
   /** Changes that apply in order. The arrays are copied. */
   interface Batch {

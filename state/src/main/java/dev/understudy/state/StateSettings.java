@@ -9,7 +9,8 @@ import dev.understudy.state.copy.CopySettings;
  *     state on disk, it is neither rewritten by a checkpoint nor read at start-up.
  * @param idWindowMillis for how long request ids are remembered. It decides what a write does, so
  *     it must be the same on every node, and when a log is replayed.
- * @param writeBackBytes how much of the heap the disk store's changed rows may take
+ * @param writeBackBytes how much of the heap the disk store's changed rows may take. Rows that were
+ *     read take up to half as much again.
  */
 public record StateSettings(
     long ballastBytes, int idWindowMillis, long writeBackBytes, CopySettings copy) {

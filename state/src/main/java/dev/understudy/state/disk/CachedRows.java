@@ -13,15 +13,20 @@ import org.jspecify.annotations.Nullable;
  * One partition's rows: those changed lately in memory, over the rest in the disk store. A row that
  * changes again before it is written back costs the store nothing.
  *
- * <p>In memory, a deleted row has an empty value, and any other has one extra byte at its end.
+ * <p>The tables in memory hold each value as a {@link Slot}.
  */
 final class CachedRows implements Groups {
-  private static final byte[] DELETED = {};
+  private static final byte[] NO_KEY = {};
+
+  final HotRows hot;
 
   private final DiskStore store;
   private final int partition;
   private final long tableSeed;
   private GroupTable changes;
+
+  /** For some groups, the highest key that the store has. */
+  private GroupTable highestStored;
 
   /** Until then, the store may hold rows of an earlier life of the partition. */
   private boolean stored;
@@ -32,55 +37,66 @@ final class CachedRows implements Groups {
     this.tableSeed = tableSeed;
     this.stored = stored;
     changes = new GroupTable(tableSeed);
+    highestStored = new GroupTable(tableSeed);
+    hot = new HotRows(tableSeed);
   }
 
   long memoryBytes() {
-    return changes.memoryBytes();
+    return changes.memoryBytes() + highestStored.memoryBytes();
   }
 
   /** Adds the changes to a batch, in key order, which the store takes much faster. */
   void addChangesTo(DiskStore.Batch batch) {
     RowSource source = changes.freeze();
     changes.thaw();
-    source.giveTo(
-        new RowSource.Taker() {
-          private byte[] group = {};
-
-          @Override
-          public void group(byte[] name) {
-            group = Keys.group(partition, name);
-          }
-
-          @Override
-          public void row(
-              byte[] key, int keyStart, int keyLength, byte[] value, int start, int length) {
-            byte[] row = Keys.row(group, key, keyStart, keyLength);
-            if (length == 0) {
-              batch.delete(row);
-            } else {
-              batch.put(row, Arrays.copyOfRange(value, start, start + length - 1));
-            }
-          }
-
-          @Override
-          public boolean isFull() {
-            return false;
-          }
-        });
+    source.giveTo(new Writer(batch));
   }
 
   void onWrittenBack() {
     changes = new GroupTable(tableSeed);
+    highestStored = new GroupTable(tableSeed);
     stored = true;
+  }
+
+  private final class Writer implements RowSource.Taker {
+    private final DiskStore.Batch batch;
+    private byte[] prefix = NO_KEY;
+    private GroupTable.Group hotGroup = hot.group(NO_KEY);
+
+    Writer(DiskStore.Batch batch) {
+      this.batch = batch;
+    }
+
+    @Override
+    public void group(byte[] name) {
+      prefix = Keys.group(partition, name);
+      hotGroup = hot.group(name);
+    }
+
+    @Override
+    public void row(byte[] keys, int keyStart, int keyLength, byte[] slots, int start, int length) {
+      byte[] key = Arrays.copyOfRange(keys, keyStart, keyStart + keyLength);
+      byte[] value = Slot.value(slots, start, length);
+      if (value == null) {
+        batch.delete(Keys.row(prefix, key));
+      } else {
+        batch.put(Keys.row(prefix, key), value);
+      }
+      // If the batch fails, the caller clears the hot rows.
+      if (hotGroup.contains(key)) {
+        HotRows.keep(hotGroup, key, Slot.of(value));
+      }
+    }
+
+    @Override
+    public boolean isFull() {
+      return false;
+    }
   }
 
   @Override
   public Rows rows(byte[] name) {
     return new Group(name);
-  }
-
-  private static byte @Nullable [] unwrap(byte[] change) {
-    return change.length == 0 ? null : Arrays.copyOf(change, change.length - 1);
   }
 
   private final class Group implements Rows {
@@ -98,23 +114,52 @@ final class CachedRows implements Groups {
     public byte @Nullable [] get(byte[] key) {
       byte[] change = changed().get(key);
       if (change != null) {
-        return unwrap(change);
+        return Slot.value(change);
       }
-      return stored ? store.get(Keys.row(Keys.group(partition, name), key)) : null;
+      GroupTable.Group hotGroup = hot.group(name);
+      byte[] kept = hotGroup.get(key);
+      if (kept != null) {
+        return Slot.value(kept);
+      }
+      byte[] value = stored ? store.get(Keys.row(Keys.group(partition, name), key)) : null;
+      HotRows.keep(hotGroup, key, Slot.of(value));
+      return value;
     }
 
     @Override
     public void put(byte[] key, byte[] value) {
-      changed().put(key, Arrays.copyOf(value, value.length + 1));
+      changed().put(key, Slot.of(value));
     }
 
     @Override
     public void delete(byte[] key) {
-      if (stored) {
-        changed().put(key, DELETED);
-      } else {
+      if (!stored || (changed().contains(key) && isAboveStored(key))) {
         changed().delete(key);
+      } else {
+        changed().put(key, Slot.of(null));
       }
+    }
+
+    /** A busy queue's rows come and go between write-backs, and the store need never see them. */
+    private boolean isAboveStored(byte[] key) {
+      Rows known = highestStored.rows(name);
+      byte[] slot = known.get(NO_KEY);
+      if (slot == null) {
+        byte[] group = Keys.group(partition, name);
+        byte[][] highest = {Slot.of(null)};
+        store.scan(
+            group,
+            Keys.afterGroup(group),
+            true,
+            (row, value) -> {
+              highest[0] = Slot.of(Arrays.copyOfRange(row, group.length, row.length));
+              return false;
+            });
+        slot = highest[0];
+        known.put(NO_KEY, slot);
+      }
+      return slot.length == 0
+          || Arrays.compareUnsigned(key, 0, key.length, slot, 0, slot.length - 1) > 0;
     }
 
     @Override
@@ -136,7 +181,7 @@ final class CachedRows implements Groups {
         byte[] group = Keys.group(partition, name);
         store.scan(
             Keys.row(group, from),
-            Keys.row(group, to),
+            DiskStore.after(Keys.row(group, to)),
             descending,
             (row, value) -> merge.stored(Arrays.copyOfRange(row, group.length, row.length), value));
       }
@@ -176,7 +221,7 @@ final class CachedRows implements Groups {
     boolean changesThrough(byte[] key) {
       int order = -1;
       while (wanted && order < 0 && changes.hasRow() && (order = changes.compareTo(key)) <= 0) {
-        byte[] value = unwrap(changes.value());
+        byte[] value = Slot.value(changes.value());
         if (value != null) {
           wanted = visitor.visit(changes.key(), value);
         }

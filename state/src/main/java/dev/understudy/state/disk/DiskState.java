@@ -130,6 +130,9 @@ final class DiskState implements LiveState {
       } else {
         result = machine.apply(entry);
         status = machine.status();
+      }
+      engine.writeBack.onCalled(stored);
+      if (entry != null) {
         engine.writeBack.onApplied(stored, entry.weightBytes());
       }
     }

@@ -182,7 +182,7 @@ public final class EmulatedStore implements DiskStore {
 
   @Override
   public void scan(byte[] from, byte[] to, boolean descending, Rows.Visitor visitor) {
-    NavigableMap<byte[], byte[]> range = rows.subMap(from, true, to, true);
+    NavigableMap<byte[], byte[]> range = rows.subMap(from, true, to, false);
     visit((descending ? range.descendingMap() : range).entrySet().iterator(), visitor);
   }
 
@@ -234,7 +234,7 @@ public final class EmulatedStore implements DiskStore {
 
   @Override
   public View view(byte[] from, byte[] to) {
-    TreeMap<byte[], byte[]> frozen = new TreeMap<>(rows.subMap(from, true, to, true));
+    TreeMap<byte[], byte[]> frozen = new TreeMap<>(rows.subMap(from, to));
     Iterator<Map.Entry<byte[], byte[]>> rest = frozen.entrySet().iterator();
     return new View() {
       @Override
@@ -257,9 +257,8 @@ public final class EmulatedStore implements DiskStore {
   @Override
   public void startOver() {
     if (!rows.isEmpty()) {
-      byte[] last = rows.lastKey();
-      unflushed.add(
-          new Change(DELETE_RANGE, rows.firstKey(), Arrays.copyOf(last, last.length + 1)));
+
+      unflushed.add(new Change(DELETE_RANGE, rows.firstKey(), DiskStore.after(rows.lastKey())));
       rows.clear();
     }
   }

@@ -39,13 +39,20 @@ final class Keys {
   }
 
   static byte[] row(byte[] group, byte[] key) {
-    return row(group, key, 0, key.length);
+    byte[] row = Arrays.copyOf(group, group.length + key.length);
+    System.arraycopy(key, 0, row, group.length, key.length);
+    return row;
   }
 
-  static byte[] row(byte[] group, byte[] key, int start, int length) {
-    byte[] row = Arrays.copyOf(group, group.length + length);
-    System.arraycopy(key, start, row, group.length, length);
-    return row;
+  /** The lowest key above all rows of a group. */
+  static byte[] afterGroup(byte[] group) {
+    int last = group.length - 1;
+    while (group[last] == -1) {
+      last--;
+    }
+    byte[] after = Arrays.copyOf(group, last + 1);
+    after[last]++;
+    return after;
   }
 
   static int partitionOf(byte[] key) {

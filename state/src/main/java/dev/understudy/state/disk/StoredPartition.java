@@ -28,6 +28,9 @@ final class StoredPartition {
   /** The part of the cache that this partition is charged with. */
   long chargedBytes;
 
+  /** The same for its hot rows. */
+  long chargedHotBytes;
+
   /** Why the state is of no more use, if it is not. */
   @Nullable String damage;
 
@@ -60,6 +63,14 @@ final class StoredPartition {
       machine = host.machine(this::rows, written, ids);
     }
     return machine;
+  }
+
+  long hotBytes() {
+    return rows == null ? 0 : rows.hot.memoryBytes();
+  }
+
+  void clearHotRows() {
+    rows().hot.clear();
   }
 
   long memoryBytes() {

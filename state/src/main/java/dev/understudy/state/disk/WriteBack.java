@@ -28,6 +28,8 @@ final class WriteBack {
 
   private final LinkedHashSet<StoredPartition> unflushed = new LinkedHashSet<>();
   private final TreeSet<Integer> toErase = new TreeSet<>();
+  private final LinkedHashSet<StoredPartition> warm = new LinkedHashSet<>();
+  private long hotBytes;
   private long memoryBytes;
   private long appliedBytes;
   private long appliedBytesAtFlush;
@@ -59,6 +61,19 @@ final class WriteBack {
     }
   }
 
+  /** Keeps all hot rows within half the limit, by dropping one partition's after another. */
+  void onCalled(StoredPartition partition) {
+    long bytes = partition.hotBytes();
+    if (bytes != partition.chargedHotBytes) {
+      warm.add(partition);
+      hotBytes += bytes - partition.chargedHotBytes;
+      partition.chargedHotBytes = bytes;
+      while (hotBytes > limitBytes / 2) {
+        cool(warm.iterator().next());
+      }
+    }
+  }
+
   /** Bounds the heap, and the part of the log that a restart has to replay. */
   Report afterBatch() {
     long agedBytes = 0;
@@ -77,18 +92,35 @@ final class WriteBack {
 
   /** Returns whether the store now has all of the partition's changes. */
   boolean writeBack(StoredPartition partition) {
-    if (partition.changedAt >= 0 && write(partition::addChangesTo)) {
-      partition.onWrittenBack();
-      forget(partition);
-      unflushed.add(partition);
+    if (partition.changedAt >= 0 && failure == null) {
+      if (write(partition::addChangesTo)) {
+        partition.onWrittenBack();
+        markUnchanged(partition);
+        unflushed.add(partition);
+      } else {
+        cool(partition);
+      }
     }
     return partition.changedAt < 0 && partition.damage == null;
   }
 
-  /** Drops a partition's changes. */
+  /** Drops a partition's changes and hot rows. */
   void forget(StoredPartition partition) {
-    changed.remove(partition);
+    markUnchanged(partition);
     unflushed.remove(partition);
+    cool(partition);
+  }
+
+  private void cool(StoredPartition partition) {
+    if (warm.remove(partition)) {
+      hotBytes -= partition.chargedHotBytes;
+      partition.chargedHotBytes = 0;
+      partition.clearHotRows();
+    }
+  }
+
+  private void markUnchanged(StoredPartition partition) {
+    changed.remove(partition);
     partition.changedAt = -1;
     charge(partition, 0);
   }

@@ -153,6 +153,12 @@ public final class GroupTable implements Groups {
       return found < 0 ? null : Page.value(page, found);
     }
 
+    public boolean contains(byte[] key) {
+      Object group = group();
+      return group != null
+          && Page.find(PagedGroup.page(group, PagedGroup.locate(group, key)), key) >= 0;
+    }
+
     @Override
     public void put(byte[] key, byte[] value) {
       reserve(1, key.length + value.length);
