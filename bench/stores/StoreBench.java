@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import javax.management.NotificationEmitter;
@@ -47,10 +48,13 @@ public final class StoreBench implements Host.Events {
   private final LiveState[] states = new LiveState[PARTITIONS];
   private final AtomicLong answered = new AtomicLong();
   private final PartitionState.Answer answer = (status, body) -> answered.lazySet(answered.get() + 1);
+  private final AtomicLong checkpointBytes = new AtomicLong();
+  private final Semaphore durable = new Semaphore(0);
   private final RealEnvironment env;
   private final long rate;
   private long startNanos;
   private long sent;
+  private volatile boolean stopped;
 
   public static void main(String[] args) throws InterruptedException {
     StoreBench bench = new StoreBench(Path.of(args[1]), Long.parseLong(args[3]));
@@ -103,7 +107,9 @@ public final class StoreBench implements Host.Events {
       Write write = new Write(sent % 4, index, wall, index - 20, commands[user].clone());
       state.apply(new Entry(1, index, wall, 0, write), answer);
     }
-    env.schedule(sent < limit ? 0 : 1_000_000, this::turn);
+    if (!stopped) {
+      env.schedule(sent < limit ? 0 : 1_000_000, this::turn);
+    }
   }
 
   private void report(int seconds) throws InterruptedException {
@@ -135,16 +141,42 @@ public final class StoreBench implements Host.Events {
           allPauses.getThenReset(),
           longestPause.getThenReset());
     }
+    checkpointAll(system);
     System.gc();
     long heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     System.out.printf("live heap: %,d MB%n", heap >> 20);
+  }
+
+  /** Stops the appends, so that all CPU time is the checkpoints'. */
+  private void checkpointAll(OperatingSystemMXBean system) throws InterruptedException {
+    stopped = true;
+    Thread.sleep(1000);
+    durable.drainPermits();
+    long start = System.nanoTime();
+    long cpuBefore = system.getProcessCpuTime();
+    long loopBefore = loopCpuNanos();
+    env.execute(() -> Arrays.stream(states).forEach(LiveState::checkpoint));
+    durable.acquire(PARTITIONS);
+    System.out.printf(
+        "checkpoints: %,d MB of files in %,d ms, with %,d ms of CPU, %,d ms of it on the loop%n",
+        checkpointBytes.get() >> 20,
+        (System.nanoTime() - start) / 1_000_000,
+        (system.getProcessCpuTime() - cpuBefore) / 1_000_000,
+        (loopCpuNanos() - loopBefore) / 1_000_000);
+  }
+
+  private long loopCpuNanos() {
+    return env.call(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime).join();
   }
 
   @Override
   public void onReady(int partition) {}
 
   @Override
-  public void onDurable(int partition, Position position, long costBytes) {}
+  public void onDurable(int partition, Position position, long costBytes) {
+    checkpointBytes.addAndGet(costBytes);
+    durable.release();
+  }
 
   @Override
   public void onDamaged(int partition, String reason) {

@@ -88,11 +88,12 @@ public final class NodeStates implements NodeState {
         // A stand-in or learner has such a log. Whether a member has lost its state, the node
         // knows.
         handle.drop();
-      } else if (position.index() > 0) {
+      } else {
         if (!position.isIn(entries)) {
           env.reached("state is ahead of its log");
           entries.reset(position.index(), position.term());
         }
+        // The log remembers the last checkpoint that it was told of, which may have been lost.
         handle.checkpoint();
       }
     }
@@ -117,7 +118,7 @@ public final class NodeStates implements NodeState {
     copies.cancel(partition);
     PartitionHandle handle = partitions.remove(partition);
     if (handle != null) {
-      handle.drop();
+      handle.end();
     }
   }
 

@@ -22,9 +22,6 @@ final class PartitionHandle implements PartitionState {
   /** Null until the state is first used. */
   private @Nullable LiveState live;
 
-  /** The log may raise its base to this, even after the state is gone. */
-  private long checkpointedIndex;
-
   PartitionHandle(NodeStates node, int partition, @Nullable Position durable) {
     this.node = node;
     this.partition = partition;
@@ -68,13 +65,8 @@ final class PartitionHandle implements PartitionState {
   @Override
   public void copy(long minIndex, Supplier<List<Address>> sources, boolean urgent) {
     drop();
-    long mayBeTrimmed = Math.min(checkpointedIndex, node.log.partition(partition).lastIndex());
-    node.copies.receive(
-        partition,
-        Math.max(minIndex, mayBeTrimmed),
-        sources,
-        urgent,
-        () -> node.onReady(partition));
+
+    node.copies.receive(partition, minIndex, sources, urgent, () -> node.onReady(partition));
   }
 
   @Override
@@ -83,8 +75,14 @@ final class PartitionHandle implements PartitionState {
     drop();
   }
 
-  /** Ends the state, if it exists. */
+  /** Ends the state, and makes the log keep every entry that the next one may need. */
   void drop() {
+    node.log.partition(partition).checkpointed(0);
+    end();
+  }
+
+  /** Ends the state, if it exists. */
+  void end() {
     LiveState ended = live;
     if (durable != null) {
       durable = null;
@@ -118,7 +116,7 @@ final class PartitionHandle implements PartitionState {
     }
     // A copy may be ahead of the log, which asks again when it wants to drop entries.
     if (position.isIn(log)) {
-      checkpointedIndex = position.index();
+
       log.checkpointed(position.index());
     }
   }

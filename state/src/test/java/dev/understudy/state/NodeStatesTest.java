@@ -141,6 +141,29 @@ class NodeStatesTest {
     assertFalse(rig.log.partition(0).isDamaged());
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void theLogKeepsWhatAStateNeedsThatCameBackOlder(Kind kind) {
+    StateRig rig = new StateRig(world, kind);
+    rig.add(0, 20);
+    rig.checkpoint(0);
+    // Enough for the log to start a segment, and so to store what it was told.
+    for (int turn = 0; turn < 12; turn++) {
+      rig.add(2, 20);
+      world.runFor(Duration.ofMillis(20));
+    }
+    rig.machine.kill();
+    rig.machine.drive().delete(kind == Kind.DISK ? "store-journal" : "checkpoint-0-20-1");
+    rig.start();
+    for (int turn = 0; turn < 300; turn++) {
+      rig.add(1, 20);
+      world.runFor(Duration.ofMillis(20));
+    }
+    assertTrue(rig.log.partition(1).baseIndex() > 0);
+    assertTrue(rig.states.partition(0).exists());
+    assertEquals(0, rig.log.partition(0).baseIndex());
+  }
+
   @Test
   void aDamagedCheckpointIsReportedWhenItLoadsAndIsKeptAside() {
     StateRig rig = new StateRig(world, Kind.MEMORY);

@@ -1,0 +1,48 @@
+# Remembering request ids
+
+## The problem
+
+Every write is checked against its partition's remembered ids, on every replica. Two shapes of load pull in opposite
+directions. On three nodes, four clients keep thousands of writes open, and the check must cost a small part of 2 µs.
+In the fleet, 400 clients touch each of 900,000 replicas about once, so the emulator holds 45 million remembered writes
+and their size matters most.
+
+## Options
+
+Measured on one thread with a throwaway harness: 225 partitions drawn at random, four clients, 20 writes unconfirmed.
+The machine was heavily shared, so the times are CPU times and vary between rounds.
+
+| | Time a write | Memory |
+|---|---|---|
+| A `LinkedHashMap` from id to result, held for the window | 260 to 324 ns | 138 B for every write in the window |
+| One packed array a client: a floor, and the unconfirmed results | 72 to 124 ns | Under 200 B for a busy client, whatever its rate; 99 B for a client's only write |
+
+At 500,000 writes a second the map would hold 20 GB after the five-minute window, so the floor is a necessity. The
+packed array was chosen over parallel `long[]` columns with an overflow list for each client. By arithmetic those would
+save a third of the 99 B, but they need two paths through every operation. A new sequence is above the client's highest,
+so the common case searches nothing; a retry scans that client's results.
+
+I had aimed at tens of nanoseconds. The figure includes making the entry, and about two cache misses that no layout
+avoids when consecutive writes go to different partitions.
+
+## Eviction must not depend on the table
+
+A replica that has loaded a checkpoint has a differently arranged table from one that has not, and both must give the
+same answers. So there is no evict-the-oldest step. A sweep visits every client, four times a window by logged time, and
+its outcome is a maximum, which has no order. A test runs random histories under jumping clocks twice, once with a
+restore every 37 writes, and compares every answer and the final bytes.
+
+## Bounds
+
+"Evict only after the window" cannot bound memory in two cases.
+
+- **Ids from the future** cannot be evicted, because that would lift the horizon over everyone else. Refusing them all
+  would let one primary with a slow clock refuse every client. They are accepted while the table is under 8 MB, and
+  beyond that get the retryable refusal. They never cause the early eviction below.
+- **A flood of ids that are never confirmed**, as when every request brings its own. Above 16 MB a partition halves its
+  window until it fits, but not below 2 s. This departs from the rule, and is safe: the horizon rises with it, so a late
+  retry is answered "expired". Refusing new writes instead would have capped such a partition at about 750 writes a
+  second.
+
+The bound is for each partition, since only a partition's own log may decide its answers. A node whose 225 partitions
+are all flooded needs more than a 1 GB heap.
