@@ -141,6 +141,6 @@ final class Link implements Channel.Handler<CallMessage> {
 
   @Override
   public void onClosed(Channel<CallMessage> from, Channel.Ending ending, String reason) {
-    lose(links.env.nanos(), ending == Channel.Ending.REFUSED, reason);
+    lose(links.env.nanos(), ending != Channel.Ending.BROKEN, reason);
   }
 }

@@ -1,0 +1,40 @@
+# How a client finds the new primary
+
+**Problem.** The longest write wait is the time to detect a failure, plus the time until the client
+hears of it. A silent primary resets no connection, so the second part is all ours.
+
+**Options, measured.** In the emulator: 80 nodes in 8 racks, 5 managers, 6,000 partitions, 600,000
+users (zipf 0.7), 40 clients, 20,000 requests/s for 6 s after a 2 s warm-up, and a rack losing power at
+1 s. Seeds 1 to 3. Each option was a one-line change to the client.
+
+| The client, when a call is late | Longest write wait | Manager messages/s |
+|---|---|---|
+| Asks a manager, every 250 ms or so | 904 ms | 2,437-2,455 |
+| Asks the backups after 1 s | 1,014 ms | 305-309 |
+| **Asks the backups after 200 ms** | **705-718 ms** | **305-309** |
+| Asks the backups after 50 ms | 705-718 ms | 305-309 |
+
+A backup holds the question until it has news, so the client hears one network hop after the backup
+does. Any threshold well under the nodes' 700 ms suspicion time gives the same wait. A lower one only
+sends more questions when the cluster is merely slow, so it is 200 ms. Polling the managers costs up
+to a polling period, and eight times their messages with only 40 clients.
+
+Asking moves no call. A call leaves a primary only for a newer route, a broken connection, or a relay
+after a second in which that node answered nothing. So a false alarm causes no duplicate load.
+
+**Wrong guesses.**
+- The first client asked again every 900 ms, on the belief that each question is held for a second. A
+  node times all questions about a partition from the first one, so a later client could be answered
+  early and then be deaf for most of a second. Found by reading the node's side. An answer with no news
+  now leads to a new question.
+- On overload the window first halved with each pause. A test with 1,000 calls to a primary that
+  refuses everything counted 2,131 attempts. The window now shrinks to what the primary took, and
+  doubles with each round trip of successes.
+
+**Memory.** Routes are stored by copyset, in pages of 8,192 partitions that carry their own addresses.
+For 300,000 partitions on 4,000 nodes and 10,667 copysets, the encoded pages take 1.1 MB if consecutive
+partitions share a copyset, and 5.5 MB if they are dealt in turn. Placement therefore does the former.
+
+**Confirmations are per partition.** A write tells its partition that the client has the outcome of all
+its earlier writes *to that partition*. With one floor for the whole client, one partition in failover
+would make every other keep that client's results meanwhile. This was reasoned, not measured.
