@@ -41,6 +41,20 @@ public final class Report {
           "under_replicated_s",
           "manager_messages_per_s");
 
+  private static final List<String> OF_EMULATOR =
+      List.of(
+          "events",
+          "wall_s",
+          "untouched_write_p99_ms",
+          "cluster_start_s",
+          "clients_start_s",
+          "node_frames_per_s",
+          "node_cores",
+          "manager_cores",
+          "heap_mb",
+          "manager_heap_kb",
+          "node_heap_kb");
+
   private static final String LONGEST = "longest_write_wait_ms";
 
   /** The names that {@code [expect]} may use. */
@@ -48,14 +62,8 @@ public final class Report {
       Stream.of(
               SUMMED,
               OF_CLUSTER,
-              List.of(
-                  LONGEST,
-                  "write_p50_ms",
-                  "write_p99_ms",
-                  "write_p999_ms",
-                  "read_p99_ms",
-                  "events",
-                  "wall_s"))
+              List.of(LONGEST, "write_p50_ms", "write_p99_ms", "write_p999_ms", "read_p99_ms"),
+              OF_EMULATOR)
           .flatMap(List::stream)
           .toList();
 

@@ -1,0 +1,47 @@
+# Checking every answer
+
+**Problem.** Every run checks all its answers: 20 million in a fleet run, and tens of millions in a
+benchmark. Linearizability is exponential in the number of overlapping requests, and the runs that
+matter most are those with a stall, when thousands of requests to the busiest key overlap.
+
+## Recording
+
+One recorder serves every service: it keeps the command and result bytes in arrays, sharded by key,
+and unpacks a request only when the check asks for it. A generated body is an 8-byte token and filler
+that follows from the token, so packing drops the filler wherever it occurs, in commands and in lists,
+and keeps anything else as it came. A body of any size takes at most 15 bytes. Regenerating requests from
+their numbers would be smaller still, but it would need a second path for results and for users' own workloads.
+
+## Searching
+
+The search extends prefixes one write at a time and places each read as soon as it fits. It keeps the few
+prefixes that follow the order of the answers best, and at a dead end goes back with a wider beam. An order found is a proof.
+A dead end is a proof only if nothing was discarded, so a third verdict exists: undecided.
+
+`SearchFigures` in the workload's tests makes true histories of 20,000 mixed requests to one key, ten for each
+row. Cells give the undecided histories and the mean time, on a shared machine, so times are rough.
+
+| Stalled together | Clients | Open otherwise | An answer overtakes about | First version | Final |
+|---|---|---|---|---|---|
+| 0 | 4 | 3 | 3 | 0, 133 ms | 0, 179 ms |
+| 350 | 4 | 3 | 100 in the stall | 3, 2,766 ms | 0, 251 ms |
+| 4,000 | 400 | 1 | 1 in the stall | 0, 1,276 ms | 0, 185 ms |
+| 4,000 | 400 | 1 | 10 in the stall | 1, 2,987 ms | 0, 287 ms |
+| 4,000 | 4 | 2 | 30 in the stall | 2, 2,698 ms | 0, 320 ms |
+| 0 | 4 | 300 | 3 | 5, 4,343 ms | 1, 2,037 ms |
+| 0 | 4 | 330 | 60 | did not end in time | 10, 10,943 ms |
+
+I had expected the order of the answers to be guide enough. It was not: a prefix that has passed a read's only
+chance looks healthy until that read's deadline, and by then the beam holds nothing but its variants. Two changes
+made the difference. A prefix is dropped as soon as an open call can no longer fit, by a highest id worked out
+for each call beforehand. And only the few writes with the earliest answers are tried while the beam is narrow.
+The last two rows were measured with three times today's budget for going back.
+
+The last row is the limit: a closed loop with a mixed load on a very hot key. There, only the bounds
+that need no search apply. They find lost, doubled and stale results, but could miss a count that is off by one within the overlap.
+
+## How the checker is checked
+
+The inbox's fast path restates the inbox's rules, so a test compares it with the search over the real
+class on 6,000 small histories with one random change each. That test caught the first form of the
+highest-id rule, which forgot that a full inbox drops a message for each new one, and so raised false alarms.
