@@ -58,7 +58,8 @@ final class Standing {
     NodeEntry entry = view(member).entry();
     boolean committed = entry.record().life().equals(view(member).life());
     long registered = committed ? entry.registeredNanos() : agenda.now();
-    return isVerified(member) || hasPassed(registered + WITNESS_NANOS, draft);
+    // With one replica there are no peers, and so no witnesses to wait for.
+    return isVerified(member) || replicas() == 1 || hasPassed(registered + WITNESS_NANOS, draft);
   }
 
   /** Whether a time has come. If not, the partition is reviewed then. */

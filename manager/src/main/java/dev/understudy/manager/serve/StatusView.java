@@ -169,9 +169,10 @@ public final class StatusView {
         : "waiting for " + String.join(" or ", awaited);
   }
 
+  /** A report counts only while its connection lasts. */
   private ReportMessage.@Nullable Report reportOf(int node) {
     NodeView view = fleet == null ? null : fleet.find(node);
-    return view == null ? null : view.report();
+    return view == null || fleet == null || fleet.link(view) == null ? null : view.report();
   }
 
   private boolean isServing(Config config) {

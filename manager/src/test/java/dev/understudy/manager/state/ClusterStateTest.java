@@ -1,0 +1,130 @@
+package dev.understudy.manager.state;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.env.Address;
+import dev.understudy.manager.ClusterPlan;
+import dev.understudy.manager.placement.Site;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ClusterStateTest {
+  private static final int PARTITIONS = 25_000;
+
+  private static ClusterState empty() {
+    return new ClusterState(
+        () -> 1,
+        new ClusterState.Listener() {
+          @Override
+          public void onNode(NodeEntry entry, NodeRecord before) {}
+
+          @Override
+          public void onConfig(Config config, Config before) {}
+        });
+  }
+
+  private static Member life(int node) {
+    return new Member(node, -100 - node, 200 + node);
+  }
+
+  private static ClusterState laidOut() {
+    Batch batch = new Batch();
+    batch.plan = new ClusterPlan(PARTITIONS, 3, 4);
+    batch.newSchemas.add(new byte[] {1});
+    batch.enabledSchema = new byte[] {1};
+    List<Site> sites = new ArrayList<>();
+    for (int node = 0; node < 4; node++) {
+      Address address = new Address("n" + node, 1);
+      batch.nodes.add(new NodeRecord(life(node), node, address, List.of(), 0, Health.UP, false));
+      batch.marks.add(new Mark(life(node), 10 + node));
+      sites.add(new Site(node, node));
+    }
+    batch.layout = Batch.FirstLayout.of(sites, batch.plan);
+    ClusterState state = empty();
+    state.apply(2, 5, Batch.decode(batch.encode()));
+    return state;
+  }
+
+  private static Batch downToOneMember() {
+    Batch batch = new Batch();
+    batch.configs.add(
+        new Config(
+            PARTITIONS - 1,
+            Batch.THIS_VERSION,
+            Batch.THIS_VERSION,
+            life(0),
+            List.of(life(0)),
+            new Config.StandIn(life(3), Config.Cover.FRESH),
+            List.of(new Config.Learner(1, life(1).disk(), 0)),
+            List.of(life(1), life(2)),
+            true,
+            NodeIds.NONE,
+            false,
+            0));
+    batch.notes.add(new Notes(PARTITIONS - 1, List.of(1, 2), NodeIds.NONE));
+    batch.events.add(new Event(0, 1, Event.Kind.RECONFIGURED, -1, -1, "why"));
+    return Batch.decode(batch.encode());
+  }
+
+  private static List<Object> contents(ClusterState state) {
+    List<Object> all = new ArrayList<>(List.of(state.history(), state.unsettled().toString()));
+    for (int partition = 0; partition < PARTITIONS; partition++) {
+      all.add(List.of(state.config(partition), state.notes(partition)));
+    }
+    for (NodeEntry entry : state.entries()) {
+      all.add(List.of(entry.record(), entry.markPosition(), entry.lastChange(), entry.primaries()));
+    }
+    all.add(List.of(state.reconfigurations(), state.schemaVersion(), state.underReplicated()));
+    return all;
+  }
+
+  @Test
+  void aVersionHoldsTheRaftTermAndIndex() {
+    ClusterState state = laidOut();
+    state.apply(3, 9, downToOneMember());
+    assertEquals((3L << 40) + 9, state.config(PARTITIONS - 1).term());
+    assertEquals(Set.of(PARTITIONS - 1), state.unsettled());
+  }
+
+  @Test
+  void versionsStayAboveAnAdoptedOne() {
+    ClusterState state = laidOut();
+    Batch adoption = new Batch();
+    adoption.versionFloor = 7L << 40;
+    state.apply(3, 8, adoption);
+    state.apply(3, 9, downToOneMember());
+    assertTrue(state.config(PARTITIONS - 1).version() > 7L << 40);
+  }
+
+  @Test
+  void aSnapshotHoldsTheStateOfItsMomentThoughItIsDrawnLater() {
+    ClusterState state = laidOut();
+    state.apply(3, 9, downToOneMember());
+    List<Object> then = contents(state);
+    Snapshot snapshot = new Snapshot(state);
+    state.apply(3, 10, downToOneMember());
+
+    ClusterState restored = empty();
+    snapshot.forEachRemaining(chunk -> restored.restore(Batch.decode(chunk)));
+    assertEquals(then, contents(restored));
+    restored.apply(3, 10, downToOneMember());
+    assertEquals(contents(state), contents(restored));
+  }
+
+  @Test
+  void aLogOfAnotherFormatIsRefused() {
+    byte[] bytes = new Batch().encode();
+    bytes[0]++;
+    assertThrows(MalformedException.class, () -> Batch.decode(bytes));
+  }
+}

@@ -1,0 +1,150 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Nodes;
+import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.protocol.operations.OperatorMessage.Refused;
+import dev.understudy.protocol.operations.OperatorMessage.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The operator's commands, on emulated clusters. */
+class OperationsTest {
+  private static Story sixNodes() {
+    return new Story(1, "fleet.nodes", 6, "fleet.racks", 3, "fleet.partitions", 24);
+  }
+
+  @Test
+  void theStatusFollowsAFailureAndItsRepair() {
+    try (Story story = sixNodes()) {
+      StoryOperator operator = new StoryOperator(story);
+      assertEquals(24, operator.status().serving());
+      int primary = story.primary();
+      PartitionStatus where =
+          operator.ask(new OperatorMessage.AskKey(Story.USER), PartitionStatus.class);
+      assertEquals(primary, where.primary());
+      assertEquals(story.backups(), where.backups());
+
+      story.stop(primary, Machine::kill);
+      operator.awaitStatus(status -> status.underReplicated() == 12 && status.serving() == 24);
+      assertEquals("down", operator.nodes().get(primary).state());
+      assertEquals(List.of(primary), operator.subjectsOf(Event.Kind.NODE_DEAD));
+      story.start(primary);
+      operator.awaitWhole();
+      assertEquals(0, story.count("received a full copy"));
+    }
+  }
+
+  @Test
+  void nodesComeInPages() {
+    try (Story story = sixNodes()) {
+      StoryOperator operator = new StoryOperator(story);
+      Nodes first = operator.ask(new OperatorMessage.AskNodes(0, -1, 4), Nodes.class);
+      Nodes rest = operator.ask(new OperatorMessage.AskNodes(first.nextNode(), -1, 4), Nodes.class);
+      assertEquals(List.of(4, 5), rest.nodes().stream().map(NodeStatus::node).toList());
+      assertEquals(NodeIds.NONE, rest.nextNode());
+    }
+  }
+
+  @Test
+  void aDrainGoesOnWhenItsOperatorAndTheLeaderAreGone() {
+    try (Story story = sixNodes()) {
+      StoryOperator operator = new StoryOperator(story);
+      story.client.append("before");
+      int node = story.primary();
+      assertFalse(operator.ask(new OperatorMessage.Drain(node), Progress.class).done());
+      story.cluster.managers.get(story.cluster.managerLeader()).hold(Machine::powerLoss);
+
+      operator.awaitStatus(status -> operator.nodes().get(node).state().equals("drained"));
+      assertEquals(0, operator.status().underReplicated());
+      assertEquals(List.of("before"), story.client.bodies());
+      operator.finish(new OperatorMessage.Undrain(node));
+      operator.awaitStatus(status -> operator.nodes().get(node).replicas() >= 11);
+    }
+  }
+
+  @Test
+  void aDeadNodeIsRemovedWithoutTheCopyDelay() {
+    try (Story story = sixNodes()) {
+      StoryOperator operator = new StoryOperator(story);
+      story.client.append("before");
+      int node = story.primary();
+      story.stop(node, Machine::powerLoss);
+      operator.finish(new OperatorMessage.RemoveNode(node));
+      assertEquals(5, operator.status().nodes());
+      assertEquals(0, operator.status().underReplicated());
+      assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void commandsThatCannotWorkAreRefusedWithTheReason() {
+    try (Story story = new Story(1)) {
+      StoryOperator operator = new StoryOperator(story);
+      assertRefused(operator, new OperatorMessage.Drain(0), "2 machines for 3 replicas");
+      assertRefused(operator, new OperatorMessage.Drain(9), "no node:9");
+      assertRefused(operator, new OperatorMessage.AskPartition(1), "from 0 to 0");
+      assertRefused(operator, new OperatorMessage.Recover(0, 0), "has a live primary");
+    }
+  }
+
+  @Test
+  void aForcedRecoverySaysWhatIsLostAndChangesNothingUntilThatIsAccepted() {
+    try (Story story = new Story(1)) {
+      StoryOperator operator = new StoryOperator(story);
+      story.client.append("kept");
+      int stale = story.backups().get(0);
+      story.stop(stale, Machine::powerLoss);
+      story.client.append("lost");
+      story.config().members().forEach(member -> story.wipe(member.node()));
+      IntStream.range(0, 3).forEach(story::start);
+      story.run(Story.LIMIT);
+      assertEquals(1, operator.status().unavailable());
+
+      Recovery plan = operator.ask(new OperatorMessage.Recover(0, 0), Recovery.class);
+      assertEquals(stale, plan.source());
+      assertTrue(plan.loss().contains("ends at entry 2"), plan.loss());
+      assertRefused(operator, new OperatorMessage.Recover(0, plan.version() - 1), "has changed");
+      assertEquals(plan.version(), story.config().version());
+
+      assertTrue(
+          operator.ask(new OperatorMessage.Recover(0, plan.version()), Recovery.class).done());
+      assertEquals(List.of("kept"), story.client.bodies());
+      operator.awaitWhole();
+      assertEquals(2, story.client.append("new"));
+    }
+  }
+
+  @Test
+  void aPartitionWithNoCopyAtAllCanBeForcedToStartEmpty() {
+    try (Story story = new Story(1)) {
+      StoryOperator operator = new StoryOperator(story);
+      story.client.append("lost");
+      IntStream.range(0, 3).forEach(story::wipe);
+      IntStream.range(0, 3).forEach(story::start);
+      story.run(Duration.ofSeconds(6));
+      Recovery plan = operator.ask(new OperatorMessage.Recover(0, 0), Recovery.class);
+      assertTrue(plan.loss().contains("EMPTY"), plan.loss());
+      operator.ask(new OperatorMessage.Recover(0, plan.version()), Recovery.class);
+      assertEquals(List.of(), story.client.bodies());
+      operator.awaitWhole();
+    }
+  }
+
+  private static void assertRefused(StoryOperator operator, Request request, String words) {
+    String reason = operator.ask(request, Refused.class).reason();
+    assertTrue(reason.contains(words), reason);
+  }
+}

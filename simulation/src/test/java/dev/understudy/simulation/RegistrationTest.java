@@ -1,0 +1,164 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.api.HeapState;
+import dev.understudy.api.Key;
+import dev.understudy.api.Read;
+import dev.understudy.api.Write;
+import dev.understudy.client.Client;
+import dev.understudy.client.ClientSettings;
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.World;
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.log.LogSettings;
+import dev.understudy.manager.ClusterPlan;
+import dev.understudy.manager.Manager;
+import dev.understudy.manager.ManagerOptions;
+import dev.understudy.node.Node;
+import dev.understudy.node.NodeOptions;
+import dev.understudy.node.Timing;
+import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.operations.OperatorMessage.Status;
+import dev.understudy.service.Services;
+import dev.understudy.state.StateSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which nodes the managers let in, and when a new version of a service is enabled. */
+public class RegistrationTest {
+  public interface Counter {
+    @Write
+    long add(@Key String name);
+  }
+
+  /** Holds the next version of the same service. */
+public interface Next { interface Counter extends RegistrationTest.Counter { @Read long get(@Key String name); } }
+
+  public static class First implements Counter, HeapState<Long> {
+    long count;
+
+    @Override
+    public long add(String name) {
+      return ++count;
+    }
+
+    @Override
+    public Long save() {
+      return count;
+    }
+
+    @Override
+    public void load(Long state) {
+      count = state;
+    }
+  }
+
+  public static class Second extends First implements Next.Counter {
+    @Override
+    public long get(String name) {
+      return count;
+    }
+  }
+
+  private final World world = new World(1);
+  private final List<Machine> managers =
+      IntStream.range(0, 3).mapToObj(id -> world.add("manager" + id)).toList();
+  private final List<Address> addresses = managers.stream().map(Machine::address).toList();
+  private final List<Machine> nodes =
+      IntStream.range(0, 3).mapToObj(id -> world.add("node" + id, id)).toList();
+  private final List<Manager> running = new ArrayList<>();
+
+  /** Only one manager is given the plan, whichever comes to lead. */
+  private void startCluster(int founder) {
+    for (int id = 0; id < 3; id++) {
+      ClusterPlan plan = id == founder ? new ClusterPlan(6, 3, 3) : null;
+      ManagerOptions options = new ManagerOptions(id, addresses.get(id), addresses, plan);
+      running.add(Manager.start(managers.get(id).start(), options, Observer.NONE));
+      startNode(nodes.get(id), id, First.class);
+    }
+    awaitServing();
+  }
+
+  private void startNode(Machine machine, int id, Class<?> service) {
+    NodeOptions options =
+        new NodeOptions(
+            id,
+            id,
+            machine.address(),
+            addresses,
+            Timing.DEFAULTS,
+            LogSettings.DEFAULTS,
+            StateSettings.DEFAULTS);
+    Node.start(machine.start(), options, Services.bind(service), null, Observer.NONE);
+  }
+
+  private void awaitServing() {
+    world.await(() -> running.stream().anyMatch(m -> m.status().serving() == 6), Story.LIMIT);
+  }
+
+  private void restart(int id, Class<?> service) {
+    nodes.get(id).kill();
+    startNode(nodes.get(id), id, service);
+    world.runFor(Duration.ofSeconds(3));
+  }
+
+  private byte[] enabledSchema() {
+    Environment env = world.add("client" + world.machines().size()).start();
+    Client client = Client.start(env, addresses, ClientSettings.DEFAULTS, () -> {});
+    world.await(client::isReady, Story.LIMIT);
+    return client.schema();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anyOneManagerCanCreateTheCluster(int founder) {
+    startCluster(founder);
+    assertEquals(3, Objects.requireNonNull(running.get(0).config(5)).members().size());
+  }
+
+  @Test
+  void aNewMethodIsEnabledOnlyWhenEveryNodeHasItAndThenCannotBeTakenBack() {
+    startCluster(0);
+    restart(0, Second.class);
+    restart(1, Second.class);
+    assertArrayEquals(Services.bind(First.class).schema(), enabledSchema());
+    restart(2, Second.class);
+    assertArrayEquals(Services.bind(Second.class).schema(), enabledSchema());
+
+    restart(2, First.class);
+    String reason = String.valueOf(nodes.get(2).haltReason());
+    assertTrue(reason.contains("refused this node") && reason.contains("get"), reason);
+  }
+
+  @Test
+  void aSecondProcessWithARunningNodesNumberIsRefusedAndCostsNothing() {
+    startCluster(0);
+    Machine impostor = world.add("impostor", 0);
+    startNode(impostor, 0, First.class);
+    world.runFor(Duration.ofSeconds(5));
+    assertTrue(String.valueOf(impostor.haltReason()).contains("already running"));
+    assertEquals(0, running.get(0).status().reconfigurations());
+  }
+
+  @Test
+  void aNodeIsReplacedByAnEmptyOneAtAnotherAddress() {
+    startCluster(0);
+    nodes.get(0).powerLoss();
+    startNode(world.add("replacement", 0), 0, First.class);
+    world.runFor(Duration.ofSeconds(5));
+    awaitServing();
+    Status status = running.get(0).status();
+    assertEquals(3, status.nodesUp());
+    assertEquals(0, status.underReplicated());
+  }
+}

@@ -1,0 +1,71 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.manager.Operator;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.OperatorMessage.History;
+import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Nodes;
+import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import dev.understudy.protocol.operations.OperatorMessage.Reply;
+import dev.understudy.protocol.operations.OperatorMessage.Request;
+import dev.understudy.protocol.operations.OperatorMessage.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** An operator of a story's cluster, whose requests run the world until they are answered. */
+final class StoryOperator {
+  private final Story story;
+  private final Operator operator;
+
+  StoryOperator(Story story) {
+    this.story = story;
+    operator = new Operator(story.world.add("operator").start(), story.cluster.managerAddresses);
+  }
+
+  <R extends Reply> R ask(Request request, Class<R> expected) {
+    List<Reply> replies = new ArrayList<>();
+    operator.ask(request, Duration.ofSeconds(10).toNanos(), replies::add);
+    story.await(() -> !replies.isEmpty());
+    return assertInstanceOf(expected, replies.get(0), replies.get(0).toString());
+  }
+
+  Status status() {
+    return ask(new OperatorMessage.AskStatus(), Status.class);
+  }
+
+  List<NodeStatus> nodes() {
+    return ask(new OperatorMessage.AskNodes(0, -1, 1000), Nodes.class).nodes();
+  }
+
+  /** The subjects of the events of one kind, newest first. */
+  List<Integer> subjectsOf(Event.Kind kind) {
+    return ask(new OperatorMessage.AskHistory(Long.MAX_VALUE, 1000), History.class)
+        .events()
+        .stream()
+        .filter(event -> event.kind() == kind)
+        .map(Event::subject)
+        .toList();
+  }
+
+  /** Repeats a command until it is done. */
+  void finish(Request command) {
+    awaitStatus(unused -> ask(command, Progress.class).done());
+  }
+
+  void awaitStatus(Predicate<Status> condition) {
+    for (int tries = 0; !condition.test(status()); tries++) {
+      assertTrue(tries < 200, () -> "still waiting, with " + status());
+      story.run(Duration.ofMillis(200));
+    }
+  }
+
+  void awaitWhole() {
+    awaitStatus(status -> status.serving() == status.partitions() && status.underReplicated() == 0);
+  }
+}
