@@ -42,7 +42,12 @@ public class RegistrationTest {
   }
 
   /** Holds the next version of the same service. */
-public interface Next { interface Counter extends RegistrationTest.Counter { @Read long get(@Key String name); } }
+  public interface Next {
+    interface Counter extends RegistrationTest.Counter {
+      @Read
+      long get(@Key String name);
+    }
+  }
 
   public static class First implements Counter, HeapState<Long> {
     long count;

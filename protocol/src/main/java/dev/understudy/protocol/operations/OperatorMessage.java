@@ -150,6 +150,8 @@ public sealed interface OperatorMessage {
   record History(List<Event> events) implements Reply {}
 
   /**
+   * What a forced recovery would do, or has done.
+   *
    * @param source the node whose copy is used, or {@link NodeIds#NONE} to start empty
    * @param loss what is given up, in sentences
    */
