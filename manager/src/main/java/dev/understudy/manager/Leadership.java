@@ -151,6 +151,7 @@ final class Leadership implements NodeLinks.Listener {
       }
     } else if (message instanceof ReportMessage.Propose propose) {
       planner.propose(view.life(), propose.proposal());
+      pusher.introduce(link);
     } else if (message instanceof ReportMessage.Complaints complaints) {
       onComplaints(view, complaints.suspicions(), agenda.now());
     } else if (message instanceof ReportMessage.Resync resync) {

@@ -15,6 +15,7 @@ import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.service.Schemas;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -151,10 +152,25 @@ final class Registrar {
     } else {
       agenda.note(Event.Kind.NODE_RESTARTED, node, view.name() + " restarted");
       onDamage(view, form.damaged(), round);
+      doubtEmptyStandIns(view, form.held(), round);
       return;
     }
     for (int partition : view.entry().partitions()) {
       round.draft(partition).lose(node, life -> true);
+    }
+  }
+
+  /**
+   * A stand-in may have been idle until a moment before it crashed, so that no mark tells an old
+   * image from its real disk. One that has no log for the partition has nothing to offer either
+   * way.
+   */
+  private void doubtEmptyStandIns(NodeView view, List<Integer> held, Round round) {
+    for (int partition : view.entry().partitions()) {
+      Draft draft = round.draft(partition);
+      if (draft.isStandIn(view.node()) && Collections.binarySearch(held, partition) < 0) {
+        draft.lose(view.node(), life -> true);
+      }
     }
   }
 

@@ -62,13 +62,17 @@ public final class Pusher implements Planner.Replies {
   /** Greets the links that were open before this leadership, a few at a time. */
   public void introduce(Iterator<NodeLink> links) {
     for (int i = 0; i < GREETINGS_PER_TICK && links.hasNext(); i++) {
-      NodeLink link = links.next();
-      if (link.isOpen() && !outbox(link.life().node()).used) {
-        greet(link);
-      }
+      introduce(links.next());
     }
     if (links.hasNext()) {
       agenda.after(GREETING_TICK_NANOS, () -> introduce(links));
+    }
+  }
+
+  /** Greets a node, unless it has heard from this leader. */
+  public void introduce(NodeLink link) {
+    if (link.isOpen() && !outbox(link.life().node()).used) {
+      greet(link);
     }
   }
 

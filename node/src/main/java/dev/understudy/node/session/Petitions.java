@@ -5,6 +5,7 @@ import dev.understudy.env.Timer;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.report.ReportMessage;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,18 +56,14 @@ final class Petitions {
 
   /** Tells a manager that has just been reached, or has just been found to lead. */
   void sendTo(ManagerLink link) {
-    sendTo(link, Long.MAX_VALUE);
+    send(link, proposals.values());
   }
 
-  private void sendTo(ManagerLink link, long proposedByNanos) {
+  private void send(ManagerLink link, Collection<Pending> chosen) {
     if (!suspicions.isEmpty()) {
       link.send(new ReportMessage.Complaints(suspicions));
     }
-    for (Pending pending : proposals.values()) {
-      if (pending.sinceNanos() <= proposedByNanos) {
-        link.send(new ReportMessage.Propose(pending.proposal()));
-      }
-    }
+    chosen.forEach(pending -> link.send(new ReportMessage.Propose(pending.proposal())));
   }
 
   private void repeatSoon() {
@@ -85,8 +82,15 @@ final class Petitions {
     if (suspicions.isEmpty() && proposals.isEmpty()) {
       return;
     }
-    long proposedByNanos = env.nanos() - FIRST_REPEAT_NANOS;
-    group.all().forEach(link -> sendTo(link, proposedByNanos));
+    // One proposal is enough to find a new leader, which then gets the rest. Repeating them all
+    // would bury a leader that is merely busy.
+    List<Pending> overdue =
+        proposals.values().stream()
+            .filter(pending -> env.nanos() - pending.sinceNanos() >= FIRST_REPEAT_NANOS)
+            .toList();
+    List<Pending> sample =
+        overdue.isEmpty() ? overdue : List.of(overdue.get(env.random().nextInt(overdue.size())));
+    group.all().forEach(link -> send(link, sample));
     onUnsettled.run();
     repeatNanos = Math.min(2 * repeatNanos, LAST_REPEAT_NANOS);
     timer = env.schedule(repeatNanos, this::repeat);
