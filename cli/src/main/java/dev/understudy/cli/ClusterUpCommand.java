@@ -149,7 +149,7 @@ final class ClusterUpCommand implements Callable<Integer> {
             Objects.requireNonNullElse(managerHosts, 0),
             Objects.requireNonNullElse(index, 0));
     return ClusterFile.describing(
-        shape, launch.over(Launch.DEFAULTS.withFaults(faults)), nodeCount);
+        shape, launch.over(Launch.of(launch.tuning.settings()).withFaults(faults)), nodeCount);
   }
 
   private ClusterFile changed(ClusterFile file) {

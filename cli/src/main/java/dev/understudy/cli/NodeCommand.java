@@ -14,9 +14,15 @@ import dev.understudy.service.BoundService;
 import dev.understudy.simulation.Tuning;
 import dev.understudy.workload.scenario.Settings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.NativeLibraryLoader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,7 +51,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--store",
       paramLabel = "memory|disk",
       description = "Where a service's Store lives. Default: disk.")
-  private StoreKind store = StoreKind.DISK;
+  private @Nullable StoreKind store;
 
   @Mixin private ServiceOptions service = new ServiceOptions();
 
@@ -69,7 +75,9 @@ final class NodeCommand implements Callable<Integer> {
                         Tuning.log(settings),
                         Tuning.state(settings)))
             .toList();
-    boolean onDisk = store == StoreKind.DISK && bound.usesStore();
+    boolean onDisk =
+        Objects.requireNonNullElse(store, StoreKind.of(settings)) == StoreKind.DISK
+            && bound.usesStore();
     String name = NodeIds.processName(id);
     return new Server(name, server)
         .run(
@@ -78,10 +86,19 @@ final class NodeCommand implements Callable<Integer> {
             IntStream.range(0, loops).mapToObj(loop -> "loop-" + loop).toList(),
             RuntimeOptions.DEFAULT_MAX_CONNECTIONS,
             (env, loop, directory) ->
-                new NodeRole(
-                    env,
-                    options.get(loop),
-                    bound,
-                    onDisk ? new RocksStore(directory.resolve("store")) : null));
+                new NodeRole(env, options.get(loop), bound, onDisk ? openStore(directory) : null));
+  }
+
+  /**
+   * Left to itself, RocksDB would leave a copy of its library in /tmp each time a node is killed.
+   */
+  private static RocksStore openStore(Path directory) {
+    try {
+      NativeLibraryLoader.getInstance()
+          .loadLibrary(Files.createDirectories(directory.resolveSibling("native")).toString());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return new RocksStore(directory.resolve("store"));
   }
 }

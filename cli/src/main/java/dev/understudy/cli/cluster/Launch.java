@@ -1,6 +1,7 @@
 package dev.understudy.cli.cluster;
 
 import dev.understudy.cli.options.StoreKind;
+import dev.understudy.workload.scenario.Settings;
 import java.util.List;
 
 /**
@@ -23,8 +24,11 @@ public record Launch(
     List<String> service,
     List<String> security,
     List<String> tuning) {
-  public static final Launch DEFAULTS =
-      new Launch(StoreKind.DISK, 0, 0, false, false, List.of(), List.of(), List.of(), List.of());
+  /** The defaults, for the store that the settings choose. */
+  public static Launch of(Settings settings) {
+    return new Launch(
+        StoreKind.of(settings), 0, 0, false, false, List.of(), List.of(), List.of(), List.of());
+  }
 
   public Launch withTuning(List<String> options) {
     return new Launch(store, coresPerNode, heapMb, small, faults, jvm, service, security, options);

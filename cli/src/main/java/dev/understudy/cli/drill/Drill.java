@@ -11,7 +11,6 @@ import dev.understudy.cli.cluster.Shape;
 import dev.understudy.cli.load.ClusterWatch;
 import dev.understudy.cli.load.LoadRun;
 import dev.understudy.cli.options.LaunchOptions;
-import dev.understudy.cli.options.StoreKind;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.env.Rights;
@@ -27,7 +26,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -143,13 +141,11 @@ public final class Drill {
             0,
             0);
     Path file = Files.writeString(root.resolve("scenario.toml"), scenario.toToml());
-    StoreKind store =
-        StoreKind.valueOf(scenario.settings().text("store", "disk").toUpperCase(Locale.ROOT));
+
     boolean faulty = linkMbit > 0 || Limits.needsFaultyProcesses(scenario);
     Launch launch =
         options
-            .over(
-                new Launch(store, 0, 0, false, faulty, List.of(), List.of(), List.of(), List.of()))
+            .over(Launch.of(scenario.settings()).withFaults(faulty))
             .withTuning(
                 scenario.settings().values().isEmpty()
                     ? List.of()

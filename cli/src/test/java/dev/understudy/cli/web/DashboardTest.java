@@ -26,11 +26,11 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,7 +40,12 @@ class DashboardTest {
 
   private final Address address = new Address("127.0.0.1", FreePorts.firstOf(1));
   @TempDir private Path scratch;
-  @AutoClose private @Nullable WebServer server;
+  private final List<WebServer> servers = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    servers.forEach(WebServer::close);
+  }
 
   private static Reply fleetWithoutARack(Request request) {
     if (request instanceof OperatorMessage.AskNodes ask) {
@@ -58,9 +63,11 @@ class DashboardTest {
   }
 
   private void serve(Security security, Function<Request, Reply> managers) {
-    server =
+    servers.add(
         WebServer.start(
-            address, security, new Dashboard(managers.andThen(CompletableFuture::completedFuture)));
+            address,
+            security,
+            new Dashboard(managers.andThen(CompletableFuture::completedFuture))));
   }
 
   private String render(String picture, String fragment) throws IOException, InterruptedException {
