@@ -41,7 +41,7 @@ final class DataDirectory implements Storage {
 
   static DataDirectory lock(Path path) {
     try {
-      Directories.createDurably(path);
+      DurableFiles.createDirectories(path);
       FileChannel lock = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
       if (lock.tryLock() == null) {
         lock.close();
@@ -79,7 +79,7 @@ final class DataDirectory implements Storage {
 
   @Override
   public void syncDirectory() throws IOException {
-    Directories.sync(path);
+    DurableFiles.sync(path);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -55,13 +56,14 @@ public final class Keys {
     if (Files.exists(directory.resolve(Tls.AUTHORITY + ".pem"))) {
       throw new SetupException(directory + " already holds keys; name a new directory");
     }
-    Files.createDirectories(directory);
+    DurableFiles.createDirectories(directory);
     try {
       Keys keys = new Keys(directory, validity);
-      keys.writeAuthority();
       for (Rights role : Tls.ROLES) {
         keys.writeRole(role, hosts);
       }
+      // It comes last, since it marks the set as complete.
+      keys.writeAuthority();
     } catch (GeneralSecurityException | OperatorCreationException failure) {
       throw new IOException("cannot make keys: " + failure.getMessage(), failure);
     }
@@ -121,7 +123,8 @@ public final class Keys {
       pem.writeObject(new PemObject(type, der));
     }
     var mode = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
-    Files.writeString(Files.createFile(directory.resolve(name), mode), text.toString());
+    DurableFiles.replace(
+        directory.resolve(name), text.toString().getBytes(StandardCharsets.US_ASCII), mode);
   }
 
   private static KeyPair newPair() throws GeneralSecurityException {

@@ -9,6 +9,7 @@ import dev.understudy.cli.support.Operations;
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
+import dev.understudy.runtime.DurableFiles;
 import dev.understudy.runtime.Ports;
 import dev.understudy.runtime.Security;
 import dev.understudy.workload.scenario.Machine;
@@ -50,7 +51,8 @@ public final class LocalCluster implements AutoCloseable {
    * Tethered processes end with this JVM. The others get a session of their own, and outlive it.
    */
   public LocalCluster(Path directory, boolean tethered, Plan plan) throws IOException {
-    root = Files.createDirectories(directory).toRealPath();
+    DurableFiles.createDirectories(directory);
+    root = directory.toRealPath();
     this.tethered = tethered;
     lock =
         FileChannel.open(
@@ -178,10 +180,7 @@ public final class LocalCluster implements AutoCloseable {
     save(file.without(process.name()));
   }
 
-  /**
-   * Everything acknowledged is on disk, and with all going there is nobody to hand over to.
-   * Managers go first, so that they do not set about repairs.
-   */
+  /** Everything acknowledged is on disk, and with all going there is nobody to hand over to. */
   public synchronized void stopAll() {
     LocalProcess.stop("KILL", processes());
   }

@@ -1,11 +1,11 @@
 package dev.understudy.cli.cluster;
 
 import dev.understudy.cli.options.StoreKind;
+import dev.understudy.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,12 +32,10 @@ final class SharedFiles {
         Objects.requireNonNull(Environment.class.getResource("/" + name), name).openConnection();
     Path directory =
         Files.createDirectories(shared.resolve("rocksdb-" + resource.getContentLengthLong()));
-    if (!Files.exists(directory.resolve(name))) {
+    if (directory.resolve(name).toFile().length() != resource.getContentLengthLong()) {
       try (InputStream in = resource.getInputStream()) {
-        Files.copy(in, directory.resolve("draft"), StandardCopyOption.REPLACE_EXISTING);
+        DurableFiles.replace(directory.resolve(name), in.readAllBytes());
       }
-      Files.move(
-          directory.resolve("draft"), directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
     }
     return directory;
   }

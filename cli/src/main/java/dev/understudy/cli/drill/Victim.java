@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -45,7 +46,9 @@ final class Victim {
   private void tell(Conditions conditions) {
     try {
       Files.createDirectories(process.faultFile().getParent());
-      Json.write(process.faultFile(), conditions);
+      // No sync: a busy disk would make the fault late.
+      Path draft = Files.writeString(Path.of(process.faultFile() + ".new"), Json.line(conditions));
+      Files.move(draft, process.faultFile(), StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

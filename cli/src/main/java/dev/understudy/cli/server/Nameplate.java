@@ -1,12 +1,10 @@
 package dev.understudy.cli.server;
 
-import dev.understudy.runtime.Directories;
+import dev.understudy.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 
 /**
  * Says whose a process's directory is. Each loop's log names its own cluster and node; this catches
@@ -28,14 +26,7 @@ final class Nameplate {
       }
       return;
     }
-    Directories.createDurably(directory);
-    Path draft = directory.resolve(FILE + ".new");
-    Files.writeString(
-        draft,
-        identity + "\n",
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.DSYNC);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.createDirectories(directory);
+    DurableFiles.replace(file, (identity + "\n").getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -6,11 +6,11 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.understudy.env.Address;
+import dev.understudy.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import org.jspecify.annotations.Nullable;
 
 /** JSON as the commands write it, with a record's components in snake case. */
@@ -44,11 +44,7 @@ public final class Json {
     }
   }
 
-  /** Replaces the file in one step, so that a reader never sees half of it. */
   public static void write(Path file, Object value) throws IOException {
-    Path draft = file.resolveSibling(file.getFileName() + ".new");
-    Files.writeString(
-        draft, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.replace(file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
   }
 }
