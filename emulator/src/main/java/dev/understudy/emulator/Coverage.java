@@ -8,13 +8,8 @@ import java.util.TreeMap;
 public final class Coverage {
   private final Map<String, long[]> counts = new HashMap<>();
 
-  void count(String branch, long times) {
+  public void count(String branch, long times) {
     counts.computeIfAbsent(branch, name -> new long[1])[0] += times;
-  }
-
-  /** Notes that a branch exists, whether or not it runs. */
-  public void expect(String branch) {
-    count(branch, 0);
   }
 
   public void addAll(Coverage other) {

@@ -155,6 +155,10 @@ final class Cluster implements Targets.View, Conditions {
     return hosts.get(machine.index());
   }
 
+  Machine machine(int node) {
+    return nodes.get(NodeIds.machine(node)).loops.get(NodeIds.loop(node));
+  }
+
   @Nullable Host hostOf(Machine machine) {
     return byMachine.get(machine.name());
   }

@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.operations.OperatorMessage;
@@ -11,10 +10,7 @@ import dev.understudy.workload.scenario.Targets;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Fires a scenario's faults and undoes them. */
@@ -26,7 +22,7 @@ final class Injector {
   private final Operations operations;
   private final Targets targets;
   private final Listener listener;
-  private final Map<Long, List<Drive.Snapshot>> snapshots = new HashMap<>();
+  private final Rollbacks rollbacks;
   private final ArrayDeque<Runnable> replacements = new ArrayDeque<>();
 
   /** Hears of each fault, and of its end. */
@@ -36,7 +32,8 @@ final class Injector {
     void onUndone(Fault fault, List<Host> hit);
   }
 
-  Injector(World world, Cluster cluster, Targets targets, Listener listener) {
+  Injector(World world, Cluster cluster, Targets targets, Rollbacks rollbacks, Listener listener) {
+    this.rollbacks = rollbacks;
     this.world = world;
     this.cluster = cluster;
     this.targets = targets;
@@ -50,17 +47,10 @@ final class Injector {
       if (fault.kind() == Kind.ROLLBACK) {
         world.after(
             delay.plusNanos(Math.min(fault.toNanos(), fault.atNanos())),
-            () -> snapshot(fault.toNanos()));
+            () -> rollbacks.takeImages(fault.toNanos()));
       }
       world.after(delay.plusNanos(fault.atNanos()), () -> fire(fault));
     }
-  }
-
-  /** Which machines a rollback hits is known only when it fires, so every disk is kept. */
-  private void snapshot(long scenarioNanos) {
-    snapshots.computeIfAbsent(
-        scenarioNanos,
-        key -> world.machines().stream().map(machine -> machine.drive().snapshot()).toList());
   }
 
   private void fire(Fault fault) {
@@ -94,10 +84,7 @@ final class Injector {
       case KILL -> stop(host, Machine::kill);
       case POWER_LOSS -> stop(host, Machine::powerLoss);
       case WIPE -> stop(damage(host), Machine::wipe);
-      case ROLLBACK -> {
-        List<Drive.Snapshot> disks = Objects.requireNonNull(snapshots.get(fault.toNanos()));
-        yield stop(damage(host), machine -> machine.rollback(disks.get(machine.index())));
-      }
+      case ROLLBACK -> stop(damage(host), machine -> rollbacks.rollBack(machine, fault.toNanos()));
       case RESTART -> {
         Duration absence = Duration.ofNanos(Math.max(0, fault.forNanos()));
         host.leave(() -> world.after(absence, host::release));
@@ -175,8 +162,13 @@ final class Injector {
     };
   }
 
-  private Runnable cut(Fault fault, List<Host> senders, List<Host> others) {
-    List<Host> receivers = others.stream().filter(host -> !senders.contains(host)).toList();
+  /** A machine that both sides name belongs to the smaller, as in a rack cut from all. */
+  private Runnable cut(Fault fault, List<Host> target, List<Host> from) {
+    boolean targetIsLarger = target.size() > from.size();
+    List<Host> senders =
+        target.stream().filter(host -> !targetIsLarger || !from.contains(host)).toList();
+    List<Host> receivers =
+        from.stream().filter(host -> targetIsLarger || !target.contains(host)).toList();
     Runnable heal =
         fault.oneWay()
             ? world.cutOneWay(machines(senders), machines(receivers))

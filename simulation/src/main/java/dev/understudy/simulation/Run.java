@@ -1,6 +1,7 @@
 package dev.understudy.simulation;
 
 import dev.understudy.client.Outcome;
+import dev.understudy.emulator.Coverage;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.Partitioning;
@@ -39,6 +40,9 @@ final class Run implements Injector.Listener {
   /** The workload ends its own phases, unless a client has been frozen for good. */
   private static final Duration OVERTIME = Duration.ofMinutes(10);
 
+  private static final String UNDETECTABLE =
+      "a partition had to trust a disk whose rollback nobody could have witnessed";
+
   private static final Duration HANDOVER = Duration.ofMillis(500);
   private static final long PROGRESS_NANOS = 5_000_000_000L;
 
@@ -53,6 +57,7 @@ final class Run implements Injector.Listener {
   private final Clients clients;
   private final Load load;
   private final Meter meter;
+  private final Rollbacks rollbacks;
   private final Map<Fault, ArrayDeque<List<LongConsumer>>> drawnFaults = new HashMap<>();
   private long reportedAt = startedAt;
   private long zero;
@@ -72,6 +77,7 @@ final class Run implements Injector.Listener {
     cluster = new Cluster(world, scenario, watch);
     clients = new Clients(cluster);
     load = new Load(scenario, service, options.subject.workload(service), Part.WHOLE, options.seed);
+    rollbacks = new Rollbacks(world, cluster, watch);
     meter = new Meter(world, cluster, watch);
     world.monitor(new Mishaps(world, cluster, watch, options.trace != null));
     world.takeRareBranches(
@@ -119,6 +125,11 @@ final class Run implements Injector.Listener {
           zero,
           world.nanos());
     }
+    Coverage coverage = world.coverage();
+    if (rollbacks.isUnwitnessedTrusted()) {
+      report = report.with("ended_early", UNDETECTABLE);
+      coverage.count(UNDETECTABLE, 1);
+    }
     if (options.weighs) {
       report = Scales.weigh(world, cluster, report);
     }
@@ -128,14 +139,14 @@ final class Run implements Injector.Listener {
           report.ok() ? "" : "history",
           report.ok() ? "" : report.violations().get(0),
           world.nanos() - zero,
-          world.coverage());
+          coverage);
     }
     return new Result(
         report,
         violations.get(0).rule(),
         violations.get(0).toString(),
         violations.get(0).nanos() - zero,
-        world.coverage());
+        coverage);
   }
 
   private boolean start() {
@@ -162,7 +173,7 @@ final class Run implements Injector.Listener {
     meter.begin();
     world.after(whole, meter::end);
     Targets targets = new Targets(scenario, cluster, new SeededRandom(~options.seed));
-    new Injector(world, cluster, targets, this).schedule(scenario.faults(), warmup);
+    new Injector(world, cluster, targets, rollbacks, this).schedule(scenario.faults(), warmup);
     clients.begin((driver, done) -> driver.run(start, done));
     world.runUntil(
         () -> mustStop() || (clients.areDone() && world.nanos() >= start + whole.toNanos()),
@@ -209,7 +220,9 @@ final class Run implements Injector.Listener {
               world.nanos() / 1e9,
               world.events()));
     }
-    return !watch.verdicts.isClean() || (options.trace != null && options.trace.stop() != null);
+    return rollbacks.isUnwitnessedTrusted()
+        || !watch.verdicts.isClean()
+        || (options.trace != null && options.trace.stop() != null);
   }
 
   private void tell(String text) {

@@ -19,7 +19,9 @@ import dev.understudy.simulation.check.Verdicts;
 import dev.understudy.simulation.trace.Timeline;
 import dev.understudy.simulation.trace.Trace;
 import dev.understudy.workload.scenario.Fleet;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ final class Watch {
   final LongAdder copiedBytes = new LongAdder();
   final LongAdder managerMessages = new LongAdder();
 
+  private final Map<String, long[]> logSyncs = new ConcurrentHashMap<>();
   private final World world;
   private final BoundService service;
   private final @Nullable SameEffects effects;
@@ -66,6 +69,15 @@ final class Watch {
 
   Observer observer(int node, Machine machine, Environment env) {
     return new Witness(checkers.observer(node, machine), machine, env);
+  }
+
+  /** How often a partition's log has become durable on that machine. */
+  long logSyncs(Machine machine) {
+    return logSyncsOf(machine)[0];
+  }
+
+  private long[] logSyncsOf(Machine machine) {
+    return logSyncs.computeIfAbsent(machine.name(), name -> new long[1]);
   }
 
   void onRunning(String process, boolean running) {
@@ -115,11 +127,13 @@ final class Watch {
     private final Observer checks;
     private final Machine machine;
     private final Environment env;
+    private final long[] syncs;
 
     Witness(Observer checks, Machine machine, Environment env) {
       this.checks = checks;
       this.machine = machine;
       this.env = env;
+      syncs = logSyncsOf(machine);
     }
 
     @Override
@@ -135,6 +149,7 @@ final class Watch {
 
     @Override
     public void onLogged(int partition, long index, long term) {
+      syncs[0]++;
       checks.onLogged(partition, index, term);
       if (env.tracing()) {
         env.trace(partition, "synced through " + index + " of term " + term);

@@ -3,6 +3,7 @@ package dev.understudy.simulation.check;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import java.util.BitSet;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ public final class Configurations {
   private final LongSupplier clock;
   private final Verdicts verdicts;
   private final BitSet changed = new BitSet();
+  private Consumer<Config> listener = config -> {};
   private long changes;
   private int underReplicated;
   private long wholeSince;
@@ -35,6 +37,7 @@ public final class Configurations {
       return false;
     }
     newest[config.partition()] = config;
+    listener.accept(config);
     if (known != null) {
       changes++;
       changed.set(config.partition());
@@ -64,6 +67,11 @@ public final class Configurations {
 
   public boolean hasChanged(int partition) {
     return changed.get(partition);
+  }
+
+  /** Tells of each new configuration once. */
+  public void listen(Consumer<Config> onNews) {
+    listener = onNews;
   }
 
   public int partitions() {

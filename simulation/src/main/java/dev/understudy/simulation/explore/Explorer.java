@@ -105,7 +105,7 @@ public final class Explorer {
           .mapToObj(i -> pool.submit(search::work))
           .toList()
           .forEach(task -> task.join());
-      Branches.all().forEach(search.coverage::expect);
+      Branches.all().forEach(branch -> search.coverage.count(branch, 0));
       Set<Long> chosen = toShrink(search.failed);
       List<Failure> failures =
           pool.submit(

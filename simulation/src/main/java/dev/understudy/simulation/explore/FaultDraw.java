@@ -20,8 +20,8 @@ import java.util.List;
 final class FaultDraw {
   private static final long MILLIS = 1_000_000;
 
-  /** A disk image from the last moment before a crash cannot be told from the real one. */
-  private static final long LEAST_ROLLBACK_MILLIS = 2500;
+  /** A manager's image from the last moment before a crash cannot be told from its real disk. */
+  private static final long LEAST_MANAGER_ROLLBACK_MILLIS = 2500;
 
   private final Dice dice;
   private final Fleet fleet;
@@ -65,6 +65,17 @@ final class FaultDraw {
     if (fleet.managers() >= 3 && dice.oneIn(2)) {
       faults.add(Fault.of(stormMillis * MILLIS, forGood, targets(oneManager()), Fault.NEVER));
     }
+    if (dice.oneIn(3)) {
+      long start = dice.below((int) Math.max(1, stormMillis - Ambushes.LONGEST_MILLIS));
+      if (dice.oneIn(2)) {
+        // A storm would often have moved the roles that an ambush aims at.
+        faults.removeIf(
+            fault ->
+                fault.forNanos() != Fault.NEVER
+                    && fault.atNanos() < (start + Ambushes.LONGEST_MILLIS) * MILLIS);
+      }
+      faults.addAll(Ambushes.draw(dice, fleet, start, nodeDisksLeft > 0));
+    }
     faults.sort(Comparator.comparingLong(Fault::atNanos));
     return faults;
   }
@@ -74,7 +85,7 @@ final class FaultDraw {
     long lasting =
         Math.min(stormMillis - at, 1L + dice.below(dice.pick(50, 700, 1500, 3000, 8000)));
     List<Target> target = target(kind);
-    if (target.isEmpty() || (kind == Kind.ROLLBACK && at < LEAST_ROLLBACK_MILLIS)) {
+    if (target.isEmpty() || (kind == Kind.ROLLBACK && at < leastRollbackMillis(target))) {
       return;
     }
     boolean instant =
@@ -150,7 +161,8 @@ final class FaultDraw {
               dice.oneIn(3));
       case ROLLBACK ->
           fault.withRollback(
-              dice.below((int) (fault.atNanos() / MILLIS - LEAST_ROLLBACK_MILLIS + 1)) * MILLIS);
+              dice.below((int) (fault.atNanos() / MILLIS - leastRollbackMillis(fault.target()) + 1))
+                  * MILLIS);
       case BAD_NETWORK ->
           fault.withNetwork(dice.pick(0.0, 0.02, 0.1, 0.4), dice.pick(1, 20, 150, 400) * MILLIS);
       case SLOW_DISK -> fault.withSync(dice.pick(20, 200, 900, 3000) * MILLIS);
@@ -159,6 +171,10 @@ final class FaultDraw {
           fault.withJump(dice.pick(-1, 1) * dice.pick(300L, 5000L, 3_600_000L) * MILLIS);
       default -> fault;
     };
+  }
+
+  private static long leastRollbackMillis(List<Target> target) {
+    return target.get(0).kind() == Target.Kind.MANAGER ? LEAST_MANAGER_ROLLBACK_MILLIS : 0;
   }
 
   private void crashLoop() {
@@ -179,7 +195,7 @@ final class FaultDraw {
     return dice.pick("manager:leader", "manager:" + dice.below(fleet.managers()));
   }
 
-  private static List<Target> targets(String... names) {
+  static List<Target> targets(String... names) {
     return Arrays.stream(names).map(Target::parse).toList();
   }
 }

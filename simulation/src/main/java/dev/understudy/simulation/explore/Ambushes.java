@@ -1,0 +1,84 @@
+package dev.understudy.simulation.explore;
+
+import dev.understudy.workload.scenario.Fault;
+import dev.understudy.workload.scenario.Fault.Kind;
+import dev.understudy.workload.scenario.Fleet;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Short sequences of faults that must meet within milliseconds, which chance would hardly draw. */
+final class Ambushes {
+  /** None lasts longer. */
+  static final long LONGEST_MILLIS = 3000;
+
+  private static final long MILLIS = 1_000_000;
+
+  private final Dice dice;
+  private final Fleet fleet;
+  private final long start;
+  private final List<Fault> faults = new ArrayList<>();
+
+  private Ambushes(Dice dice, Fleet fleet, long startMillis) {
+    this.dice = dice;
+    this.fleet = fleet;
+    start = startMillis * MILLIS;
+  }
+
+  static List<Fault> draw(Dice dice, Fleet fleet, long startMillis, boolean mayDamageDisk) {
+    Ambushes ambush = new Ambushes(dice, fleet, startMillis);
+    switch (dice.below(mayDamageDisk ? 5 : 4)) {
+      case 0 -> ambush.deafAfterHandover();
+      case 1 -> ambush.delayedProposal();
+      case 2 -> ambush.backupsForgetTheirGrants();
+      case 3 -> ambush.repeatedBlackouts();
+      default -> ambush.slightlyOldDiskAfterBlackout();
+    }
+    return ambush.faults;
+  }
+
+  /** A primary gives up its role, and never hears who got it. */
+  private void deafAfterHandover() {
+    faults.add(fault(0, dice.pick(Kind.RESTART, Kind.DRAIN), "primary:u0", 1500));
+    long steps = 4 * fleet.latencyNanos() + 2 * fleet.diskSyncNanos();
+    Fault deafen = fault(0, Kind.CUT, "all", 1500).withCut(FaultDraw.targets("primary:u0"), true);
+    faults.add(deafen.withTimes(start + steps * dice.below(200) / 100, deafen.forNanos()));
+  }
+
+  /** The proposal to admit a returning backup is held up while the configuration moves on. */
+  private void delayedProposal() {
+    faults.add(fault(0, Kind.KILL, "backup:u0", 800));
+    faults.add(
+        fault(800 + dice.below(dice.pick(30, 300)), Kind.CUT, "primary:u0", 900)
+            .withCut(FaultDraw.targets("managers"), true));
+    faults.add(
+        fault(
+            1100 + dice.below(300),
+            dice.pick(Kind.KILL, Kind.RESTART),
+            dice.pick("backup:u0", "any:1"),
+            600));
+  }
+
+  /** A primary that only clients can reach holds leases from backups that have restarted. */
+  private void backupsForgetTheirGrants() {
+    faults.add(fault(0, Kind.CUT, "primary:u0", 2500).withCut(FaultDraw.targets("all"), false));
+    faults.add(fault(1 + dice.below(300), Kind.KILL, "backups:u0", 1));
+  }
+
+  /** Each is a chance to catch some file between two syncs. */
+  private void repeatedBlackouts() {
+    for (int at = 0; at < LONGEST_MILLIS - 100; at += 20 + dice.below(dice.pick(50, 600))) {
+      faults.add(fault(at, Kind.POWER_LOSS, dice.pick("nodes", "backups:u0"), 5));
+    }
+  }
+
+  private void slightlyOldDiskAfterBlackout() {
+    faults.add(
+        fault(500, Kind.ROLLBACK, dice.pick("primary:u0", "backup:u0"), 100)
+            .withRollback(start + dice.below(500) * MILLIS));
+    faults.add(fault(500, Kind.POWER_LOSS, "nodes", 100));
+  }
+
+  private Fault fault(long atMillis, Kind kind, String target, long forMillis) {
+    return Fault.of(start + atMillis * MILLIS, kind, FaultDraw.targets(target), forMillis * MILLIS);
+  }
+}
