@@ -90,6 +90,7 @@ final class Leadership implements NodeLinks.Listener {
   }
 
   void onApplied(long index, Batch batch) {
+    batch.events.forEach(agenda::announce);
     if (batch.layout != null || batch.enabledSchema.length > 0) {
       fleet.views().forEach(view -> pusher.enqueue(view.node()));
     }

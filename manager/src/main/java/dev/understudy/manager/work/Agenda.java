@@ -90,18 +90,10 @@ public final class Agenda {
     return !due.isEmpty();
   }
 
-  /** Records a decision and its reason with the next batch, and tells the operator. */
+  /** Records a decision and its reason with the next batch. */
   public void note(Event.Kind kind, int subject, int other, String reason) {
     if (events.size() < MAX_EVENTS_PER_BATCH) {
       events.add(new Event(0, env.wallMillis(), kind, subject, other, reason));
-      env.log(
-          switch (kind) {
-            case ALARM -> Environment.Level.ALARM;
-            case ONE_COPY, PARTITION_FORCED, DISK_ROLLED_BACK, DISK_DAMAGED ->
-                Environment.Level.WARN;
-            default -> Environment.Level.INFO;
-          },
-          reason);
     }
     wake();
   }
@@ -114,6 +106,17 @@ public final class Agenda {
     List<Event> taken = List.copyOf(events);
     events.clear();
     return taken;
+  }
+
+  /** Tells the operator of a committed event. A leader that is already deposed commits none. */
+  public void announce(Event event) {
+    env.log(
+        switch (event.kind()) {
+          case ALARM -> Environment.Level.ALARM;
+          case ONE_COPY, PARTITION_FORCED, DISK_ROLLED_BACK, DISK_DAMAGED -> Environment.Level.WARN;
+          default -> Environment.Level.INFO;
+        },
+        event.reason());
   }
 
   /** See {@link Environment#reached}. */
