@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's tie to one peer, over one connection at a time, for all partitions they share. */
 public final class Link implements Channel.Handler<PeerMessage> {
   private static final int ECHO_PATIENCE_SUSPICIONS = 3;
+  private static final int SETTLING_HEARTBEATS = 10;
 
   private final Links links;
   private final Environment env;
@@ -35,6 +36,8 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private boolean roundDue;
   private long heartbeatSentNanos;
   private long wallOffsetMillis;
+  private long heartbeats;
+  private long gapNanos;
 
   // These are on the awake clock.
   private long heardAt;
@@ -42,6 +45,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private long connectedAt;
   private long dialAt;
   private long usedAt;
+  private long gapForgottenAt;
 
   Link(Links links, int peer) {
     this.links = links;
@@ -158,6 +162,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
       disconnect();
       return;
     }
+    heartbeats = remote.equals(hello.sender()) ? heartbeats : 0;
     remote = hello.sender();
     up = true;
     refused = false;
@@ -190,6 +195,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     long awake = links.clock.awakeNanos();
     if (spoke) {
       spoke = false;
+      noteGap(awake - heardAt, awake);
       heardAt = awake;
     }
     if (users == 0 && awake - usedAt > 8 * timing.suspicionNanos()) {
@@ -212,13 +218,33 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return true;
   }
 
+  private void noteGap(long nanos, long awake) {
+    long suspicionNanos = links.timing.suspicionNanos();
+    boolean noise =
+        heartbeats > 1
+            && nanos > 2 * links.timing.heartbeatNanos()
+            && nanos <= Patience.MOST_SUSPICIONS * suspicionNanos;
+    if (noise && nanos >= recentGapNanos()) {
+      gapNanos = nanos;
+      gapForgottenAt = awake + Patience.MEMORY_SUSPICIONS * suspicionNanos;
+    }
+  }
+
+  /** The longest silence that has lately ended by itself, or 0. */
+  long recentGapNanos() {
+    return links.clock.awakeNanos() < gapForgottenAt ? gapNanos : 0;
+  }
+
   /** What is wrong with the peer, if anything. */
   Suspicion.@Nullable Reason complaint() {
     long awake = links.clock.awakeNanos();
-    long limit = links.timing.suspicionNanos();
+    long suspicionNanos = links.timing.suspicionNanos();
+    // Peers that start together are all busy loading code and opening their partitions.
+    boolean starting = heartbeats < SETTLING_HEARTBEATS && links.isStarting();
+    long limit = starting ? Patience.MOST_SUSPICIONS * suspicionNanos : links.patienceNanos();
     if (users == 0) {
       return null;
-    } else if (refused && awake - heardAt >= limit * 3 / 7) {
+    } else if (refused && awake - heardAt >= suspicionNanos * 3 / 7) {
       // Waiting costs little, as a successor owes the grace anyway, and it keeps the survivors of
       // a moment from shrinking their partitions while a whole cluster is being killed.
       return Suspicion.Reason.DEAD;
@@ -247,6 +273,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
       answeredAt = links.clock.awakeNanos();
       links.observer.onLease(peer, beat.echoNanos() + beat.leaseNanos());
     }
+    heartbeats++;
     leases.onHeartbeat(beat, now);
     health = beat.health();
     wallOffsetMillis = NodeClock.offsetOf(beat.sentWallMillis(), now);

@@ -32,6 +32,9 @@ public final class Links {
   private final Map<Integer, Link> byPeer = new LinkedHashMap<>();
   private List<Suspicion> reported = List.of();
   private long[] wallOffsets = new long[1];
+  private long[] gapsNanos = new long[1];
+  private long patienceNanos;
+  private long lastAloneAt;
 
   /** Hears what happens on every link. */
   public interface Listener {
@@ -52,6 +55,8 @@ public final class Links {
     this.managers = parts.managers();
     this.observer = parts.observer();
     this.listener = listener;
+    this.patienceNanos = timing.suspicionNanos();
+    this.lastAloneAt = clock.awakeNanos();
     this.witness = new Witness(log, managers);
     switchboard.accept(Hello.Purpose.REPLICATION, PeerMessage.CODEC, Accepted::new);
   }
@@ -69,6 +74,17 @@ public final class Links {
     }
   }
 
+  /** How long this node waits for a silent peer at present. */
+  public long patienceNanos() {
+    return patienceNanos;
+  }
+
+  /** Whether this node got its first peers only moments ago. */
+  boolean isStarting() {
+    return clock.awakeNanos() - lastAloneAt
+        < 2 * Patience.MOST_SUSPICIONS * timing.suspicionNanos();
+  }
+
   public int size() {
     return byPeer.size();
   }
@@ -79,13 +95,19 @@ public final class Links {
     long now = env.nanos();
     if (wallOffsets.length <= byPeer.size()) {
       wallOffsets = new long[byPeer.size() + 1];
+      gapsNanos = new long[byPeer.size() + 1];
     }
+    if (byPeer.isEmpty()) {
+      lastAloneAt = clock.awakeNanos();
+    }
+    int gaps = 0;
     int clocks = 0;
     List<Suspicion> suspicions = new ArrayList<>();
     for (Link link : List.copyOf(byPeer.values())) {
       if (!link.onTick(now)) {
         byPeer.remove(link.peer());
       }
+      gapsNanos[gaps++] = link.recentGapNanos();
       Suspicion.Reason reason = link.complaint();
       if (reason != null) {
         suspicions.add(new Suspicion(link.peer(), reason, witness.markOf(link.peer())));
@@ -93,6 +115,7 @@ public final class Links {
         wallOffsets[clocks++] = link.wallOffsetMillis();
       }
     }
+    patienceNanos = Patience.of(gapsNanos, gaps, timing.suspicionNanos());
     clock.agree(wallOffsets, clocks);
     witness.onTick(now);
     if (!suspicions.equals(reported)) {

@@ -82,7 +82,7 @@ final class Proposer {
 
   /** Proposes to drop whoever holds the partition up. */
   void considerDrops() {
-    long patienceNanos = PATIENCE_SUSPICIONS * replica.node.parts.timing().suspicionNanos();
+    long patienceNanos = PATIENCE_SUSPICIONS * replica.node.links.patienceNanos();
     List<Member> dropped = new ArrayList<>();
     for (Follower follower : primary.followers) {
       if (follower.isRequired()

@@ -1,0 +1,31 @@
+package dev.understudy.node.link;
+
+import java.util.Arrays;
+
+/**
+ * How long a node waits for a silent peer. When most of its links have lately gone quiet and come
+ * back by themselves, the trouble is the network or this machine, and removing peers would only add
+ * to it. One bad peer, or one bad rack, does not move the median.
+ */
+final class Patience {
+  /** The most that patience grows to, in suspicion times. A longer gap is an outage, not noise. */
+  static final int MOST_SUSPICIONS = 4;
+
+  /** For how many suspicion times a gap is remembered. */
+  static final int MEMORY_SUSPICIONS = 30;
+
+  private static final int GAPS_TO_WAIT = 3;
+
+  private Patience() {}
+
+  /** The patience, given the longest recent gap on each of the links, which it sorts. */
+  static long of(long[] gapsNanos, int links, long suspicionNanos) {
+    if (links < 2) {
+      return suspicionNanos;
+    }
+    Arrays.sort(gapsNanos, 0, links);
+    long usualNanos = gapsNanos[(links - 1) / 2];
+    return Math.max(
+        suspicionNanos, Math.min(GAPS_TO_WAIT * usualNanos, MOST_SUSPICIONS * suspicionNanos));
+  }
+}
