@@ -11,7 +11,10 @@ import dev.understudy.remote.CallFailedException;
 import dev.understudy.remote.Cluster;
 import dev.understudy.runtime.Ports;
 import dev.understudy.runtime.Security;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,24 +44,45 @@ final class GatewayCommand implements Callable<Integer> {
       description = "Further connections are refused. Default: ${DEFAULT-VALUE}.")
   private int maxConnections = Gateway.DEFAULT_MAX_CONNECTIONS;
 
+  @Option(
+      names = "--loops",
+      paramLabel = "N",
+      description = "Threads that serve connections. Default: one for every 4 cores, up to 4.")
+  private int loops = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+
   @Override
   public Integer call() {
-    if (maxConnections < 1) {
-      throw new IllegalArgumentException("--max-connections must be at least 1");
+    if (maxConnections < 1 || loops < 1 || loops > 64) {
+      throw new IllegalArgumentException(
+          "--max-connections must be at least 1, and --loops from 1 to 64");
     }
     Address address = Address.parse(host + ":" + port);
     Security security = options.security(Rights.SERVER);
     Ports.requireFree(security.bindable(address));
-    try (Cluster cluster = Cluster.connect(options.managers(), security, ClientSettings.DEFAULTS)) {
-      if (!service.isInbox()) {
-        cluster.service(service.bind().contract().type());
+    List<Cluster> clients = new ArrayList<>();
+    try {
+      while (clients.size() < loops) {
+        clients.add(Cluster.connect(options.managers(), security, ClientSettings.DEFAULTS));
       }
-      try (Gateway gateway = new Gateway(cluster, address, security, maxConnections)) {
-        System.out.printf("Serving %s at %s:%s%n", cluster.schema().name(), host, gateway.port());
-        throw new Failure(cluster.stopped().join());
-      }
+      return serve(clients, address, security);
     } catch (CallFailedException failed) {
       throw new Failure(failed.reason());
+    } finally {
+      clients.forEach(Cluster::close);
+    }
+  }
+
+  /** Ends only if a client fails. */
+  private int serve(List<Cluster> clients, Address address, Security security) {
+    if (!service.isInbox()) {
+      clients.get(0).service(service.bind().contract().type());
+    }
+    try (Gateway gateway = new Gateway(clients, address, security, maxConnections)) {
+      System.out.printf(
+          "Serving %s at %s:%s%n", clients.get(0).schema().name(), host, gateway.port());
+      CompletableFuture<?>[] ends =
+          clients.stream().map(Cluster::stopped).toArray(CompletableFuture<?>[]::new);
+      throw new Failure(CompletableFuture.anyOf(ends).join().toString());
     }
   }
 }

@@ -10,45 +10,52 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.redis.RedisDecoder;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Serves a cluster's service over the Redis protocol, on the thread of the cluster's client. */
+/**
+ * Serves a cluster's service over the Redis protocol. Each connection lives on the thread of one of
+ * the cluster's clients, so a command crosses no thread.
+ */
 public final class Gateway implements AutoCloseable {
   public static final int DEFAULT_MAX_CONNECTIONS = 10_000;
 
-  private final Cluster cluster;
+  private final List<Loop> loops = new ArrayList<>();
   private final Security security;
   private final int maxConnections;
-  private final Catalog catalog;
-  private final Budget budget =
-      new Budget(Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8));
   private final ChannelGroup connections;
   private final Channel listener;
+
+  /** What the connections on one thread share. */
+  private record Loop(Cluster cluster, Catalog catalog, Budget budget) {}
 
   /**
    * Starts listening. With TLS, a client needs a certificate from the cluster's authority.
    *
+   * @param clients one for each thread that the gateway should use
    * @throws SetupException if the port is taken, or is beyond loopback and unprotected
    */
-  public Gateway(Cluster cluster, Address address, Security security, int maxConnections) {
-    this.cluster = cluster;
+  public Gateway(List<Cluster> clients, Address address, Security security, int maxConnections) {
     this.security = security;
     this.maxConnections = maxConnections;
-    catalog = new Catalog(cluster);
-    connections = new DefaultChannelGroup(cluster.environment().eventLoop());
+    long bytes = Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8) / clients.size();
+    clients.forEach(each -> loops.add(new Loop(each, new Catalog(each), new Budget(bytes))));
+    connections = new DefaultChannelGroup(clients.get(0).environment().eventLoop());
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(cluster.environment().eventLoop())
+            .group(clients.get(0).environment().eventLoop())
             .channel(EpollServerSocketChannel.class)
-            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childHandler(new Acceptor())
+            .handler(new Dealer())
+            // The bootstrap demands one, though the dealer takes every connection first.
+            .childHandler(new ChannelInboundHandlerAdapter())
             .bind(security.bindable(address))
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -62,33 +69,54 @@ public final class Gateway implements AutoCloseable {
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
-  /** Stops listening and closes the connections. The cluster's client stays open. */
+  /** Stops listening and closes the connections. The cluster's clients stay open. */
   @Override
   public void close() {
     listener.close().awaitUninterruptibly();
     connections.close().awaitUninterruptibly();
   }
 
-  private final class Acceptor extends ChannelInitializer<Channel> {
+  /** Deals accepted connections to the loops in turn. */
+  private final class Dealer extends ChannelInboundHandlerAdapter {
+    private int next;
+
     @Override
-    protected void initChannel(Channel channel) {
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+      Channel channel = (Channel) accepted;
+      Loop loop = loops.get(next);
+      next = (next + 1) % loops.size();
+      channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+      channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
       Tls tls = security.tls();
       if (tls != null) {
         channel.pipeline().addLast(tls.accepting().newHandler(channel.alloc()));
       }
-      if (connections.size() >= maxConnections) {
-        ByteBuf out = channel.alloc().buffer();
-        Replies.write(Replies.Failure.usage("max number of clients reached"), false, out);
-        channel.writeAndFlush(out).addListener(ChannelFutureListener.CLOSE);
-        return;
+      boolean admitted = connections.size() < maxConnections;
+      if (admitted) {
+        connections.add(channel);
+        channel
+            .pipeline()
+            .addLast(
+                new RedisDecoder(true),
+                new CommandAssembler(loop.budget()),
+                new Session(channel, loop.cluster(), loop.catalog(), loop.budget()));
       }
-      connections.add(channel);
-      channel
-          .pipeline()
-          .addLast(
-              new RedisDecoder(true),
-              new CommandAssembler(budget),
-              new Session(channel, cluster, catalog, budget));
+      loop.cluster()
+          .environment()
+          .eventLoop()
+          .register(channel)
+          .addListener(
+              registered -> {
+                if (!admitted) {
+                  turnAway(channel);
+                }
+              });
     }
+  }
+
+  private static void turnAway(Channel channel) {
+    ByteBuf out = channel.alloc().buffer();
+    Replies.write(Replies.Failure.usage("max number of clients reached"), false, out);
+    channel.writeAndFlush(out).addListener(ChannelFutureListener.CLOSE);
   }
 }

@@ -187,9 +187,9 @@ class CallingTest {
   void theGatewayLimitsConnectionsAndStaysOnLoopback() throws IOException {
     assertThrows(
         SetupException.class,
-        () -> new Gateway(cluster.client(), new Address("0.0.0.0", 0), Security.LOOPBACK, 1));
+        () -> new Gateway(cluster.clients(), new Address("0.0.0.0", 0), Security.LOOPBACK, 1));
     try (Gateway small =
-            new Gateway(cluster.client(), new Address("127.0.0.1", 0), Security.LOOPBACK, 1);
+            new Gateway(cluster.clients(), new Address("127.0.0.1", 0), Security.LOOPBACK, 1);
         Socket first = new Socket(InetAddress.getLoopbackAddress(), small.port());
         Socket second = new Socket(InetAddress.getLoopbackAddress(), small.port())) {
       assertTrue(new String(second.getInputStream().readAllBytes(), UTF_8).contains("max number"));

@@ -10,17 +10,19 @@ import dev.understudy.env.Address;
 import dev.understudy.gateway.Gateway;
 import dev.understudy.remote.Cluster;
 import dev.understudy.runtime.Security;
+import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 
-/** Three real nodes and a manager that host the inbox, with a client and a gateway in this JVM. */
-record ServingCluster(LocalCluster processes, Cluster client, Gateway gateway)
+/** Three real nodes and a manager that host the inbox, with clients and a gateway in this JVM. */
+record ServingCluster(LocalCluster processes, List<Cluster> clients, Gateway gateway)
     implements AutoCloseable {
 
   static ServingCluster start(Path directory) throws IOException {
     Shape shape = new Shape(3, 3, 1, 12, 3, 1, FreePorts.firstOf(4), 0, Shape.LOOPBACK, 0, 0);
-    ClusterFile file = ClusterFile.describing(shape, Launch.DEFAULTS, 3);
+    ClusterFile file = ClusterFile.describing(shape, Launch.of(Scenario.parse("").settings()), 3);
     LocalCluster processes = new LocalCluster(directory, true, () -> file);
     try (Operations operations = processes.operations()) {
       processes.await(
@@ -29,11 +31,16 @@ record ServingCluster(LocalCluster processes, Cluster client, Gateway gateway)
           Operations::isWhole,
           Duration.ofSeconds(60));
     }
-    Cluster client = Cluster.connect(file.address());
+    List<Cluster> clients =
+        List.of(Cluster.connect(file.address()), Cluster.connect(file.address()));
     return new ServingCluster(
         processes,
-        client,
-        new Gateway(client, new Address("127.0.0.1", 0), Security.LOOPBACK, 100));
+        clients,
+        new Gateway(clients, new Address("127.0.0.1", 0), Security.LOOPBACK, 100));
+  }
+
+  Cluster client() {
+    return clients.get(0);
   }
 
   String address() throws IOException {
@@ -43,7 +50,7 @@ record ServingCluster(LocalCluster processes, Cluster client, Gateway gateway)
   @Override
   public void close() throws IOException {
     gateway.close();
-    client.close();
+    clients.forEach(Cluster::close);
     processes.stopAll();
     processes.close();
   }
