@@ -10,6 +10,9 @@ final class SectionIndex {
   /** For each slot, its address, and then the low half of its first index with its length. */
   private long[] words = new long[4];
 
+  /** Where the first slot is in {@link #words}. */
+  private int start;
+
   private int size;
   private long lastIndex;
   private long bytes;
@@ -26,15 +29,15 @@ final class SectionIndex {
   }
 
   long address(int slot) {
-    return words[2 * slot];
+    return words[start + 2 * slot];
   }
 
   int length(int slot) {
-    return (int) words[2 * slot + 1];
+    return (int) words[start + 2 * slot + 1];
   }
 
   long firstIndex(int slot) {
-    return lastIndex - ((int) lastIndex - (int) (words[2 * slot + 1] >>> 32));
+    return lastIndex - ((int) lastIndex - (int) (words[start + 2 * slot + 1] >>> 32));
   }
 
   long lastIndex(int slot) {
@@ -43,12 +46,12 @@ final class SectionIndex {
 
   /** Adds a slot that follows the last. */
   void add(long first, long last, long address, int length) {
-    if (2 * size == words.length) {
-      words = Arrays.copyOf(words, 2 * (size + size / 2 + 2));
+    if (start + 2 * size == words.length) {
+      repack();
     }
     ascending &= size == 0 || address > address(size - 1);
-    words[2 * size] = address;
-    words[2 * size + 1] = first << 32 | length;
+    words[start + 2 * size] = address;
+    words[start + 2 * size + 1] = first << 32 | length;
     size++;
     lastIndex = last;
     bytes += length;
@@ -104,8 +107,12 @@ final class SectionIndex {
     lastIndex = Math.min(lastIndex, index);
   }
 
-  /** A copy of the part after an index. */
+  /** The part after an index. It may be this object, changed, as a busy log is trimmed often. */
   SectionIndex after(long index) {
+    if (ascending && size > 0 && index < lastIndex && index >= firstIndex(0)) {
+      dropThrough(index);
+      return this;
+    }
     SectionIndex rest = new SectionIndex();
     if (size > 0 && index < lastIndex) {
       rest.words = new long[2 * (size - slotOf(index + 1) + 2)];
@@ -128,6 +135,24 @@ final class SectionIndex {
       merged.addRange(this, last + 1, lastIndex);
     }
     return merged;
+  }
+
+  private void dropThrough(long index) {
+    for (int dropped = slotOf(index + 1); dropped > 0; dropped--) {
+      bytes -= length(0);
+      start += 2;
+      size--;
+    }
+    words[start + 1] = (index + 1) << 32 | length(0);
+    if (8 * size < words.length) {
+      repack();
+    }
+  }
+
+  /** Moves the slots to the front of an array with room for half as many more. */
+  private void repack() {
+    words = Arrays.copyOfRange(words, start, start + 2 * (size + size / 2 + 2));
+    start = 0;
   }
 
   private void addRange(SectionIndex source, long first, long last) {

@@ -202,7 +202,7 @@ public final class SharedLog implements NodeLog {
     if (segment.usedBytes > 0) {
       newestSynced = segment.number;
       saveIdentity();
-      trimmer.reviewSoon();
+      trimmer.onStep();
     }
   }
 

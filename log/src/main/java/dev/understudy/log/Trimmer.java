@@ -30,10 +30,17 @@ final class Trimmer {
   private @Nullable Timer timer;
   private boolean soon;
   private int carries;
+  private int asksThisStep;
 
   Trimmer(SharedLog log, LogSettings settings) {
     this.log = log;
     this.settings = settings;
+  }
+
+  /** A new segment has begun, or a second has passed without one. */
+  void onStep() {
+    asksThisStep = 0;
+    reviewSoon();
   }
 
   void reviewSoon() {
@@ -59,7 +66,7 @@ final class Trimmer {
               .toList();
       if (!pinning.isEmpty()) {
         if (segments.liveBytes() > settings.replayBytes()) {
-          timer = log.env.schedule(AGAIN_NANOS, this::review);
+          timer = log.env.schedule(AGAIN_NANOS, this::onStep);
           release(pinning, holders, end);
         }
         return;
@@ -91,7 +98,7 @@ final class Trimmer {
 
   private void release(List<Partition> pinning, List<Partition> holders, long end) {
     long size = log.segments.liveBytes();
-    boolean nearLimit = size > settings.limitBytes() / 4 * 3;
+    boolean nearLimit = size > nearLimitBytes();
     boolean farOver = size > settings.limitBytes() / 8 * 9;
     // What is carried by choice stays within a quarter of the replay size.
     long share = settings.replayBytes() / 4 / holders.size();
@@ -107,18 +114,32 @@ final class Trimmer {
       long checkpointed = partition.checkpointedIndex();
       if (!cheap
           && partition.sections().lastIndexBelow(end) > checkpointed
-          && (nearLimit || bytesAfter(partition, checkpointed) >= partition.checkpointCost)) {
+          && (nearLimit || bytesAfter(partition, checkpointed) >= 2 * partition.checkpointCost)) {
         due.add(partition);
       }
       if (cheap || (forced && (farOver || partition.unansweredAsks >= ASKS_BEFORE_CARRYING))) {
         carry(partition, end);
       }
     }
-    askForCheckpoints(due, Math.max(LEAST_CHECKPOINTS, holders.size() / 16));
+    int atOnce = Math.max(LEAST_CHECKPOINTS, holders.size() / 16);
+    askForCheckpoints(due, atOnce, nearLimit ? atOnce : asksInAStep(holders.size()) - asksThisStep);
+  }
+
+  private long nearLimitBytes() {
+    return settings.limitBytes() / 4 * 3;
+  }
+
+  /**
+   * Busy partitions all pin the oldest segment, and their checkpoints together would hold up the
+   * log's syncs for seconds. So a round of them is spread over the room that the log has to grow.
+   */
+  private long asksInAStep(int partitions) {
+    long steps = Math.max(1, (nearLimitBytes() - settings.replayBytes()) / settings.segmentBytes());
+    return (partitions + steps - 1) / steps;
   }
 
   /** Asks a few at a time. Those that have not answered lose their turn to the others. */
-  private void askForCheckpoints(List<Partition> due, int atOnce) {
+  private void askForCheckpoints(List<Partition> due, int atOnce, long allowed) {
     long now = log.env.nanos();
     due.sort(Comparator.comparingLong(partition -> partition.checkpointAskedNanos));
     List<Partition> ready =
@@ -128,10 +149,11 @@ final class Trimmer {
                     each.checkpointAskedNanos == 0
                         || now - each.checkpointAskedNanos >= AGAIN_NANOS)
             .toList();
-    int room = Math.max(0, atOnce - (due.size() - ready.size()));
+    int room = (int) Math.max(0, Math.min(allowed, atOnce - (due.size() - ready.size())));
     for (Partition partition : ready.subList(0, Math.min(room, ready.size()))) {
       partition.checkpointAskedNanos = now;
       partition.unansweredAsks++;
+      asksThisStep++;
       log.listener.onCheckpointWanted(partition.number);
     }
   }
