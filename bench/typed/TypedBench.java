@@ -1,0 +1,224 @@
+import dev.understudy.inbox.Inbox;
+import dev.understudy.inbox.Message;
+import dev.understudy.remote.Cluster;
+import dev.understudy.remote.Remote;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/**
+ * The workload of scenarios/cost-per-write.toml through {@link Remote}, as an application calls it.
+ * Each user's ids must be 1 to n, each given once, and n must be the newest message at the end.
+ */
+public final class TypedBench {
+  private static final int USERS = 45_000;
+  private static final int BODY_BYTES = 200;
+  private static final int PROBES = 5_000;
+  private static final long SECOND = 1_000_000_000;
+
+  private final String[] users = new String[USERS];
+  private final BitSet[] ids = new BitSet[USERS];
+  private final int[] draws = zipfDraws();
+  private final String body = "x".repeat(BODY_BYTES);
+  private final Recorder waits = new Recorder(3600 * SECOND, 3);
+  private final List<Remote<Inbox>> clients = new ArrayList<>();
+  private volatile boolean running;
+
+  private TypedBench(String managers, int connections) {
+    Arrays.setAll(users, user -> "u" + user);
+    Arrays.setAll(ids, user -> new BitSet());
+    for (int i = 0; i < connections; i++) {
+      clients.add(Cluster.connect(managers).service(Inbox.class));
+    }
+  }
+
+  /** Takes the managers, a scratch file, and phases such as async:3072:15 or blocking:64:10. */
+  public static void main(String[] arguments) throws Exception {
+    TypedBench bench = new TypedBench(arguments[0], 4);
+    for (String phase : Arrays.asList(arguments).subList(2, arguments.length)) {
+      String[] parts = phase.split(":", -1);
+      if (parts[0].equals("floor")) {
+        printFloor(Path.of(arguments[1]));
+      } else {
+        bench.run(parts[0], Integer.parseInt(parts[1]), Integer.parseInt(parts[2]));
+      }
+    }
+    System.out.printf("checked %,d ids%n", bench.check());
+  }
+
+  private void run(String kind, int inFlight, int seconds) throws InterruptedException {
+    running = true;
+    List<CompletableFuture<Void>> callers = new ArrayList<>();
+    for (int i = 0; i < inFlight; i++) {
+      Remote<Inbox> inbox = clients.get(i % clients.size());
+      CompletableFuture<Void> done = new CompletableFuture<>();
+      switch (kind) {
+        case "async" -> keepCalling(inbox, done);
+        case "blocking" ->
+            done = CompletableFuture.runAsync(() -> block(inbox), task -> new Thread(task).start());
+        default -> throw new IllegalArgumentException("no phase is called " + kind);
+      }
+      callers.add(done);
+    }
+    waits.reset();
+    long start = System.nanoTime();
+    Thread.sleep(1000L * seconds);
+    Histogram measured = waits.getIntervalHistogram();
+    double rate = measured.getTotalCount() * 1e9 / (System.nanoTime() - start);
+    running = false;
+    callers.forEach(CompletableFuture::join);
+    System.out.printf(
+        "%s, %d in flight: %.0f writes/s, p50 %.2f, p99 %.1f, longest %.0f ms%n",
+        kind,
+        inFlight,
+        rate,
+        measured.getValueAtPercentile(50) / 1e6,
+        measured.getValueAtPercentile(99) / 1e6,
+        measured.getMaxValue() / 1e6);
+  }
+
+  private void keepCalling(Remote<Inbox> inbox, CompletableFuture<Void> done) {
+    int user = drawUser();
+    long start = System.nanoTime();
+    inbox
+        .async(each -> each.append(users[user], body))
+        .whenComplete(
+            (id, failure) -> {
+              if (failure != null) {
+                done.completeExceptionally(failure);
+              } else if (!record(user, id, start)) {
+                done.completeExceptionally(givenTwice(user, id));
+              } else if (running) {
+                keepCalling(inbox, done);
+              } else {
+                done.complete(null);
+              }
+            });
+  }
+
+  private void block(Remote<Inbox> inbox) {
+    while (running) {
+      int user = drawUser();
+      long start = System.nanoTime();
+      long id = inbox.blocking().append(users[user], body);
+      if (!record(user, id, start)) {
+        throw givenTwice(user, id);
+      }
+    }
+  }
+
+  /** Returns whether the id is new. */
+  private boolean record(int user, long id, long startNanos) {
+    waits.recordValue(System.nanoTime() - startNanos);
+    synchronized (ids[user]) {
+      boolean isNew = !ids[user].get((int) id);
+      ids[user].set((int) id);
+      return isNew;
+    }
+  }
+
+  private IllegalStateException givenTwice(int user, long id) {
+    return new IllegalStateException(users[user] + " was given the id " + id + " twice");
+  }
+
+  private long check() {
+    return IntStream.range(0, USERS).parallel().mapToLong(this::check).sum();
+  }
+
+  private int check(int user) {
+    int count = ids[user].cardinality();
+    List<Message> newest = clients.get(user % clients.size()).blocking().list(users[user], 1);
+    long stored = newest.isEmpty() ? 0 : newest.get(0).id();
+    if (ids[user].nextClearBit(1) != count + 1 || stored != count) {
+      throw new IllegalStateException(
+          "%s has %d answers, but its newest message is %d".formatted(users[user], count, stored));
+    }
+    return count;
+  }
+
+  private int drawUser() {
+    return draws[ThreadLocalRandom.current().nextInt(draws.length)];
+  }
+
+  /** Each user as often as its share of the traffic. */
+  private static int[] zipfDraws() {
+    double total = IntStream.rangeClosed(1, USERS).mapToDouble(k -> Math.pow(k, -0.99)).sum();
+    int[] draws = new int[1 << 21];
+    double share = 0;
+    int filled = 0;
+    for (int user = 0; user < USERS; user++) {
+      share += Math.pow(user + 1, -0.99) / total;
+      for (; filled < Math.min(1, share) * draws.length; filled++) {
+        draws[filled] = user;
+      }
+    }
+    return draws;
+  }
+
+  private interface Probe {
+    void run(int number) throws IOException;
+  }
+
+  /** The least that a write can take here: two round trips and one sync, with blocking calls. */
+  private static void printFloor(Path scratch) throws IOException {
+    byte[] bytes = new byte[256];
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket near = new Socket(server.getInetAddress(), server.getLocalPort());
+        Socket far = server.accept();
+        FileChannel file =
+            FileChannel.open(scratch, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      new Thread(() -> echo(far, bytes.length)).start();
+      double trip =
+          medianMillis(
+              number -> {
+                near.getOutputStream().write(bytes);
+                near.getInputStream().readNBytes(bytes, 0, bytes.length);
+              });
+      file.write(ByteBuffer.allocate(PROBES * bytes.length));
+      file.force(true);
+      double sync =
+          medianMillis(
+              number -> {
+                file.write(ByteBuffer.wrap(bytes), (long) number * bytes.length);
+                file.force(false);
+              });
+      System.out.printf(
+          "round trip %.3f, sync %.3f, floor %.3f ms%n", trip, sync, 2 * trip + sync);
+    }
+  }
+
+  private static void echo(Socket socket, int length) {
+    try {
+      for (int i = 0; i < PROBES; i++) {
+        socket.getOutputStream().write(socket.getInputStream().readNBytes(length));
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static double medianMillis(Probe probe) throws IOException {
+    Histogram times = new Histogram(3);
+    for (int number = 0; number < PROBES; number++) {
+      long start = System.nanoTime();
+      probe.run(number);
+      times.recordValue(System.nanoTime() - start);
+    }
+    return times.getValueAtPercentile(50) / 1e6;
+  }
+}
