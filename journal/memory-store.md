@@ -38,7 +38,7 @@ outgrows 32 KB becomes a list of such pages.
 - **That the work would be in the page.** With 225 users, all in the cache, the whole apply path takes 497 ns, with
   request ids, argument decoding and the harness (`bench/stores/appends`). With 45,000 it takes 1,280 to 1,800 ns. In a
   profile, finding the group took 30% of the time, and moving slots and rows about 12%. The store is bound by cache and
-  TLB misses, which cost about 200 ns each on this machine.
+  TLB misses.
 - **That touching a cold page's hot spots early would hide most of them.** Alternating it on and off within one process
   gave 12% while groups were growing and 4% after. It stays, as it is twenty lines. Going further means looking up
   several writes' groups at once, and the byte-level service does not reveal which group a command will use.

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * <p>Once open, each partition's state agrees with its log. A log that does not hold the position
  * of the state has been reset to it. State that is damaged, or older than the log's base, does not
- * exist, and that log is flagged as damaged.
+ * exist. The log is not flagged for that, as a stand-in has a good log and no state.
  */
 public interface NodeState {
   /** The partitions that have state here, in ascending order. */
