@@ -128,7 +128,7 @@ final class ClusterCommand {
             manager.directory(),
             Path.of(manager.directory() + ".replaced-" + System.currentTimeMillis()));
       }
-      cluster.await(operations, cluster.start(List.of(manager)), status -> true, RECOVERY_LIMIT);
+      cluster.start(List.of(manager));
       System.out.println(
           operations
               .complete(new OperatorMessage.AddManager(id, cluster.addressesOf(manager).get(0)))

@@ -70,6 +70,7 @@ class ClusterTest {
     assertTrue(run("check", history, "--json").json().get("ok").asBoolean());
     assertEquals(
         "1", run("call", "--cluster", address, "--id", id, "append", "alice", "hi").exits(0));
+    run("cluster", "replace-manager", "--dir", directory(), "manager:1").exits(0);
     assertEquals("1", run("call", "--cluster", address, "unread", "alice").exits(0));
   }
 

@@ -47,6 +47,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean ready;
   private boolean reading = true;
   private boolean queued;
+  private boolean heard;
   private volatile boolean closed;
 
   /** Set once the socket is gone. The receiver hears of it after the frames that came before. */
@@ -241,6 +242,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
+    heard = true;
     if (closed || ending != null || !ready) {
       bytes.release();
       return;
@@ -326,7 +328,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (loop.isStopped()) {
       dropUnread();
     }
-    end(false, "closed by the other side");
+    end(
+        false,
+        dialed && !heard
+            ? "closed by the other side without a word (does it need --tls?)"
+            : "closed by the other side");
   }
 
   @Override

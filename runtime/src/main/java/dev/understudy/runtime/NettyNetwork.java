@@ -117,7 +117,8 @@ final class NettyNetwork implements Network {
             connected -> {
               if (!connected.isSuccess()) {
                 String reason = String.valueOf(connected.cause().getMessage());
-                connection.end(reason.contains("refused"), reason);
+                boolean refused = reason.contains("refused");
+                connection.end(refused, refused ? "connection refused" : reason);
               }
             });
   }

@@ -163,7 +163,9 @@ public final class LocalCluster implements AutoCloseable {
     Status status =
         operations.await(
             "every partition serves",
-            seen -> joining.isEmpty() && wanted.test(seen),
+            seen ->
+                joining.stream().noneMatch(process -> isExpected(process, seen))
+                    && wanted.test(seen),
             limit,
             () -> {
               started.forEach(LocalProcess::requireRunning);
@@ -173,6 +175,13 @@ public final class LocalCluster implements AutoCloseable {
       save(file.founded());
     }
     return status;
+  }
+
+  /** A manager whose seat was taken away waits to be added, and so never becomes ready. */
+  private static boolean isExpected(LocalProcess process, Status status) {
+    return process.isNode()
+        || status.managers().stream()
+            .anyMatch(seat -> seat.id() == process.place().machine().index());
   }
 
   /** Keeps a process from being started again. */

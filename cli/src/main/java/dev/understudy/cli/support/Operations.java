@@ -97,7 +97,7 @@ public final class Operations implements AutoCloseable {
         throw new Failure(
             "gave up after " + limit.toSeconds() + " s of waiting until " + goal + ": " + state);
       }
-      line.show(state);
+      line.show(reply instanceof Status ? state : "waiting for the managers");
       // A hundred machines may be asking at once.
       Waiting.millis(reply instanceof Status status && status.expectedNodes() > 100 ? 2000 : 100);
     }
