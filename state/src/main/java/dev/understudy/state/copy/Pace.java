@@ -44,7 +44,7 @@ final class Pace {
   private int quietWindows;
   private int writes;
   private long windowStartNanos;
-  private long lastTailNanos;
+  private boolean wasHigh;
   private long sentBytes;
   private long receivedBytes;
   private double rate;
@@ -107,11 +107,15 @@ final class Pace {
       if (achieved <= floor * RISE || quietWindows == 0) {
         quietTails[quietWindows++ % QUIET_WINDOWS] = tail;
       }
-      // One bad window is as likely to be a collection or a neighbour.
-      boolean hurts = Math.min(tail, lastTailNanos) > baselineNanos() * TOLERANCE + TOLERANCE_NANOS;
-      lastTailNanos = tail;
-      probing = achieved == 0 || (probing && !hurts);
-      next = hurts ? Math.min(rate, achieved) * FALL : rate * (probing ? RISE * RISE * RISE : RISE);
+      boolean high = tail > baselineNanos() * TOLERANCE + TOLERANCE_NANOS;
+      probing = achieved == 0 || (probing && !high);
+      if (high) {
+        // One bad window is as likely to be a collection or a neighbour, so the rate only holds.
+        next = wasHigh ? Math.min(rate, achieved) * FALL : rate;
+      } else {
+        next = rate * (probing ? RISE * RISE * RISE : RISE);
+      }
+      wasHigh = high;
     }
     // A rate far above what was used has not been tried.
     rate = Math.min(cap, Math.max(floor, Math.min(next, 2 * achieved)));
