@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dispatcher implements Link.Listener {
   private static final long TICK_NANOS = 10_000_000;
+  private static final long LONGEST_TICK_NANOS = 100_000_000;
 
   /** Asking is cheap and moves no call, so it can start long before a failure is certain. */
   private static final long SEEK_AFTER_NANOS = 200_000_000;
@@ -108,6 +109,7 @@ final class Dispatcher implements Link.Listener {
         troubled.add(lane);
       }
     }
+    links.pace.onTroubledLanes(troubled.size());
     for (Lane lane : troubled) {
       while (!lane.isEmpty() && now - lane.oldest().startedNanos >= settings.timeoutNanos()) {
         String cause = routes.route(lane.partition) == null ? directory.problem() : lane.trouble;
@@ -120,7 +122,9 @@ final class Dispatcher implements Link.Listener {
     }
     ticking = !lanes.isEmpty();
     if (ticking) {
-      env.schedule(TICK_NANOS, this::onTick);
+      env.schedule(Math.min(LONGEST_TICK_NANOS, links.pace.stretch(TICK_NANOS)), this::onTick);
+    } else {
+      links.pace.onTroubledLanes(0);
     }
   }
 
@@ -196,7 +200,7 @@ final class Dispatcher implements Link.Listener {
     Lane lane = call.lane;
     long now = env.nanos();
     lane.trouble = trouble;
-    lane.backOff(now, env.random());
+    lane.backOff(now, links.pace, env.random());
     lane.hold(call);
     if (lane.doubtsRoute && now >= lane.nextLocateNanos) {
       navigator.seek(lane, now);

@@ -149,9 +149,10 @@ final class Lane {
    * Waits longer after a refusal, and shrinks the window to what the primary took. One pause covers
    * all the calls that were sent together.
    */
-  void backOff(long now, RandomGenerator random) {
+  void backOff(long now, Pace pace, RandomGenerator random) {
     if (now >= resumeNanos) {
-      pauseNanos = Math.min(LONGEST_PAUSE_NANOS, Math.max(FIRST_PAUSE_NANOS, 2 * pauseNanos));
+      pauseNanos =
+          Math.min(pace.stretch(LONGEST_PAUSE_NANOS), Math.max(FIRST_PAUSE_NANOS, 2 * pauseNanos));
       resumeNanos = now + pauseNanos / 2 + (random.nextLong() >>> 1) % pauseNanos;
       window = inFlight;
     }

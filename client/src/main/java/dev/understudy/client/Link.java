@@ -85,7 +85,7 @@ final class Link implements Channel.Handler<CallMessage> {
     if (channel == null) {
       return;
     }
-    if (askedNanos == 0 && now - heardNanos >= QUIET_NANOS) {
+    if (askedNanos == 0 && now - heardNanos >= links.pace.stretch(QUIET_NANOS)) {
       askedNanos = now;
       channel.send(new CallMessage.Ping());
     } else if (askedNanos != 0 && now - askedNanos >= patience(channel)) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Links {
   final Environment env;
   final Link.Listener listener;
+  final Pace pace = new Pace();
 
   /** The time of the latest call or tick, which saves reading the clock for each answer. */
   long recentNanos;

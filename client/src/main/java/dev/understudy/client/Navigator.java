@@ -75,7 +75,9 @@ final class Navigator {
     long sinceLookup = lane.lastLookupNanos == 0 ? Long.MAX_VALUE : now - lane.lastLookupNanos;
     boolean due =
         helpers <= 0
-            ? sinceLookup >= Math.min(LOOKUP_ANYWAY_NANOS, LOOKUP_EVERY_NANOS + waited / 8)
+            ? sinceLookup
+                >= Math.min(
+                    LOOKUP_ANYWAY_NANOS, links.pace.stretch(LOOKUP_EVERY_NANOS) + waited / 8)
             : Math.min(waited, sinceLookup) >= LOOKUP_ANYWAY_NANOS;
     if (due) {
       lane.lastLookupNanos = now;
@@ -90,8 +92,12 @@ final class Navigator {
     } else {
       // News is heard at once only while a question is open.
       lane.nextLocateNanos =
-          Math.min(lane.nextLocateNanos, lane.lastLocateNanos + SHORTEST_LOCATE_GAP_NANOS);
+          Math.min(lane.nextLocateNanos, lane.lastLocateNanos + shortestLocateGap());
     }
+  }
+
+  private long shortestLocateGap() {
+    return links.pace.stretch(SHORTEST_LOCATE_GAP_NANOS);
   }
 
   /** Returns how many of them seem able to answer. */
@@ -107,7 +113,7 @@ final class Navigator {
       if (link != null && link.connect(now)) {
         if (due) {
           link.send(new CallMessage.Locate(lane.partition, route.version()));
-          lane.nextLocateNanos = now + LOCATE_EVERY_NANOS;
+          lane.nextLocateNanos = now + Math.max(LOCATE_EVERY_NANOS, shortestLocateGap());
           lane.lastLocateNanos = now;
           lane.cluelessReplicas = 0;
         }

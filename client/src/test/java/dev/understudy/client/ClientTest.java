@@ -260,6 +260,21 @@ class ClientTest {
   }
 
   @Test
+  void retriesSlowDownWhenThousandsOfPartitionsRefuse() {
+    Client client = cluster.connect(ClientSettings.DEFAULTS);
+    primary.script = request -> Status.OVERLOADED;
+    for (int i = 0; i < 3000; i++) {
+      client.write("key" + i, COMMAND, record);
+    }
+    world.runFor(ofSeconds(6));
+    int before = primary.requests;
+    world.runFor(ofSeconds(5));
+    assertTrue(primary.requests - before < 5 * 2000, (primary.requests - before) + " attempts");
+    primary.script = request -> Status.OK;
+    world.await(() -> cluster.applied.size() == 3000, ofSeconds(4));
+  }
+
+  @Test
   void anIdleClientDoesNothing() {
     warmClient();
     world.runFor(ofSeconds(5));
