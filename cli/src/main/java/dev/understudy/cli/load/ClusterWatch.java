@@ -31,7 +31,10 @@ public final class ClusterWatch implements Targets.View, AutoCloseable {
       };
 
   private static final long LOOK_MILLIS = 200;
-  private static final Duration PATIENCE = Duration.ofMillis(300);
+  private static final Duration LOOK_PATIENCE = Duration.ofSeconds(2);
+
+  /** Short, because a fault waits for it. */
+  private static final Duration TARGET_PATIENCE = Duration.ofMillis(300);
 
   private final Operations operations;
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
@@ -77,15 +80,15 @@ public final class ClusterWatch implements Targets.View, AutoCloseable {
   }
 
   private void look() {
-    if (operations.send(new AskStatus(), PATIENCE).join() instanceof Status status) {
+    if (operations.send(new AskStatus(), LOOK_PATIENCE).join() instanceof Status status) {
       note(status);
     }
   }
 
   private synchronized void note(Status status) {
     // These totals live in the leader's memory, so they start over with each leader.
-    fullCopies += Math.max(0, status.fullCopies() - latest.fullCopies());
-    bytesCopied += Math.max(0, status.bytesCopied() - latest.bytesCopied());
+    fullCopies += growth(latest.fullCopies(), status.fullCopies());
+    bytesCopied += growth(latest.bytesCopied(), status.bytesCopied());
     if (status.leader() == latest.leader()) {
       messages += Math.max(0, status.messages() - latest.messages());
     }
@@ -95,6 +98,10 @@ public final class ClusterWatch implements Targets.View, AutoCloseable {
       wholeSinceNanos = System.nanoTime();
     }
     latest = status;
+  }
+
+  private static long growth(long before, long now) {
+    return now < before ? now : now - before;
   }
 
   Status latest() {
@@ -117,7 +124,7 @@ public final class ClusterWatch implements Targets.View, AutoCloseable {
 
   @Override
   public @Nullable Route route(int partition) {
-    if (operations.send(new AskPartition(partition), PATIENCE).join()
+    if (operations.send(new AskPartition(partition), TARGET_PATIENCE).join()
         instanceof PartitionStatus found) {
       routes.put(partition, new Route(found.version(), found.primary(), found.backups()));
     }
