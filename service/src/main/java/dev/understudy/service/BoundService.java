@@ -53,6 +53,16 @@ public final class BoundService implements Service {
   }
 
   @Override
+  public byte[] likelyGroup(byte[] command) {
+    try {
+      return contract.methodOf(command).signature().keyBytes(command);
+    } catch (MalformedException unknown) {
+      // Applying the command reports it.
+      return new byte[0];
+    }
+  }
+
+  @Override
   public byte[] schema() {
     return description.encode();
   }

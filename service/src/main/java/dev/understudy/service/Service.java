@@ -11,6 +11,11 @@ public interface Service {
   /** Makes the empty state machine of one partition. */
   StateMachine open(Store store);
 
+  /** A guess at the name of the group that a command will use, to fetch it early; or empty. */
+  default byte[] likelyGroup(byte[] command) {
+    return new byte[0];
+  }
+
   /** The encoded description of the methods that this build can run. */
   byte[] schema();
 

@@ -82,11 +82,22 @@ public record Signature(
 
   /** A command's key, which chooses its partition. */
   public String key(byte[] command) {
+    return String.valueOf(Plain.read(parameters.get(keyPosition).shape(), atKey(command)));
+  }
+
+  /** The same in UTF-8. */
+  byte[] keyBytes(byte[] command) {
+    return parameters.get(keyPosition).shape().kind() == Shape.Kind.STRING
+        ? atKey(command).getBytes()
+        : key(command).getBytes(StandardCharsets.UTF_8);
+  }
+
+  private Decoder atKey(byte[] command) {
     Decoder in = arguments(command);
     for (int i = 0; i < keyPosition; i++) {
       parameters.get(i).shape().check(in);
     }
-    return String.valueOf(Plain.read(parameters.get(keyPosition).shape(), in));
+    return in;
   }
 
   /** A result as a plain value. Throws {@link ServiceException} if the method threw. */

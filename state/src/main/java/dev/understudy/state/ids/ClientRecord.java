@@ -48,6 +48,10 @@ final class ClientRecord {
     return record;
   }
 
+  static int warm(byte[] record) {
+    return record[getInt(record, HEAD) - 1] + record[getInt(record, TAIL) - 1];
+  }
+
   static long client(byte[] record) {
     return getLong(record, CLIENT);
   }

@@ -127,6 +127,12 @@ public final class RequestIds {
     }
   }
 
+  /** Reads where the client's next write will look. The caller must keep the sum. */
+  public int warm(long client) {
+    byte[] record = table[slotOf(client)];
+    return record == null ? 0 : ClientRecord.warm(record);
+  }
+
   /** About the memory that the ids take. */
   public long weightBytes() {
     return weight;

@@ -93,6 +93,11 @@ public final class Machine {
     };
   }
 
+  /** Reads a client's ids into the processor's cache. The caller must keep the sum. */
+  public int warm(long client) {
+    return ids == null ? 0 : ids.warm(client);
+  }
+
   /** The status of the entry applied last. */
   public Status status() {
     return status;

@@ -21,6 +21,7 @@ public final class MemoryEngine implements Engine {
   private static final int LOADS_AT_ONCE = 4;
 
   final Host host;
+  final ApplyBatch applies;
   final CheckpointFiles files;
   final Turns saves = new Turns(SAVES_AT_ONCE);
   final Turns loads = new Turns(LOADS_AT_ONCE);
@@ -29,6 +30,7 @@ public final class MemoryEngine implements Engine {
 
   public MemoryEngine(Host host) {
     this.host = host;
+    applies = new ApplyBatch(host);
     files = new CheckpointFiles(host.env());
     tableSeed = host.env().random().nextLong();
   }
@@ -70,7 +72,7 @@ public final class MemoryEngine implements Engine {
     files.deleteAllBut(partition, Position.EMPTY);
   }
 
-  /** Entries are applied as they come, so none pile up here. */
+  /** Entries are applied within their turn, so none pile up here. */
   @Override
   public boolean isSaturated() {
     return false;

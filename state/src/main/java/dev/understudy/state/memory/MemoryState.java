@@ -72,14 +72,16 @@ final class MemoryState implements LiveState {
   @Override
   public void apply(Entry entry, @Nullable Answer answer) {
     appliedIndex = entry.index();
-    if (held == null) {
-      applyNow(entry, answer);
-    } else {
+    if (held != null) {
       held.add(() -> applyNow(entry, answer));
+    } else if (contents != null) {
+      engine.applies.add(this, contents, entry, answer);
+    } else {
+      applyNow(entry, answer);
     }
   }
 
-  private void applyNow(Entry entry, @Nullable Answer answer) {
+  void applyNow(Entry entry, @Nullable Answer answer) {
     Status status = Status.UNCERTAIN;
     byte[] result = NOTHING;
     if (contents != null) {
@@ -94,6 +96,7 @@ final class MemoryState implements LiveState {
 
   @Override
   public void read(byte[] command, Answer answer) {
+    engine.applies.finish();
     if (held == null) {
       readNow(command, answer);
     } else {
@@ -153,6 +156,7 @@ final class MemoryState implements LiveState {
 
   @Override
   public void close() {
+    engine.applies.finish();
     closed = true;
     contents = null;
     if (save != null) {
@@ -163,6 +167,7 @@ final class MemoryState implements LiveState {
 
   /** Freezes the state after the work given so far. */
   private void freeze(Consumer<Frozen> then, Consumer<IOException> failed) {
+    engine.applies.finish();
     if (held == null) {
       freezeNow(then, failed);
     } else {

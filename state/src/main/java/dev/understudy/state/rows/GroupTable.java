@@ -26,9 +26,6 @@ public final class GroupTable implements Groups {
   private int epoch;
   private int frozenViews;
 
-  @SuppressWarnings("UnusedVariable") // See Page.warm.
-  private int warmth;
-
   /** The seed keeps chosen names from colliding. Nothing observable depends on it. */
   public GroupTable(long seed) {
     this.seed = seed;
@@ -53,6 +50,38 @@ public final class GroupTable implements Groups {
 
   public void thaw() {
     frozenViews--;
+  }
+
+  /**
+   * Reads a group of each table into the processor's cache, a step at a time for all of them, so
+   * that their misses overlap. The caller must keep the sum.
+   */
+  public static int warm(GroupTable[] tables, byte[][] names) {
+    int[] hashes = new int[tables.length];
+    for (int i = 0; i < tables.length; i++) {
+      hashes[i] = tables[i].hash(names[i]);
+    }
+    @Nullable Object[] groups = new Object[tables.length];
+    for (int i = 0; i < tables.length; i++) {
+      groups[i] = tables[i].likelyGroup(hashes[i]);
+    }
+    int sum = 0;
+    for (Object group : groups) {
+      sum += group instanceof byte[] page ? page[page.length - 1] : 0;
+    }
+    for (Object group : groups) {
+      sum += group instanceof byte[] page ? Page.warm(page) : 0;
+    }
+    return sum;
+  }
+
+  private @Nullable Object likelyGroup(int hash) {
+    int mask = slots.length - 1;
+    int slot = hash & mask;
+    while (hashes[slot] != hash && slots[slot] != null) {
+      slot = (slot + 1) & mask;
+    }
+    return slots[slot];
   }
 
   private int hash(byte[] name) {
@@ -231,9 +260,6 @@ public final class GroupTable implements Groups {
       if (layoutSeen != layout) {
         slot = slotOf(name, hash);
         layoutSeen = layout;
-        if (slots[slot] instanceof byte[] page) {
-          warmth += Page.warm(page);
-        }
       }
       return slots[slot];
     }
