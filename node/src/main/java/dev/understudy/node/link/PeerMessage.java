@@ -101,8 +101,15 @@ public sealed interface PeerMessage {
    * From here on the link's grants cover the partition.
    *
    * @param graceNanos for how much longer an earlier primary may hold a lease from the sender
+   * @param damaged whether the log may lack entries that it once acknowledged
    */
-  record Opened(int partition, long ticket, LogSummary log, long commitIndex, long graceNanos)
+  record Opened(
+      int partition,
+      long ticket,
+      LogSummary log,
+      boolean damaged,
+      long commitIndex,
+      long graceNanos)
       implements ToPrimary {}
 
   /**

@@ -173,7 +173,8 @@ final class Replica {
     backup = new Backup(this, link, open.ticket());
     long graceNanos = Math.max(0, graceEndNanos() - node.parts.env().nanos());
     link.send(
-        new PeerMessage.Opened(partition, open.ticket(), log.summary(), commitIndex, graceNanos));
+        new PeerMessage.Opened(
+            partition, open.ticket(), log.summary(), log.isDamaged(), commitIndex, graceNanos));
     announce("following");
   }
 

@@ -37,6 +37,12 @@ final class Takeover {
           return false;
         }
         if (primary.isHeir()) {
+          if (follower.opened().damaged()) {
+            // Nothing else holds the latest writes, and the managers may not have heard yet.
+            replica.node.parts.env().reached("heir finds the stand-in damaged");
+            primary.giveUp(null);
+            return false;
+          }
           // The last member may have been reading on a lease from the stand-in alone.
           replica.oweGraceUntil(replica.node.parts.env().nanos() + follower.opened().graceNanos());
         }

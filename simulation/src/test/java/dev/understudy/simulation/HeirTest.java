@@ -1,0 +1,59 @@
+package dev.understudy.simulation;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import dev.understudy.emulator.Drive;
+import dev.understudy.emulator.Machine;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A former member that takes over from a stand-in (R7). */
+class HeirTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aStandInThatFindsItsLogDamagedIsNotTakenForComplete(long seed) {
+    // The ballast keeps the stand-in copying, so that it does not become a member.
+    try (Story story = new Story(seed, "fleet.nodes", 5, "fleet.ballast", "20GB")) {
+      story.client.append("on three disks");
+      int last = story.primary();
+      List<Integer> heirs = story.backups();
+      heirs.forEach(heir -> story.stop(heir, Machine::kill));
+      story.client.append("on two disks");
+      story.client.append("after it");
+      int standIn = Objects.requireNonNull(story.config().standIn()).member().node();
+      story.run(ofSeconds(1));
+
+      story.cluster.nodes.get(standIn).mayHalt = true;
+      damage(story.node(standIn).drive(), "on two disks");
+      story.stop(last, Machine::kill);
+      story.run(ofSeconds(2));
+      heirs.forEach(story::start);
+      story.await(() -> heirs.contains(story.primary()));
+      Runnable heal = story.world.cut(List.of(story.node(standIn)), story.managers());
+      StoryClient.Pending read = story.client.send("unread", Story.USER);
+      story.run(ofSeconds(5));
+      assertNull(read.outcome, "answered without a saved write");
+
+      heal.run();
+      story.start(last);
+      assertEquals(List.of("on three disks", "on two disks", "after it"), story.client.bodies());
+    }
+  }
+
+  private static void damage(Drive drive, String text) {
+    for (String file : drive.list().keySet()) {
+      int at =
+          file.startsWith("log-") ? new String(drive.read(file), ISO_8859_1).indexOf(text) : -1;
+      if (at >= 0) {
+        drive.flipBit(file, at);
+        return;
+      }
+    }
+    throw new AssertionError("no log holds " + text);
+  }
+}
