@@ -89,8 +89,8 @@ class LoadTest {
             .report();
     Verdict verdict = Checker.checkFile(file, StoredInbox.class, Map.of(), new InboxWorkload());
     assertTrue(verdict.ok(), verdict.toText());
-    assertEquals(report.number("requests_checked"), verdict.requests());
-    assertEquals(7 * 30 + 1000 + 30, verdict.requests(), 100);
+    assertEquals(report.number("requests_checked"), (double) verdict.requests());
+    assertEquals(7 * 30 + 1000 + 30, (double) verdict.requests(), 100);
     List<String> lines = new ArrayList<>(Files.readAllLines(file));
     lines.remove(
         lines.stream().filter(line -> line.contains("\"append\"")).findFirst().orElseThrow());
