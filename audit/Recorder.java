@@ -1,0 +1,340 @@
+import dev.understudy.client.ClientSettings;
+import dev.understudy.client.Outcome;
+import dev.understudy.client.RequestId;
+import dev.understudy.env.Address;
+import dev.understudy.env.Rights;
+import dev.understudy.inbox.Inbox;
+import dev.understudy.inbox.Message;
+import dev.understudy.remote.CallFailedException;
+import dev.understudy.remote.Cluster;
+import dev.understudy.remote.Remote;
+import dev.understudy.runtime.Security;
+import dev.understudy.runtime.Tls;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Loads the inbox through the typed client, and writes down what was sent and what came back. It
+ * judges nothing. Arguments: ADDRESS KEYS RECORD SEED RATE SECONDS; with 0 seconds it runs until its
+ * standard input closes.
+ */
+public final class Recorder {
+  private static final int RANKS = 2000;
+  private static final int CLIENTS = 4;
+
+  /** No write ever tells this client that a primary has changed, so it is the one to be misled. */
+  private static final int READER = 0;
+
+  /** These give up early, so that their writes are retried through another client. */
+  private static final int FIRST_IMPATIENT = 2;
+
+  /** A user is then replaced, so that no inbox overflows and the hot spot moves. */
+  private static final int REQUESTS_PER_USER = 600;
+
+  /** The cost of the search for an order grows with the writes that are open together. */
+  private static final int OPEN_WRITES_PER_USER = 6;
+
+  private static final int OPEN_READS_PER_USER = 12;
+  private static final int WHOLE_INBOX = 1000;
+  private static final long SECOND = 1_000_000_000L;
+  private static final long GIVE_UP = 90 * SECOND;
+
+  private final long origin = System.currentTimeMillis() * 1_000_000 - System.nanoTime();
+  private final String run = Long.toString(System.currentTimeMillis(), 36);
+  private final List<Cluster> clusters = new ArrayList<>();
+  private final List<Remote<Inbox>> inboxes = new ArrayList<>();
+  private final List<User> everyone = new ArrayList<>();
+  private final User[] byRank = new User[RANKS];
+  private final double[] popularity = new double[RANKS];
+  private final AtomicInteger open = new AtomicInteger();
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final PrintWriter record;
+  private final Random random;
+  private long serial;
+  private volatile boolean stopped;
+
+  private static final class User {
+    final String name;
+    final AtomicInteger openWrites = new AtomicInteger();
+    final AtomicInteger openReads = new AtomicInteger();
+    int requests;
+    int appends;
+
+    User(String name) {
+      this.name = name;
+    }
+  }
+
+  private enum Role {
+    /** The client library picks the id and does all the retrying. */
+    PLAIN,
+    /** Retried under one id, through any client, until it is answered. */
+    PERSISTENT,
+    /** Dropped after a refusal, which must mean that it never takes effect. */
+    QUITTER,
+    /** Another call under the id of an earlier one. */
+    REPEAT,
+    READ,
+    FINAL
+  }
+
+  /** One request, with all its attempts. */
+  private final class Request {
+    final long number;
+    final User user;
+    final String method;
+    final Object argument;
+    final Role role;
+    RequestId id;
+    long start;
+    int attempts;
+    boolean doubtful;
+
+    Request(long number, User user, String method, Object argument, Role role) {
+      this.number = number;
+      this.user = user;
+      this.method = method;
+      this.argument = argument;
+      this.role = role;
+    }
+
+    AtomicInteger openOfUser() {
+      return role == Role.READ || role == Role.FINAL ? user.openReads : user.openWrites;
+    }
+
+    void begin(int client) {
+      open.incrementAndGet();
+      openOfUser().incrementAndGet();
+      clusters.get(client).environment().execute(() -> beginOnLoop(client));
+    }
+
+    void beginOnLoop(int client) {
+      start = now();
+      if (role == Role.PERSISTENT || role == Role.QUITTER) {
+        id = clusters.get(client).newId();
+      }
+      if (role == Role.PERSISTENT && ThreadLocalRandom.current().nextInt(4) == 0) {
+        repeatLater();
+      }
+      attempt(client);
+    }
+
+    /** At once, to race the first call, or late enough to meet another primary. */
+    void repeatLater() {
+      Request again = new Request(number, user, method, argument, Role.REPEAT);
+      again.id = id;
+      int longest = new int[] {1, 50, 3000, 15_000}[ThreadLocalRandom.current().nextInt(4)];
+      Runnable begin =
+          () -> {
+            if (!stopped) {
+              again.begin(anyWriter());
+            }
+          };
+      timer.schedule(begin, ThreadLocalRandom.current().nextInt(longest), TimeUnit.MILLISECONDS);
+    }
+
+    void attempt(int client) {
+      attempts++;
+      CompletableFuture<Object> answer = inboxes.get(client).async(id, call());
+      answer.whenComplete((result, failure) -> onAnswer(client, result, failure));
+    }
+
+    Function<Inbox, Object> call() {
+      return switch (method) {
+        case "append" -> inbox -> inbox.append(user.name, (String) argument);
+        case "markRead" -> inbox -> inbox.markRead(user.name, (Integer) argument);
+        case "delete" -> inbox -> inbox.delete(user.name, (Integer) argument);
+        case "list" -> inbox -> inbox.list(user.name, (Integer) argument);
+        default -> inbox -> inbox.unread(user.name);
+      };
+    }
+
+    void onAnswer(int client, Object result, Throwable failure) {
+      if (failure == null) {
+        finish("ok", result);
+      } else if (failure instanceof CallFailedException failed) {
+        doubtful |= failed.outcome() == Outcome.UNKNOWN;
+        boolean quits = role == Role.PLAIN || (role == Role.QUITTER && !doubtful);
+        if (quits || failed.reason().contains("expired") || now() - start > GIVE_UP) {
+          finish(doubtful ? "unknown" : "refused", failed.reason());
+        } else {
+          timer.schedule(
+              () -> attempt(client == READER ? READER : anyWriter()), 20, TimeUnit.MILLISECONDS);
+        }
+      } else {
+        finish("error", failure.toString());
+      }
+    }
+
+    void finish(String outcome, Object result) {
+      record.println(
+          json(
+              Arrays.asList(
+                  user.name, number, role.name(), method, argument, start, now(), attempts, outcome,
+                  result)));
+      openOfUser().decrementAndGet();
+      open.decrementAndGet();
+    }
+  }
+
+  private Recorder(String address, Path keys, Path file, long seed) throws IOException {
+    record = new PrintWriter(Files.newBufferedWriter(file));
+    random = new Random(seed);
+    Security security = new Security(Tls.load(keys, Rights.CLIENT), false);
+    for (int client = 0; client < CLIENTS; client++) {
+      long patience = client >= FIRST_IMPATIENT ? SECOND * 6 / 10 : 60 * SECOND;
+      clusters.add(connect(address, security, patience));
+      inboxes.add(clusters.get(client).service(Inbox.class));
+    }
+    for (int rank = 0; rank < RANKS; rank++) {
+      popularity[rank] = (rank == 0 ? 0 : popularity[rank - 1]) + 1.0 / (rank + 1);
+    }
+  }
+
+  /** An impatient client is as impatient with its first handshake. */
+  private static Cluster connect(String address, Security security, long patience) {
+    for (int tries = 1; ; tries++) {
+      try {
+        return Cluster.connect(
+            Address.parseAll(address), security, ClientSettings.DEFAULTS.withTimeoutNanos(patience));
+      } catch (CallFailedException failed) {
+        if (tries * patience > 30 * SECOND) {
+          throw failed;
+        }
+      }
+    }
+  }
+
+  private long now() {
+    return origin + System.nanoTime();
+  }
+
+  private static int anyWriter() {
+    return ThreadLocalRandom.current().nextInt(READER + 1, CLIENTS);
+  }
+
+  private User drawUser() {
+    int found = Arrays.binarySearch(popularity, random.nextDouble() * popularity[RANKS - 1]);
+    int rank = found < 0 ? -found - 1 : found;
+    if (byRank[rank] == null || byRank[rank].requests == REQUESTS_PER_USER) {
+      byRank[rank] = new User(run + "-" + everyone.size());
+      everyone.add(byRank[rank]);
+    }
+    return byRank[rank];
+  }
+
+  private void sendOne() {
+    User user = drawUser();
+    int kind = random.nextInt(100);
+    boolean reads = kind >= 60;
+    if (reads
+        ? user.openReads.get() >= OPEN_READS_PER_USER
+        : user.openWrites.get() >= OPEN_WRITES_PER_USER) {
+      return;
+    }
+    user.requests++;
+    serial++;
+    if (reads) {
+      String method = kind < 90 ? "list" : "unread";
+      new Request(serial, user, method, 3, Role.READ)
+          .begin(random.nextBoolean() ? READER : anyWriter());
+      return;
+    }
+    int client = anyWriter();
+    Role role =
+        client < FIRST_IMPATIENT ? Role.PLAIN : kind % 5 == 0 ? Role.QUITTER : Role.PERSISTENT;
+    if (kind < 48) {
+      user.appends++;
+      String body = serial + ".".repeat(random.nextInt(40));
+      new Request(serial, user, "append", body, role).begin(client);
+    } else {
+      int recent = Math.max(1, user.appends + 1 - random.nextInt(6));
+      new Request(serial, user, kind < 54 ? "markRead" : "delete", recent, role).begin(client);
+    }
+  }
+
+  private void load(int rate, int seconds) throws InterruptedException {
+    long began = now();
+    for (long sent = 0; !stopped && (seconds == 0 || now() - began < seconds * SECOND); ) {
+      long due = (long) ((now() - began) / 1e9 * rate);
+      for (sent = Math.max(sent, due - rate / 10); sent < due; sent++) {
+        sendOne();
+      }
+      Thread.sleep(2);
+    }
+    stopped = true;
+  }
+
+  private void readEverythingBack() throws InterruptedException {
+    awaitOpenAtMost(0);
+    for (User user : everyone) {
+      new Request(++serial, user, "list", WHOLE_INBOX, Role.FINAL).begin(READER + 1);
+      awaitOpenAtMost(255);
+    }
+    awaitOpenAtMost(0);
+    record.println(json(List.of("end", serial)));
+    record.close();
+  }
+
+  private void awaitOpenAtMost(int limit) throws InterruptedException {
+    while (open.get() > limit) {
+      Thread.sleep(2);
+    }
+  }
+
+  private static String json(Object value) {
+    if (value instanceof List<?> list) {
+      return list.stream().map(Recorder::json).collect(Collectors.joining(",", "[", "]"));
+    } else if (value instanceof Message message) {
+      return json(List.of(message.id(), message.body(), message.read()));
+    } else if (value instanceof String text) {
+      StringBuilder quoted = new StringBuilder("\"");
+      for (char c : text.toCharArray()) {
+        if (c < ' ' || c > '~' || c == '"' || c == '\\') {
+          quoted.append("\\u%04x".formatted((int) c));
+        } else {
+          quoted.append(c);
+        }
+      }
+      return quoted.append('"').toString();
+    }
+    return String.valueOf(value);
+  }
+
+  private void stopAtEndOfInput() {
+    try {
+      System.in.readAllBytes();
+    } catch (IOException closed) {
+      // That is an end of input too.
+    }
+    stopped = true;
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    Recorder recorder =
+        new Recorder(
+            arguments[0], Path.of(arguments[1]), Path.of(arguments[2]), Long.parseLong(arguments[3]));
+    int seconds = Integer.parseInt(arguments[5]);
+    if (seconds == 0) {
+      new Thread(recorder::stopAtEndOfInput).start();
+    }
+    System.out.println("recording");
+    recorder.load(Integer.parseInt(arguments[4]), seconds);
+    recorder.readEverythingBack();
+    System.exit(0);
+  }
+}

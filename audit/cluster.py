@@ -1,0 +1,163 @@
+"""A local cluster, and the means to hurt it: the launcher, signals, fault files and its directories."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from collections import defaultdict
+from pathlib import Path
+
+from record import LAUNCHER
+
+
+class Broken(Exception):
+    """The cluster did something that ends the run."""
+
+
+def understudy(*arguments, timeout=180):
+    done = subprocess.run([LAUNCHER, *map(str, arguments)], capture_output=True, text=True, timeout=timeout)
+    if done.returncode:
+        raise Broken(f"{' '.join(map(str, arguments[:2]))} failed: {done.stderr[-1500:]}")
+    return done.stdout
+
+
+def wait_until(condition, what, seconds, step=0.01):
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise Broken(f"waited {seconds} s until {what}")
+        time.sleep(step)
+
+
+class Cluster:
+    def __init__(self, directory, nodes, racks):
+        self.root = directory / "cluster"
+        self.keys = directory / "keys"
+        self.nodes = [f"node:{n}" for n in range(nodes)]
+        self.managers = [f"manager:{n}" for n in range(3)]
+        self.everyone = self.managers + self.nodes
+        self.racks = [self.nodes[rack::racks] for rack in range(racks)]
+        self.conditions = defaultdict(dict)
+        self.address = None
+
+    def create(self, options):
+        understudy("keys", self.keys)
+        self.address = understudy(
+            "cluster", "up", "--dir", self.root, "--nodes", len(self.nodes), "--racks", len(self.racks),
+            "--tls", self.keys, "--store", "disk", "--faults", "--small", "--jvm=-XX:TieredStopAtLevel=1",
+            *options,
+        ).strip()
+
+    def destroy(self):
+        if (self.root / "cluster.json").exists():
+            self.kill(self.everyone)
+
+    def _entry(self, name):
+        processes = json.loads((self.root / "cluster.json").read_text())["processes"]
+        return next(entry for entry in processes if entry["name"] == name)
+
+    def _pid(self, name):
+        """None unless that process runs: its recorded pid may be another program's by now."""
+        with contextlib.suppress(OSError, StopIteration):
+            entry = self._entry(name)
+            if f"--dir={entry['dir']}\0" in Path(f"/proc/{entry['pid']}/cmdline").read_text():
+                return entry["pid"]
+        return None
+
+    def stopped(self):
+        return [name for name in self.everyone if self._pid(name) is None]
+
+    def listener(self, name):
+        return f"127.0.0.1:{self._entry(name)['port']}"
+
+    def _listens(self, name):
+        with socket.socket() as probe:
+            probe.settimeout(1)
+            return probe.connect_ex(("127.0.0.1", self._entry(name)["port"])) == 0
+
+    def send(self, number, names):
+        pids = [pid for pid in map(self._pid, names) if pid]
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+        return pids
+
+    def kill(self, names, number=signal.SIGKILL):
+        def threads(pid):
+            with contextlib.suppress(OSError):
+                return len(os.listdir(f"/proc/{pid}/task"))
+            return 0
+
+        pids = self.send(number, names)
+        wait_until(lambda: all(threads(pid) <= 1 for pid in pids), f"{names} ended", 60)
+
+    def start(self):
+        """Starts whatever is down, and returns when it listens."""
+        down = self.stopped()
+        understudy("cluster", "up", "--dir", self.root, "--timeout", 0)
+        for name in down:
+            wait_until(lambda: self._listens(name) or not self._pid(name), f"{name} listened", 90, 0.2)
+
+    def status(self):
+        return json.loads(understudy("status", "--cluster", self.address, "--tls", self.keys, "--json"))
+
+    def await_whole(self, seconds=120):
+        seen = {}
+
+        def whole():
+            with contextlib.suppress(Broken):
+                seen.update(self.status())
+                return (
+                    seen["serving"] == seen["partitions"]
+                    and seen["under_replicated"] == 0
+                    and seen["nodes_up"] == len(self.nodes)
+                    and all(seat["voter"] and seat["reachable"] for seat in seen["managers"])
+                )
+            return False
+
+        try:
+            wait_until(whole, "the cluster was whole", seconds, 0.2)
+        except Broken as late:
+            raise Broken(f"{late}: {json.dumps(seen)}") from None
+        return seen
+
+    def _fault_file(self, name):
+        return self.root / "faults" / (name.replace(":", "-") + ".json")
+
+    def impose(self, names, **conditions):
+        """Changes keys of the fault files. None takes a key out."""
+        for name in names:
+            merged = self.conditions[name] | conditions
+            self.conditions[name] = {key: value for key, value in merged.items() if value is not None}
+            draft = self._fault_file(name).with_suffix(".draft")
+            draft.write_text(json.dumps(self.conditions[name]))
+            draft.replace(self._fault_file(name))
+
+    def cut_power(self, names):
+        """Leaves them silent, with their unsynced writes undone, until they are killed."""
+        self.impose(names, power_off=True)
+        for name in names:
+            mark = Path(f"{self._fault_file(name)}.off")
+            wait_until(lambda: mark.exists() or not self._pid(name), f"{name} lost power", 60)
+        self.send(signal.SIGSTOP, names)
+        self.impose(names, power_off=None)
+
+    def photograph(self, name):
+        """Keeps an image of its disk at one moment."""
+        live = self._entry(name)["dir"]
+        shutil.rmtree(live + ".old", ignore_errors=True)
+        self.send(signal.SIGSTOP, [name])
+        time.sleep(0.1)
+        subprocess.run(["cp", "-a", "--sparse=always", live, live + ".old"], check=True)
+        self.send(signal.SIGCONT, [name])
+
+    def replace_disk(self, name, old):
+        """With an empty one, or with its image."""
+        live = self._entry(name)["dir"]
+        shutil.rmtree(live)
+        if old:
+            os.rename(live + ".old", live)

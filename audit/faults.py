@@ -1,0 +1,262 @@
+"""The faults. Each episode starts on a whole cluster, harms at most two disks, and undoes itself."""
+
+import contextlib
+import signal
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import Broken, understudy
+from promises import Window
+
+HOUR_MILLIS = 3_600_000
+
+
+class Faults:
+    SHORT = ["pauses", "cut_from_servers", "kill_with_leader", "lose_two_disks", "blackout"]
+    ALL = SHORT + [
+        "kill_rack", "power_loss", "old_disk", "full_disk", "hung_disks", "cut_pair", "isolate",
+        "clock_jumps", "pause_with_clock_set_back", "managers_down", "manager_disk", "during_copies",
+        "during_handovers", "during_rolling_restart", "blackout_with_old_disk", "one_after_another",
+    ]
+
+    def __init__(self, cluster, random, diary):
+        self.cluster = cluster
+        self.random = random
+        self.diary = diary
+        self.windows = []
+        self.counts = Counter()
+        self.leader = None
+
+    def episode(self, name):
+        self.leader = self.cluster.await_whole()["manager_leader"]
+        self.diary(f"{name}:")
+        getattr(self, name)()
+        if self.cluster.stopped():
+            raise Broken(f"{self.cluster.stopped()} stopped for no reason, in {name}")
+
+    def _note(self, fault, detail):
+        self.counts[fault] += 1
+        self.diary(f"  {fault} {detail}")
+
+    def _nodes(self, count=1):
+        return self.random.sample(self.cluster.nodes, count)
+
+    def _linger(self):
+        time.sleep(self.random.uniform(0.2, 3))
+
+    @contextlib.contextmanager
+    def _window(self, kind):
+        start = time.time_ns()
+        yield
+        self.windows.append(Window(kind, start, time.time_ns()))
+
+    def _pause(self, names, seconds):
+        self._note("pause", f"{names} for {seconds:.2f} s")
+        self.cluster.send(signal.SIGSTOP, names)
+        time.sleep(seconds)
+        self.cluster.send(signal.SIGCONT, names)
+
+    def _kill(self, names):
+        self._note("kill", names)
+        self.cluster.kill(names)
+
+    def _cut_power(self, names):
+        self._note("power loss", names)
+        self.cluster.cut_power(names)
+
+    def _bring_back(self, names, empty=(), old=()):
+        self.cluster.kill(names)
+        for name in [*empty, *old]:
+            self._note("old disk" if name in old else "empty disk", name)
+            self.cluster.replace_disk(name, name in old)
+        self.cluster.start()
+
+    def _cut(self, these, those, seconds, one_way=False):
+        self._note("cut", f"{these} from {those}{', one way' * one_way}, for {seconds:.1f} s")
+        near, far = ([self.cluster.listener(name) for name in side] for side in (these, those))
+        self.cluster.impose(these, cannot_send_to=far, cannot_hear=None if one_way else far)
+        self.cluster.impose(those, cannot_hear=near, cannot_send_to=None if one_way else near)
+        time.sleep(seconds)
+        self.cluster.impose(these + those, cannot_send_to=None, cannot_hear=None)
+
+    def _jump(self, names, millis):
+        self._note("clock jump", f"{names} by {millis} ms")
+        self.cluster.impose(names, wall_offset_millis=millis)
+
+    def _any_passing_fault(self):
+        self.random.choice([self.pauses, self.cut_pair, self.cut_from_servers, self.clock_jumps])()
+
+    def _any_crash(self, names):
+        self.random.choice([self._kill, self._cut_power])(names)
+
+    def pauses(self):
+        for seconds in [self.random.uniform(0.4, 0.9) for _ in range(3)] + [3]:
+            self._pause(self._nodes(), seconds)
+            time.sleep(0.4)
+
+    def cut_from_servers(self):
+        """Clients still reach it, so only its leases keep it from answering reads."""
+        node = self._nodes()
+        self._cut(node, [name for name in self.cluster.everyone if name not in node], 3)
+
+    def cut_pair(self):
+        one, other = self._nodes(2)
+        self._cut([one], [other], self.random.uniform(0.5, 4), self.random.random() < 0.5)
+
+    def isolate(self):
+        rack = self.random.choice(self.cluster.racks)
+        self._note("cut", f"{rack} from everything")
+        self.cluster.impose(rack, loss=1)
+        self._linger()
+        self.cluster.impose(rack, loss=None)
+
+    def kill_rack(self):
+        self._kill(self.random.choice(self.cluster.racks))
+        self._linger()
+        self.cluster.start()
+
+    def kill_with_leader(self):
+        self._note("manager loss", self.leader)
+        victims = [self.leader] + self._nodes()
+        self._any_crash(victims)
+        self._linger()
+        self._bring_back(victims)
+
+    def power_loss(self):
+        victims = self._nodes(2)
+        self._cut_power(victims)
+        self._linger()
+        self._bring_back(victims)
+
+    def lose_two_disks(self):
+        victims = self._nodes(2)
+        self._cut_power(victims)
+        self._linger()
+        self._bring_back(victims, empty=victims)
+
+    def old_disk(self):
+        victims = self._nodes(self.random.choice([1, 2]))
+        for name in victims:
+            self.cluster.photograph(name)
+        self._linger()
+        self.cluster.await_whole()
+        self._cut_power(victims)
+        self._bring_back(victims, old=victims)
+
+    def blackout(self, old=()):
+        """Slow syncs first, so that there are unsynced writes to lose."""
+        everyone = self.cluster.everyone
+        self.cluster.impose(self.cluster.nodes, sync_nanos=50_000_000)
+        time.sleep(0.3)
+        with self._window("outage"):
+            self._cut_power(everyone)
+            self.cluster.impose(self.cluster.nodes, sync_nanos=None)
+            self._bring_back(everyone, old=old)
+
+    def blackout_with_old_disk(self):
+        node = self._nodes()
+        self.cluster.photograph(node[0])
+        self._linger()
+        self.cluster.await_whole()
+        self.blackout(old=node)
+
+    def one_after_another(self):
+        """The second crash meets a partition that has just lost a member, or is about to."""
+        victims = self._nodes(2)
+        for name in victims:
+            self._any_crash([name])
+            time.sleep(self.random.uniform(0.3, 1.5))
+        self._bring_back(victims, empty=victims[1:])
+
+    def full_disk(self):
+        """The log is preallocated, so a restart makes sure that the node needs room."""
+        node = self._nodes()
+        self._note("full disk", node)
+        self.cluster.impose(node, disk_full=True)
+        time.sleep(4)
+        self._bring_back(node)
+        self._linger()
+        self.cluster.impose(node, disk_full=None)
+        time.sleep(1)
+        self.cluster.start()
+
+    def hung_disks(self):
+        """With two good disks and no manager to drop a member, no write can be saved."""
+        hung = self._nodes(len(self.cluster.nodes) - 2)
+        with self._window("outage"):
+            self.cluster.send(signal.SIGSTOP, self.cluster.managers)
+            self._note("hung disk", hung)
+            self.cluster.impose(hung, disk_stalled=True)
+            time.sleep(0.7)
+            with self._window("no_acks"):
+                time.sleep(2)
+            self.cluster.impose(hung, disk_stalled=None)
+            self.cluster.send(signal.SIGCONT, self.cluster.managers)
+
+    def clock_jumps(self):
+        for name in self._nodes(2) + [self.leader]:
+            self._jump([name], self.random.choice([-1, 1]) * self.random.choice([700, 20_000, HOUR_MILLIS]))
+            time.sleep(1)
+            self._jump([name], 0)
+
+    def pause_with_clock_set_back(self):
+        node = self._nodes()
+        self.cluster.send(signal.SIGSTOP, node)
+        self._jump(node, -3000)
+        self._pause(node, 3)
+        time.sleep(1)
+        self._jump(node, 0)
+
+    def managers_down(self):
+        self._note("manager loss", "all")
+        with self._window("outage"):
+            self._any_crash(self.cluster.managers)
+            time.sleep(1)
+            with self._window("serving"):
+                time.sleep(3)
+            self._bring_back(self.cluster.managers)
+
+    def manager_disk(self):
+        old = self.random.random() < 0.5
+        victim = [self.leader]
+        if old:
+            self.cluster.photograph(self.leader)
+            self._pause(self._nodes(), 2)
+        self._note("manager loss", self.leader)
+        self._cut_power(victim)
+        self._pause(self._nodes(), 2)
+        self._bring_back(victim, empty=[] if old else victim, old=victim if old else [])
+
+    def during_copies(self):
+        receiver, other = self._nodes(2)
+        self._kill([receiver])
+        self.cluster.impose([receiver], link_mbit=8)
+        self._bring_back([receiver], empty=[receiver])
+        self._linger()
+        if self.cluster.status()["copies_running"]:
+            self._note("met running copies", receiver)
+        victims = [self.random.choice([receiver, other, self.leader])]
+        self._any_crash(victims)
+        self.cluster.impose([receiver], link_mbit=None)
+        self._bring_back(victims)
+        self._any_passing_fault()
+
+    def during_handovers(self):
+        leaving, other = self._nodes(2)
+        self._note("planned restart", leaving)
+        self.cluster.send(signal.SIGTERM, [leaving])
+        time.sleep(self.random.uniform(0, 0.1))
+        self._any_crash([other])
+        self.cluster.kill([leaving], signal.SIGTERM)
+        self._bring_back([other])
+
+    def during_rolling_restart(self):
+        names = self._nodes(2) + [self.leader]
+        for name in names:
+            self._note("planned restart", name)
+        with ThreadPoolExecutor() as pool:
+            restart = pool.submit(understudy, "cluster", "restart", "--dir", self.cluster.root, *names)
+            for _ in range(3):
+                self._any_passing_fault()
+            restart.result()

@@ -1,0 +1,128 @@
+"""Checks a record against P1 to P4. It knows the inbox's rules, and nothing of the protocol."""
+
+from collections import Counter, defaultdict, namedtuple
+
+from order import first_unexplained
+from record import READS, SECOND
+
+LONGEST_WAIT = 15 * SECOND
+
+# A time during which the injected faults change what must hold:
+#   outage   no majority of managers, or no replica, could be reached; P4 counts from its end
+#   no_acks  every partition had a replica that could neither sync nor be dropped
+#   serving  only managers were down, so writes must go on
+Window = namedtuple("Window", "kind start end")
+Violation = namedtuple("Violation", "promise kind evidence")
+
+
+def check(by_user, windows):
+    """Returns the violations, and the figures of the run."""
+    violations = [found for calls in by_user.values() for found in _check_user(calls)]
+    calls = [call for calls in by_user.values() for call in calls]
+    outages = sorted(window for window in windows if window.kind == "outage")
+    waits = [_wait(call, outages) for call in calls]
+    for call, wait in zip(calls, waits):
+        if wait > LONGEST_WAIT:
+            violations.append(Violation("P4", "long wait", (f"{wait / SECOND:.1f} s", call)))
+        if call.outcome == "error":
+            violations.append(Violation("P2", "error for an answer", call))
+    violations += _check_windows(calls, windows)
+    return violations, _figures(calls, waits)
+
+
+def _check_user(calls):
+    by_number = defaultdict(list)
+    for call in calls:
+        by_number[call.number].append(call)
+    for same in by_number.values():
+        if len(same) > 1 and len({call.result for call in same if call.outcome == "ok"}) > 1:
+            yield Violation("P3", "double apply", same)
+    requests = [_merged(same) for same in by_number.values()]
+    possible = [
+        call
+        for call in requests
+        if call.outcome == "ok" or (call.outcome == "unknown" and call.method not in READS)
+    ]
+    bodies = {}
+    yield from _check_messages(possible, bodies)
+    yield from _check_saved(possible)
+    unexplained = first_unexplained(possible, bodies)
+    if unexplained:
+        kind = "stale read" if unexplained.method in READS else "write out of order"
+        yield Violation("P2", kind, unexplained)
+
+
+def _merged(same):
+    """The calls under one id are one request, which has taken effect by its first answer."""
+    if len(same) == 1:
+        return same[0]
+    best = min(same, key=lambda call: (call.outcome != "ok", call.outcome != "unknown", call.end))
+    return best._replace(start=min(call.start for call in same))
+
+
+def _check_messages(calls, bodies):
+    """Every body is unique, so ids and bodies must pair off. Fills in `bodies`."""
+    sent = {call.argument for call in calls if call.method == "append"}
+    ids = {}
+    for call in calls:
+        if call.outcome != "ok" or call.method not in ("append", "list"):
+            continue
+        for message, body, *_ in call.result if call.method == "list" else [(call.result, call.argument)]:
+            if body not in sent:
+                yield Violation("P3", "refused or unsent write applied", (message, body, call.user))
+            if ids.setdefault(body, message) != message:
+                yield Violation("P3", "double apply", (body, ids[body], message, call.user))
+            if bodies.setdefault(message, body) != body:
+                yield Violation("P1", "lost write", (message, bodies[message], body, call.user))
+
+
+def _check_saved(calls):
+    final = next((call for call in calls if call.role == "FINAL"), None)
+    if final is None:
+        yield Violation("P4", "inbox not read back", calls[:1])
+        return
+    held = {(message, body) for message, body, _ in final.result}
+    deleted = {call.argument for call in calls if call.method == "delete" and call.result is not False}
+    for call in calls:
+        if call.method == "append" and call.outcome == "ok":
+            if (call.result, call.argument) not in held and call.result not in deleted:
+                yield Violation("P1", "lost write", call)
+
+
+def _wait(call, outages):
+    since = call.start
+    for outage in outages:
+        if since < outage.end and outage.start < min(call.end, since + LONGEST_WAIT):
+            since = outage.end
+    return max(0, call.end - since)
+
+
+def _check_windows(calls, windows):
+    # A repeat may be answered from memory, and so may the call that it overtook.
+    repeated = {call.number for call in calls if call.role == "REPEAT"}
+    saved = [c for c in calls if c.outcome == "ok" and c.method not in READS and c.number not in repeated]
+    for window in windows:
+        if window.kind == "outage":
+            continue
+        inside = [call for call in saved if window.start < call.start and call.end < window.end]
+        if window.kind == "no_acks" and inside:
+            yield Violation("P1", "acknowledged before every replica synced", (window, inside[0]))
+        if window.kind == "serving" and not inside:
+            yield Violation("P4", "no writes without managers", window)
+
+
+def _figures(calls, waits):
+    firsts = [call for call in calls if call.role != "REPEAT"]
+    writes = Counter(call.outcome for call in firsts if call.method not in READS)
+    repeats = Counter(call.outcome for call in calls if call.role == "REPEAT")
+    return {
+        "requests": len(calls),
+        "acked_writes": writes["ok"],
+        "refused_writes": writes["refused"],
+        "unknown_writes": writes["unknown"],
+        "reads": sum(call.method in READS and call.outcome == "ok" for call in calls),
+        "retried_writes": sum(call.attempts > 1 and call.method not in READS for call in firsts),
+        "repeats_answered": repeats["ok"],
+        "repeats_unanswered": repeats.total() - repeats["ok"],
+        "longest_wait_ms": max(waits) // 10**6,
+    }

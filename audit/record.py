@@ -1,0 +1,47 @@
+"""Runs Recorder.java, and reads the record that it writes."""
+
+import json
+import os
+import subprocess
+from collections import defaultdict, namedtuple
+from pathlib import Path
+
+HOME = Path(__file__).resolve().parent.parent
+LAUNCHER = HOME / "bin" / "understudy"
+SECOND = 10**9
+READS = ("list", "unread")
+
+# A line of the record. Repeats of one request id share a number. Times are Unix nanoseconds, counted
+# on one monotonic clock. Unless the outcome is "ok", the result is the reason.
+Call = namedtuple("Call", "user number role method argument start end attempts outcome result")
+
+
+def start_recorder(address, keys, file, seed, rate, seconds):
+    """Returns once the load runs. With 0 seconds, it runs until its standard input is closed."""
+    subprocess.run([LAUNCHER, "--help"], check=True, stdout=subprocess.DEVNULL)  # Builds if need be.
+    lib = HOME / "lib" if (HOME / "lib").is_dir() else HOME / "target/launcher/current/lib"
+    java = Path(os.environ["JAVA_HOME"], "bin/java") if "JAVA_HOME" in os.environ else "java"
+    command = [java, f"@{HOME}/bin/common.options", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
+    command += ["-cp", ":".join(map(str, sorted(lib.resolve().glob("*.jar"))))]
+    command += [HOME / "audit/Recorder.java", address, keys, file, seed, rate, seconds]
+    recorder = subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    if not recorder.stdout.readline():
+        raise RuntimeError("the recorder did not start")
+    return recorder
+
+
+def read_record(file):
+    """Returns each user's calls. Fails unless every request that was sent has its line."""
+    by_user = defaultdict(list)
+    sent = None
+    with open(file, encoding="utf-8") as lines:
+        for line in lines:
+            fields = json.loads(line)
+            if fields[0] == "end":
+                sent = fields[1]
+            else:
+                by_user[fields[0]].append(Call(*fields))
+    written = sum(call.role != "REPEAT" for calls in by_user.values() for call in calls)
+    if not sent or written != sent:
+        raise RuntimeError(f"{file} is incomplete: it has {written} requests of {sent}")
+    return by_user

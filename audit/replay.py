@@ -1,0 +1,33 @@
+"""Checks P5 by comparing the bytes of traces, not the hash that the emulator reports."""
+
+import hashlib
+import os
+import subprocess
+
+from promises import Violation
+from record import HOME, LAUNCHER
+
+ELSEWHERE = {
+    "TZ": "Asia/Kathmandu",
+    "UNDERSTUDY_OPTS": "-XX:ActiveProcessorCount=1 -XX:+UseSerialGC -Duser.language=tr"
+    " -XX:+UnlockExperimentalVMOptions -XX:hashCode=3",
+}
+
+
+def _trace(directory, seed, environment):
+    file = directory / "trace.txt"
+    command = [LAUNCHER, "sim", HOME / "audit/replay.toml", "--seed", str(seed), "--trace", file]
+    subprocess.run(command, env=os.environ | environment, check=True, capture_output=True)
+    return hashlib.sha256(file.read_bytes()).hexdigest()
+
+
+def check_replay(directory, seeds):
+    """Each seed runs twice, with another time zone, locale, core count, collector and identity hashes."""
+    seen = set()
+    for seed in seeds:
+        first, second = _trace(directory, seed, {}), _trace(directory, seed, ELSEWHERE)
+        if first != second:
+            yield Violation("P5", "traces differ", f"seed {seed}")
+        if first in seen:
+            yield Violation("P5", "the trace ignores the seed", f"seed {seed}")
+        seen.add(first)
