@@ -31,7 +31,7 @@ public final class Suspicions {
   private static final long RETURN_NANOS = 700_000_000L;
 
   /** For a link to recover by itself, where the network is losing packets all around. */
-  private static final long LOSSY_NANOS = 1_800_000_000L;
+  private static final long LOSSY_NANOS = 900_000_000L;
 
   private final Fleet fleet;
   private final Cuts cuts;
