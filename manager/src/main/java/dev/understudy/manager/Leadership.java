@@ -189,6 +189,7 @@ final class Leadership implements NodeLinks.Listener {
                     raft.term(),
                     report.sequence(),
                     judges.vitals().intervalNanos(view) / 1_000_000,
+                    fleet.views().size(),
                     links.managers())));
   }
 }

@@ -59,7 +59,7 @@ public final class Manager {
         };
     state = new ClusterState(env::nanos, new Changes());
     switchboard = new Switchboard(env, 0, self());
-    links = new NodeLinks(env, switchboard, this::addresses, counter);
+    links = new NodeLinks(env, switchboard, this::addresses, this::fleetSize, counter);
     routes = new RouteServer(env, switchboard, () -> state, counter);
     switchboard.accept(Hello.Purpose.OPERATIONS, OperatorMessage.CODEC, Operators::new);
     raft = Raft.start(env, switchboard, options.raft(), new Log());
@@ -112,6 +112,11 @@ public final class Manager {
 
   private List<NodeAddress> addresses() {
     return raft.seats().stream().map(seat -> new NodeAddress(seat.id(), seat.address())).toList();
+  }
+
+  private int fleetSize() {
+    ClusterPlan plan = state.hasPlan() ? state.plan() : options.init();
+    return Math.max(state.entries().size(), plan == null ? 0 : plan.expectedNodes());
   }
 
   private Member self() {

@@ -12,12 +12,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts nodes' connections, and passes what they say to the leader if it is this manager. */
 public final class NodeLinks {
+  /** The leader's share of time for one registration, which takes it about half as long. */
+  private static final long ARRIVAL_NANOS = 500_000L;
+
+  /** Arrivals worth this much time come at once, so that a rack's restart waits for nothing. */
+  private static final long BURST_NANOS = 250_000_000L;
+
+  private static final int ASSUMED_MANAGERS = 5;
+
   private final Environment env;
+  private final IntSupplier fleetSize;
+  private long nextArrivalNanos;
   private final Supplier<List<NodeAddress>> managers;
   private final Observer observer;
   private final Map<Member, NodeLink> links = new LinkedHashMap<>();
@@ -34,7 +45,9 @@ public final class NodeLinks {
       Environment env,
       Switchboard switchboard,
       Supplier<List<NodeAddress>> managers,
+      IntSupplier fleetSize,
       Observer observer) {
+    this.fleetSize = fleetSize;
     this.env = env;
     this.managers = managers;
     this.observer = observer;
@@ -66,6 +79,17 @@ public final class NodeLinks {
     }
   }
 
+  /** Nodes knock at random, so each manager hands out its share of the leader's time. */
+  private ReportMessage.Appointment appoint() {
+    long now = env.nanos();
+    int sharers = managers().isEmpty() ? ASSUMED_MANAGERS : managers().size();
+    nextArrivalNanos = Math.max(nextArrivalNanos, now - BURST_NANOS) + sharers * ARRIVAL_NANOS;
+    long waitNanos = Math.max(0, nextArrivalNanos - now);
+    // A manager that has yet to read its log knows the fleet only by its queue.
+    int size = Math.max(fleetSize.getAsInt(), (int) (waitNanos / ARRIVAL_NANOS));
+    return new ReportMessage.Appointment(waitNanos / 1_000_000, size);
+  }
+
   private final class Handler implements Channel.Handler<ReportMessage> {
     private @Nullable NodeLink link;
 
@@ -78,7 +102,10 @@ public final class NodeLinks {
     public void onMessage(Channel<ReportMessage> channel, ReportMessage message) {
       NodeLink from = Objects.requireNonNull(link);
       observer.onManagerMessages(1);
-      if (message instanceof ReportMessage.Ping ping) {
+      if (message instanceof ReportMessage.Knock) {
+        from.send(appoint());
+        return;
+      } else if (message instanceof ReportMessage.Ping ping) {
         // Only a ping makes this the node's link: a dial that it gave up on may arrive late.
         if (links.get(from.life()) != from) {
           drop(from.life());

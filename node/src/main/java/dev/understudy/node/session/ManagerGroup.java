@@ -9,11 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The links to all managers, and which of them is believed to lead. */
 final class ManagerGroup {
+  private static final long NANOS_PER_NODE = 500_000L;
+
   private final Function<Address, ManagerLink> newLink;
   private final List<ManagerLink> links = new ArrayList<>();
   private @Nullable ManagerLink leader;
   private long leaderTerm;
   private int turn;
+  private int fleetSize;
 
   ManagerGroup(Function<Address, ManagerLink> newLink) {
     this.newLink = newLink;
@@ -23,6 +26,15 @@ final class ManagerGroup {
     ManagerLink link = newLink.apply(address);
     links.add(link);
     link.dial();
+  }
+
+  void setFleetSize(int nodes) {
+    fleetSize = nodes;
+  }
+
+  /** Over how long the whole fleet must spread a message for a manager to take it in its stride. */
+  long spreadNanos() {
+    return fleetSize * NANOS_PER_NODE;
   }
 
   boolean hasLeader() {
@@ -54,8 +66,12 @@ final class ManagerGroup {
     return leader == null ? all() : List.of(leader);
   }
 
-  /** Every link, for a matter that should not wait for a redial. */
   List<ManagerLink> all() {
+    return links;
+  }
+
+  /** Every link, for a matter that should not wait for a redial. */
+  List<ManagerLink> allUrgently() {
     links.forEach(ManagerLink::hurry);
     return links;
   }
@@ -64,10 +80,6 @@ final class ManagerGroup {
   ManagerLink next() {
     turn = (turn + 1) % links.size();
     return links.get(turn);
-  }
-
-  boolean isRejectedByAll() {
-    return links.stream().noneMatch(link -> link.rejection().isEmpty());
   }
 
   /** Dials new managers, unless a working link knows them by another name. */

@@ -30,7 +30,7 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
   private long pauseNanos = FIRST_PAUSE_NANOS;
   private long dialledNanos;
   private int manager = NodeIds.NONE;
-  private String rejection = "";
+  private boolean rejected;
 
   /** Hears from the links. */
   interface Listener {
@@ -42,6 +42,9 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
 
     /** Whether a leader is known, so that this link can wait. */
     boolean hasLeader();
+
+    /** See {@link ManagerGroup#spreadNanos}. */
+    long spreadNanos();
   }
 
   ManagerLink(Environment env, Switchboard switchboard, Address address, Listener listener) {
@@ -74,11 +77,6 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
     return manager;
   }
 
-  /** Why the last attempt was turned away, or empty. */
-  String rejection() {
-    return rejection;
-  }
-
   /** Drops the message unless the link is open: the listener repeats what matters on opening. */
   void send(ReportMessage message) {
     if (channel != null && channel.isOpen()) {
@@ -90,7 +88,7 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
   void ask(ReportMessage message) {
     send(message);
     if (isOpen() && timer == null) {
-      timer = env.schedule(ANSWER_PATIENCE_NANOS, this::onLost);
+      timer = env.schedule(ANSWER_PATIENCE_NANOS + listener.spreadNanos() / 4, this::onLost);
     }
   }
 
@@ -106,7 +104,7 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
   public void onOpen(Channel<ReportMessage> opened, Hello hello) {
     cancelTimer();
     manager = hello.sender().node();
-    rejection = "";
+    rejected = false;
     listener.onOpen(this);
   }
 
@@ -119,8 +117,8 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
 
   @Override
   public void onClosed(Channel<ReportMessage> closed, Channel.Ending ending, String reason) {
-    if (ending == Channel.Ending.REJECTED && rejection.isEmpty()) {
-      rejection = reason;
+    if (ending == Channel.Ending.REJECTED && !rejected) {
+      rejected = true;
       env.log(Environment.Level.WARN, "cannot use the manager at " + address + ": " + reason);
     }
     onLost();
@@ -130,7 +128,9 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
     close();
     long limit = listener.hasLeader() ? SPARE_PAUSE_NANOS : NEEDED_PAUSE_NANOS;
     pauseNanos = Math.min(2 * pauseNanos, limit);
-    timer = env.schedule(env.random().nextLong(pauseNanos / 2, pauseNanos), this::dial);
+    timer =
+        env.schedule(
+            env.random().nextLong(pauseNanos / 2, pauseNanos + listener.spreadNanos()), this::dial);
     listener.onClosed(this);
   }
 

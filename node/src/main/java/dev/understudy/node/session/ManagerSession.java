@@ -62,7 +62,7 @@ public final class ManagerSession implements Managers {
     petitions = new Petitions(env, group, () -> reporter.reportWithin(UNSETTLED_REPORT_NANOS));
   }
 
-  /** Dials every manager. The listener hears nothing from inside this call. */
+  /** Starts looking for the managers. The listener hears nothing from inside this call. */
   public static Managers start(
       Environment env,
       Switchboard switchboard,
@@ -77,15 +77,24 @@ public final class ManagerSession implements Managers {
         new ManagerSession(
             env, switchboard, log, state, new Identity(schema, rack, self), listener);
     switchboard.identify(log.cluster(), log.self());
-    managers.stream().distinct().forEach(session.group::add);
-    session.insistOnRegistering();
+    List<Address> distinct = managers.stream().distinct().toList();
+    new Arrival(
+            env,
+            switchboard,
+            distinct,
+            appointment -> {
+              session.group.setFleetSize(appointment.fleetSize());
+              distinct.forEach(session.group::add);
+              session.insistOnRegistering();
+            })
+        .knock();
     return session;
   }
 
   /** Until it reports, nothing else would show this node that a connection has died silently. */
   private void insistOnRegistering() {
     env.schedule(
-        REGISTER_PATIENCE_NANOS,
+        REGISTER_PATIENCE_NANOS + group.spreadNanos(),
         () -> {
           if (syncedVersion == 0) {
             group.all().forEach(link -> link.ask(new ReportMessage.Ping(0)));
@@ -165,8 +174,8 @@ public final class ManagerSession implements Managers {
   private void register(ManagerLink link, ReportMessage.Invite invite) {
     switchboard.identify(log.cluster(), log.self());
     if (invite.cluster() != log.cluster()) {
-      // That manager had no cluster yet when it greeted us. A new handshake says what is wrong.
-      link.dial();
+      // That manager had no cluster yet when it greeted us, or its handshake would have said so.
+      onForeignCluster(link);
       return;
     }
     link.send(
@@ -181,6 +190,15 @@ public final class ManagerSession implements Managers {
             log.witnessed(),
             node.heldPartitions(),
             node.damagedPartitions()));
+  }
+
+  /** A registered node goes on serving, since its own managers may yet return. */
+  private void onForeignCluster(ManagerLink link) {
+    if (syncedVersion == 0) {
+      env.halt(
+          "the manager at " + link.address + " belongs to another cluster than this directory");
+    }
+    link.dial();
   }
 
   private void onSynced(ManagerLink link, ReportMessage.Synced synced, List<Config> configs) {
@@ -242,6 +260,7 @@ public final class ManagerSession implements Managers {
       if (message instanceof ReportMessage.Reported answer) {
         reporter.onReported(answer);
         group.follow(answer.managers());
+        group.setFleetSize(answer.fleetSize());
       } else if (message instanceof ReportMessage.Configs part) {
         delta = new ArrayList<>(delta);
         delta.addAll(part.configs());
@@ -276,14 +295,16 @@ public final class ManagerSession implements Managers {
     @Override
     public void onClosed(ManagerLink link) {
       group.onNotLeader(link);
-      if (syncedVersion == 0 && group.isRejectedByAll()) {
-        env.halt("no manager accepts this node: " + link.rejection());
-      }
     }
 
     @Override
     public boolean hasLeader() {
       return group.hasLeader();
+    }
+
+    @Override
+    public long spreadNanos() {
+      return group.spreadNanos();
     }
   }
 }

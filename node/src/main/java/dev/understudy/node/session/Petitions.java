@@ -36,7 +36,7 @@ final class Petitions {
   void suspect(List<Suspicion> replacement) {
     if (!replacement.equals(suspicions)) {
       suspicions = List.copyOf(replacement);
-      group.all().forEach(link -> link.send(new ReportMessage.Complaints(suspicions)));
+      group.allUrgently().forEach(link -> link.send(new ReportMessage.Complaints(suspicions)));
       repeatSoon();
     }
   }
@@ -90,7 +90,7 @@ final class Petitions {
             .toList();
     List<Pending> sample =
         overdue.isEmpty() ? overdue : List.of(overdue.get(env.random().nextInt(overdue.size())));
-    group.all().forEach(link -> send(link, sample));
+    group.allUrgently().forEach(link -> send(link, sample));
     onUnsettled.run();
     repeatNanos = Math.min(2 * repeatNanos, LAST_REPEAT_NANOS);
     timer = env.schedule(repeatNanos, this::repeat);

@@ -122,7 +122,9 @@ final class Reporter {
             List.copyOf(damaged.keySet()));
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;
-    reportAfter(PATIENCE_NANOS * Math.min(unanswered, 3));
+    // The first retry finds a new leader. Later ones must not add up to a herd while there is none.
+    reportAfter(
+        PATIENCE_NANOS * Math.min(unanswered, 3) + (unanswered > 1 ? group.spreadNanos() : 0));
     // That timer is only a retry: an answer, or any wish for a report, replaces it.
     dueNanos = Long.MAX_VALUE;
     if (env.nanos() - keptAliveNanos >= KEEP_ALIVE_NANOS) {

@@ -26,6 +26,12 @@ public sealed interface ReportMessage {
     long raftTerm();
   }
 
+  /** Asks any manager for an {@link Appointment}, before a new life dials them all. */
+  record Knock() implements ReportMessage {}
+
+  /** When to come, and about how many nodes share the managers. */
+  record Appointment(long waitMillis, int fleetSize) implements ReportMessage {}
+
   /** A node's first message on a connection, and a rare keep-alive. */
   record Ping(long syncedVersion) implements ReportMessage {}
 
@@ -120,7 +126,8 @@ public sealed interface ReportMessage {
       implements ReportMessage {}
 
   /** The report's testimony and damage are committed. The managers' ids stand in the node field. */
-  record Reported(long raftTerm, long sequence, long intervalMillis, List<NodeAddress> managers)
+  record Reported(
+      long raftTerm, long sequence, long intervalMillis, int fleetSize, List<NodeAddress> managers)
       implements FromLeader {}
 
   /** All of the node's complaints. They go to every manager, and lapse unless they are repeated. */
@@ -174,5 +181,7 @@ public sealed interface ReportMessage {
           .with(MayStop.class)
           .with(Inspect.class)
           .with(Holding.class)
-          .with(Create.class);
+          .with(Create.class)
+          .with(Knock.class)
+          .with(Appointment.class);
 }
