@@ -225,10 +225,14 @@ public final class Manager {
   }
 
   private final class Operators implements Channel.Handler<OperatorMessage> {
+    private final long greetedNanos = env.nanos();
+
     @Override
     public void onMessage(Channel<OperatorMessage> channel, OperatorMessage message) {
       countMessages(2);
-      if (leadership == null) {
+      if (env.nanos() - greetedNanos > OperatorMessage.FRESH_NANOS) {
+        channel.close();
+      } else if (leadership == null) {
         Seat leader = raft.leader();
         boolean other = leader != null && leader.id() != options.id();
         channel.send(

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * An operator's client. It finds the leading manager and repeats a request until it is answered.
  */
 public final class Operator {
-  private static final long ATTEMPT_NANOS = 1_500_000_000L;
+  private static final long ATTEMPT_NANOS = OperatorMessage.FRESH_NANOS * 3 / 2;
   private static final long PAUSE_NANOS = 50_000_000L;
 
   private final Environment env;
@@ -50,6 +50,7 @@ public final class Operator {
     private final long deadlineNanos;
     private final Consumer<Reply> then;
     private Runnable endAttempt = () -> {};
+    private Timer timer = () -> {};
     private Address asked = target;
     private boolean reachedFollower;
 
@@ -63,9 +64,20 @@ public final class Operator {
       asked = target;
       Channel<OperatorMessage> channel =
           switchboard.connect(asked, Hello.Purpose.OPERATIONS, OperatorMessage.CODEC, this);
+      giveUpAfter(
+          Math.min(ATTEMPT_NANOS, Math.max(PAUSE_NANOS, deadlineNanos - env.nanos())), channel);
+    }
+
+    /** The manager's time for a request began before this, so it ends before the attempt does. */
+    @Override
+    public void onOpen(Channel<OperatorMessage> channel, Hello hello) {
       channel.send(request);
-      long patience = Math.min(ATTEMPT_NANOS, Math.max(PAUSE_NANOS, deadlineNanos - env.nanos()));
-      Timer timer = env.schedule(patience, () -> retry(null, "no answer"));
+      giveUpAfter(ATTEMPT_NANOS, channel);
+    }
+
+    private void giveUpAfter(long patience, Channel<OperatorMessage> channel) {
+      timer.cancel();
+      timer = env.schedule(patience, () -> retry(null, "no answer"));
       endAttempt =
           () -> {
             timer.cancel();

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.manager.Operator;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
@@ -16,6 +17,7 @@ import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Request;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,24 @@ class OperationsTest {
       assertEquals(List.of("before"), story.client.bodies());
       operator.finish(new OperatorMessage.Undrain(node));
       operator.awaitStatus(status -> operator.nodes().get(node).replicas() >= 11);
+    }
+  }
+
+  @Test
+  void aCommandThatArrivesAfterItsSenderGaveUpDoesNothing() {
+    try (Story story = sixNodes()) {
+      Machine leader = story.managers().get(story.cluster.managerLeader());
+      Machine desk = story.world.add("desk");
+      Operator impatient = new Operator(desk.start(), List.of(leader.address()));
+      List<OperatorMessage.Reply> replies = new ArrayList<>();
+      impatient.ask(new OperatorMessage.Drain(0), 1, replies::add);
+      story.awaitEvent("desk send Drain");
+      Runnable heal = story.world.cut(List.of(desk), List.of(leader));
+      story.await(() -> !replies.isEmpty());
+      heal.run();
+      story.awaitEvent("receive Drain");
+      story.run(Duration.ofSeconds(1));
+      assertEquals("up", new StoryOperator(story).nodes().get(0).state());
     }
   }
 

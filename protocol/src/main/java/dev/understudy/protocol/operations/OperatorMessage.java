@@ -15,6 +15,12 @@ public sealed interface OperatorMessage {
   /** No list in a reply is longer. */
   int MAX_PAGE = 1000;
 
+  /**
+   * A manager takes a request only this soon after the handshake. One that was delayed until its
+   * sender gave up could otherwise undo a later command.
+   */
+  long FRESH_NANOS = 1_000_000_000L;
+
   /** From the operator. */
   sealed interface Request extends OperatorMessage {}
 
