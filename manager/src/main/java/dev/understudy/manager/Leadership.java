@@ -91,10 +91,11 @@ final class Leadership implements NodeLinks.Listener {
 
   void onApplied(long index, Batch batch) {
     batch.events.forEach(agenda::announce);
-    if (batch.layout != null || batch.enabledSchema.length > 0) {
+    if (batch.enabledSchema.length > 0) {
       fleet.views().forEach(view -> pusher.enqueue(view.node()));
     }
-    if (batch.layout != null) {
+    if (batch.layout != null && state.isLaidOut()) {
+      pusher.spreadLayout();
       // The placement was built from the committed records, which beliefs may be ahead of.
       for (NodeView view : fleet.views()) {
         state.placement().setNode(view.node(), view.record().rack(), view.record().use());

@@ -79,16 +79,16 @@ class OperationsTest {
 
   @Test
   void aCommandThatArrivesAfterItsSenderGaveUpDoesNothing() {
-    try (Story story = sixNodes()) {
+    try (Story story = new Story(1, "fleet.nodes", 4, "fleet.managers", 1)) {
       Machine leader = story.managers().get(story.cluster.managerLeader());
       Machine desk = story.world.add("desk");
       Operator impatient = new Operator(desk.start(), List.of(leader.address()));
       List<OperatorMessage.Reply> replies = new ArrayList<>();
       impatient.ask(new OperatorMessage.Drain(0), 1, replies::add);
       story.awaitEvent("desk send Drain");
-      Runnable heal = story.world.cut(List.of(desk), List.of(leader));
+      leader.pause();
       story.await(() -> !replies.isEmpty());
-      heal.run();
+      leader.resume();
       story.awaitEvent("receive Drain");
       story.run(Duration.ofSeconds(1));
       assertEquals("up", new StoryOperator(story).nodes().get(0).state());

@@ -82,15 +82,20 @@ public class RegistrationTest {
   private final List<Machine> nodes =
       IntStream.range(0, 3).mapToObj(id -> world.add("node" + id, id)).toList();
   private final List<Manager> running = new ArrayList<>();
+  private int partitions = 6;
 
   /** Only one manager is given the plan, whichever comes to lead. */
-  private void startCluster(int founder) {
+  private void startProcesses(int founder) {
     for (int id = 0; id < 3; id++) {
-      ClusterPlan plan = id == founder ? new ClusterPlan(6, 3, 3) : null;
+      ClusterPlan plan = id == founder ? new ClusterPlan(partitions, 3, 3) : null;
       ManagerOptions options = new ManagerOptions(id, addresses.get(id), addresses, plan);
       running.add(Manager.start(managers.get(id).start(), options, Observer.NONE));
       startNode(nodes.get(id), id, First.class);
     }
+  }
+
+  private void startCluster(int founder) {
+    startProcesses(founder);
     awaitServing();
   }
 
@@ -108,7 +113,8 @@ public class RegistrationTest {
   }
 
   private void awaitServing() {
-    world.await(() -> running.stream().anyMatch(m -> m.status().serving() == 6), Story.LIMIT);
+    world.await(
+        () -> running.stream().anyMatch(m -> m.status().serving() == partitions), Story.LIMIT);
   }
 
   private void restart(int id, Class<?> service) {
@@ -129,6 +135,23 @@ public class RegistrationTest {
   void anyOneManagerCanCreateTheCluster(int founder) {
     startCluster(founder);
     assertEquals(3, Objects.requireNonNull(running.get(0).config(5)).members().size());
+  }
+
+  @Test
+  void aLayoutSurvivesTheLossOfItsLeader() {
+    partitions = 7600;
+    startProcesses(0);
+    world.await(
+        () ->
+            running.stream()
+                .anyMatch(m -> m.status().racks().stream().anyMatch(rack -> rack.replicas() > 0)),
+        Story.LIMIT);
+    Manager leader = running.stream().filter(Manager::isLeader).findAny().orElseThrow();
+    assertEquals(0, leader.status().partitions());
+    managers.get(running.indexOf(leader)).kill();
+    running.remove(leader);
+    awaitServing();
+    assertEquals(0, running.get(0).status().reconfigurations());
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.understudy.protocol.Member;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** When the last member is gone, lets a former member take over with the stand-in's log. */
 final class Heirs {
@@ -28,7 +29,10 @@ final class Heirs {
               && standing.view(last).health().isAlive()
               && standing.hasPassed(since + TAKEOVER_NANOS, draft)
               && standing.isTrusted(last, draft);
-      if (!lastIsBack && standing.isVerified(draft.primary()) && isFit(draft.primary(), draft)) {
+      if (!lastIsBack
+          && standing.isVerified(draft.primary())
+          && isFit(draft.primary(), draft)
+          && standing.isTrusted(Objects.requireNonNull(draft.standIn).member(), draft)) {
         return true;
       }
       draft.vacate();

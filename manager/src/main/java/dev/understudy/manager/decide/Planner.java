@@ -6,7 +6,6 @@ import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.Judges;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
-import dev.understudy.manager.placement.Site;
 import dev.understudy.manager.state.Batch;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.NodeEntry;
@@ -21,10 +20,10 @@ import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.raft.Raft;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +82,7 @@ public final class Planner {
     slots = new CopySlots(fleet, policy);
     repairs = new Repairs(standing, slots, policy);
     balancer = new Balancer(standing, handovers, repairs);
-    for (int partition : state.unsettled()) {
+    for (int partition : state.isLaidOut() ? state.unsettled() : Set.<Integer>of()) {
       slots.track(new Draft(state.config(partition), state.notes(partition)));
       agenda.review(partition);
     }
@@ -243,17 +242,18 @@ public final class Planner {
     if (state.isLaidOut() || fleet.views().size() < state.plan().expectedNodes()) {
       return false;
     }
-    List<Site> sites =
-        fleet.views().stream()
-            .map(view -> new Site(view.node(), view.record().rack()))
-            .sorted(Comparator.comparingInt(Site::node))
-            .toList();
-    round.batch.layout = Batch.FirstLayout.of(sites, state.plan());
-    String reason =
-        state.plan().partitions() + " partitions laid out on " + sites.size() + " nodes";
-    agenda.note(Event.Kind.LAID_OUT, NodeIds.NONE, reason);
-    round.afterCommit.add(() -> state.unsettled().forEach(agenda::review));
+    round.batch.layout = state.nextLayoutStep();
+    round.afterCommit.add(this::onLayoutStep);
     return true;
+  }
+
+  private void onLayoutStep() {
+    if (state.isLaidOut()) {
+      int partitions = state.plan().partitions();
+      String reason = partitions + " partitions laid out on " + fleet.views().size() + " nodes";
+      agenda.note(Event.Kind.LAID_OUT, NodeIds.NONE, reason);
+      state.unsettled().forEach(agenda::review);
+    }
   }
 
   private void reviewPartitions(Round round) {

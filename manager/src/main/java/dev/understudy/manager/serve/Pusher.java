@@ -135,9 +135,14 @@ public final class Pusher implements Planner.Replies {
     }
   }
 
+  /** Sends every node its first configurations. */
+  public void spreadLayout() {
+    spreadingLayout = true;
+    fleet.views().forEach(view -> enqueue(view.node()));
+  }
+
   public void onConfig(Config config, @Nullable Config before) {
     if (before == null) {
-      spreadingLayout = true;
       return;
     }
     // The primary goes first, since writes wait for it.
@@ -198,6 +203,15 @@ public final class Pusher implements Planner.Replies {
 
   /** What cannot be sent is dropped. The node sees the gap in the next delta, and asks. */
   private void send(NodeView view, long fromVersion, List<Config> configs) {
+    if (state
+        .isLayingOut()) { // Nothing is told until all can be, but a node that has asked is owed a
+      // sign of life.
+      NodeLink asking = fleet.link(view);
+      if (asking != null) {
+        asking.send(new ReportMessage.Probe(raft.term()));
+      }
+      return;
+    }
     Outbox outbox = outbox(view.node());
     outbox.sentVersion = view.entry().lastChange();
     outbox.changed = null;

@@ -1,8 +1,6 @@
 package dev.understudy.manager.state;
 
 import dev.understudy.manager.ClusterPlan;
-import dev.understudy.manager.placement.Layout;
-import dev.understudy.manager.placement.Site;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.operations.Event;
@@ -13,7 +11,6 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +34,7 @@ public final class Batch {
   public final List<NodeRecord> nodes = new ArrayList<>();
   public final List<Integer> removedNodes = new ArrayList<>();
   public final List<Mark> marks = new ArrayList<>();
-  public @Nullable FirstLayout layout;
+  public @Nullable LayoutStep layout;
   public final List<Config> configs = new ArrayList<>();
 
   /** A configuration that comes without notes has none. */
@@ -50,39 +47,17 @@ public final class Batch {
 
   @Nullable Totals totals;
 
-  /** The inputs of the first placement. The checksum catches a build that would place otherwise. */
-  public record FirstLayout(List<Site> sites, long checksum) {
-    public static FirstLayout of(List<Site> sites, ClusterPlan plan) {
-      return new FirstLayout(sites, checksum(place(sites, plan), plan));
-    }
-
-    Layout verified(ClusterPlan plan) {
-      Layout placed = place(sites, plan);
-      if (checksum(placed, plan) != checksum) {
-        throw new IllegalStateException("the log was written by a build with another placement");
-      }
-      return placed;
-    }
-
-    private static Layout place(List<Site> sites, ClusterPlan plan) {
-      return Layout.of(sites, plan.partitions(), plan.replicas(), plan.copysetsPerNode());
-    }
-
-    private static long checksum(Layout placed, ClusterPlan plan) {
-      long sum = 0;
-      for (int partition = 0; partition < plan.partitions(); partition++) {
-        sum = sum * 1_000_003 + Arrays.hashCode(placed.members(partition));
-      }
-      return sum;
-    }
-  }
+  /**
+   * The next partitions of the first placement. The checksum catches a build that places otherwise.
+   */
+  public record LayoutStep(int partitions, long checksum) {}
 
   /** Ends a snapshot with what a replay would have derived. Last changes are in order of node. */
   record Totals(
       long version,
       long schemaVersion,
       long reconfigurations,
-      boolean laidOut,
+      int placed,
       List<Long> lastChanges) {}
 
   private record Body(
@@ -92,7 +67,7 @@ public final class Batch {
       List<NodeRecord> nodes,
       List<Integer> removedNodes,
       List<Mark> marks,
-      @Nullable FirstLayout layout,
+      @Nullable LayoutStep layout,
       List<Notes> notes,
       List<Event> events,
       long versionFloor,

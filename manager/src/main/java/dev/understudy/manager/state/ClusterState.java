@@ -3,6 +3,7 @@ package dev.understudy.manager.state;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.placement.Layout;
 import dev.understudy.manager.placement.Placement;
+import dev.understudy.manager.placement.Site;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterState {
   private static final int HISTORY_EVENTS = 5000;
   private static final int INDEX_BITS = 40;
+  private static final int PARTITIONS_PER_STEP = 2500;
 
   private final LongSupplier clock;
   private final Listener listener;
@@ -39,9 +41,15 @@ public final class ClusterState {
   private final ArrayDeque<Event> history = new ArrayDeque<>();
   private final TreeSet<Integer> unsettled = new TreeSet<>();
   private final Map<Integer, Long> shortSinceNanos = new HashMap<>();
+
+  /** Shares one list among the partitions of a copyset, while they are laid out. */
+  private final Map<List<Member>, List<Member>> firstMembers = new HashMap<>();
+
   Config[] configs = {};
   private @Nullable ClusterPlan plan;
   private @Nullable Placement placement;
+  private @Nullable Layout layout;
+  int placed;
   private byte[] enabledSchema = {};
   private long version;
   private long schemaVersion;
@@ -88,7 +96,7 @@ public final class ClusterState {
       }
     }
     if (batch.layout != null) {
-      layOut(batch.layout.verified(plan()));
+      layOut(batch.layout);
     }
     batch.configs.forEach(config -> notes.remove(config.partition()));
     batch.notes.forEach(note -> notes.put(note.partition(), note));
@@ -102,7 +110,7 @@ public final class ClusterState {
 
   Batch.Totals totals() {
     List<Long> lastChanges = nodesInOrder.values().stream().map(NodeEntry::lastChange).toList();
-    return new Batch.Totals(version, schemaVersion, reconfigurations, isLaidOut(), lastChanges);
+    return new Batch.Totals(version, schemaVersion, reconfigurations, placed, lastChanges);
   }
 
   private void finishRestoring(Batch.Totals totals) {
@@ -111,7 +119,8 @@ public final class ClusterState {
     reconfigurations = totals.reconfigurations();
     Iterator<Long> lastChanges = totals.lastChanges().iterator();
     nodesInOrder.values().forEach(entry -> entry.lastChange = lastChanges.next());
-    if (totals.laidOut()) {
+    placed = totals.placed();
+    if (placed > 0) {
       buildPlacement();
     }
   }
@@ -151,10 +160,35 @@ public final class ClusterState {
     }
   }
 
-  private void layOut(Layout layout) {
-    Map<List<Member>, List<Member>> shared = new HashMap<>();
-    for (int partition = 0; partition < configs.length; partition++) {
-      int[] chosen = layout.members(partition);
+  /**
+   * The next step of the first placement. Steps are short, so that none costs a leader its office.
+   * No node may register between the first and the last.
+   */
+  public Batch.LayoutStep nextLayoutStep() {
+    if (layout == null) {
+      List<Site> sites =
+          entries().stream()
+              .map(entry -> new Site(entry.record.node(), entry.record.rack()))
+              .toList();
+      layout = Layout.of(sites, configs.length, plan().replicas(), plan().copysetsPerNode());
+    }
+    int count = Math.min(PARTITIONS_PER_STEP, configs.length - placed);
+    long checksum = 0;
+    for (int partition = placed; partition < placed + count; partition++) {
+      checksum = checksum * 1_000_003 + Arrays.hashCode(layout.members(partition));
+    }
+    return new Batch.LayoutStep(count, checksum);
+  }
+
+  private void layOut(Batch.LayoutStep step) {
+    if (!step.equals(nextLayoutStep())) {
+      throw new IllegalStateException("the log was written by a build with another placement");
+    }
+    if (placement == null) {
+      buildPlacement();
+    }
+    for (int partition = placed; partition < placed + step.partitions(); partition++) {
+      int[] chosen = Objects.requireNonNull(layout).members(partition);
       List<Member> members =
           Arrays.stream(chosen).sorted().mapToObj(node -> entry(node).record.life()).toList();
       putConfig(
@@ -163,7 +197,7 @@ public final class ClusterState {
               version,
               version,
               entry(chosen[0]).record.life(),
-              shared.computeIfAbsent(members, List::copyOf),
+              firstMembers.computeIfAbsent(members, List::copyOf),
               null,
               List.of(),
               List.of(),
@@ -172,7 +206,11 @@ public final class ClusterState {
               members.size() == 1 && plan().minCopies() == 1,
               0));
     }
-    buildPlacement();
+    placed += step.partitions();
+    if (isLaidOut()) {
+      layout = null;
+      firstMembers.clear();
+    }
   }
 
   private void buildPlacement() {
@@ -180,8 +218,8 @@ public final class ClusterState {
     for (NodeEntry entry : nodesInOrder.values()) {
       placement.setNode(entry.record.node(), entry.record.rack(), entry.record.use());
     }
-    for (Config config : configs) {
-      place(config, notes(config.partition()));
+    for (int partition = 0; partition < placed; partition++) {
+      place(configs[partition], notes(partition));
     }
   }
 
@@ -309,7 +347,11 @@ public final class ClusterState {
 
   /** Whether every partition has a configuration. It is false halfway through a snapshot. */
   public boolean isLaidOut() {
-    return placement != null;
+    return placed > 0 && placed == configs.length;
+  }
+
+  public boolean isLayingOut() {
+    return placed > 0 && placed < configs.length;
   }
 
   public boolean hasPartition(int partition) {

@@ -24,9 +24,8 @@ public final class Snapshot implements Iterator<byte[]> {
     first.events.addAll(state.history());
     chunks.add(() -> first);
     addNodes(List.copyOf(state.entries()));
-    if (state.isLaidOut()) {
-      addConfigs(Arrays.asList(state.configs.clone()), new TreeMap<>(state.notes));
-    }
+    addConfigs(
+        Arrays.asList(Arrays.copyOf(state.configs, state.placed)), new TreeMap<>(state.notes));
     Batch last = new Batch();
     last.totals = state.totals();
     chunks.add(() -> last);

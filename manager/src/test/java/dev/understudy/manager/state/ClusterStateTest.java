@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.env.Address;
 import dev.understudy.manager.ClusterPlan;
-import dev.understudy.manager.placement.Site;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
@@ -37,21 +36,32 @@ class ClusterStateTest {
     return new Member(node, -100 - node, 200 + node);
   }
 
-  private static ClusterState laidOut() {
+  private static ClusterState registered() {
     Batch batch = new Batch();
     batch.plan = new ClusterPlan(PARTITIONS, 3, 4);
     batch.newSchemas.add(new byte[] {1});
     batch.enabledSchema = new byte[] {1};
-    List<Site> sites = new ArrayList<>();
+
     for (int node = 0; node < 4; node++) {
       Address address = new Address("n" + node, 1);
       batch.nodes.add(new NodeRecord(life(node), node, address, List.of(), 0, Health.UP, false));
       batch.marks.add(new Mark(life(node), 10 + node));
-      sites.add(new Site(node, node));
     }
-    batch.layout = Batch.FirstLayout.of(sites, batch.plan);
     ClusterState state = empty();
     state.apply(2, 5, Batch.decode(batch.encode()));
+    return state;
+  }
+
+  private static ClusterState laidOut() {
+    return layOut(registered(), PARTITIONS);
+  }
+
+  private static ClusterState layOut(ClusterState state, int steps) {
+    for (int step = 0; step < steps && !state.isLaidOut(); step++) {
+      Batch batch = new Batch();
+      batch.layout = state.nextLayoutStep();
+      state.apply(2, 6, Batch.decode(batch.encode()));
+    }
     return state;
   }
 
@@ -119,6 +129,15 @@ class ClusterStateTest {
     assertEquals(then, contents(restored));
     restored.apply(3, 10, downToOneMember());
     assertEquals(contents(state), contents(restored));
+  }
+
+  @Test
+  void aLayoutGoesOnFromASnapshotTakenHalfway() {
+    ClusterState state = layOut(registered(), 3);
+    ClusterState restored = empty();
+    new Snapshot(state).forEachRemaining(chunk -> restored.restore(Batch.decode(chunk)));
+    assertTrue(restored.isLayingOut());
+    assertEquals(contents(layOut(state, PARTITIONS)), contents(layOut(restored, PARTITIONS)));
   }
 
   @Test
