@@ -26,3 +26,8 @@ where a pause cost 1.4 s. That looked like a timer. Ten more runs gave 0.9 to 1.
 In that one the managers also lost their leader, and a second stall of over 700 ms came 12 s later with no
 fault. The machine's load was 60 to 90 on 20 cores throughout. The logs of the first three were not kept, so
 that they had the same cause is an inference.
+
+`local-rack-loss.toml` showed the same more plainly. At a load of 45 its longest wait was 1.1 s. At a load of 90 to
+100 on 20 cores it failed twice, with 6.6 s and 5.0 s, and with every answer right. In the second of those, the
+kernel's scheduler statistics had each node's loop running for 2.2 s and waiting for a core for 22 s, and writes
+waited 1.6 s before any fault. A drill now says so when its machine is that busy.

@@ -22,16 +22,19 @@ import dev.understudy.workload.scenario.Machine;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a scenario on a cluster of local processes that it starts, and always stops. */
 public final class Drill {
+  private static final int CORES_AT_START = Runtime.getRuntime().availableProcessors();
   private static final Duration START_LIMIT = Duration.ofMinutes(5);
 
   private final Scenario scenario;
@@ -115,8 +118,21 @@ public final class Drill {
         long startNanos = System.nanoTime();
         injector.start(startNanos + scenario.workload().warmupNanos(), watch);
         Report report = load.run(startNanos, watch, history);
+        warnIfStarved();
         return report.with("seed", seed).withViolations(injector.violations());
       }
+    }
+  }
+
+  /** The report stands either way, but its waits may be the machine's and not the cluster's. */
+  private static void warnIfStarved() {
+    double load = ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage();
+    if (load > 2 * CORES_AT_START) {
+      System.err.printf(
+          Locale.ROOT,
+          "Note: the machine's load was %.0f and the drill had %d cores, so waits include waiting for a core.%n",
+          load,
+          CORES_AT_START);
     }
   }
 
