@@ -61,7 +61,8 @@ final class ManagerCommand implements Callable<Integer> {
             plan(settings),
             Tuning.policy(settings));
     String name = "manager:" + server.id();
-    return new Server(name, server)
+    // Managers are few and every failover waits for them, so they take no gap between turns.
+    return new Server(name, server, 0)
         .run(
             name,
             List.of("raft"),

@@ -32,6 +32,8 @@ import picocli.CommandLine.Option;
     description =
         "Runs one node in the foreground. SIGTERM makes it hand over its partitions first.")
 final class NodeCommand implements Callable<Integer> {
+  private static final long MAX_TURN_GAP_NANOS = 20_000_000;
+
   @Mixin private ServerOptions server = new ServerOptions();
 
   @Option(
@@ -79,7 +81,12 @@ final class NodeCommand implements Callable<Integer> {
         Objects.requireNonNullElse(store, StoreKind.of(settings)) == StoreKind.DISK
             && bound.usesStore();
     String name = NodeIds.processName(id);
-    return new Server(name, server)
+    long turnGapNanos = settings.number("turn_gap", 0);
+    if (turnGapNanos > MAX_TURN_GAP_NANOS) {
+      throw new IllegalArgumentException(
+          "turn_gap must be at most 20ms, or heartbeats would be late");
+    }
+    return new Server(name, server, turnGapNanos)
         .run(
             "%s --loops %d --store %s"
                 .formatted(name, loops, onDisk ? StoreKind.DISK : StoreKind.MEMORY),

@@ -12,6 +12,7 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.NetUtil;
@@ -24,6 +25,7 @@ import java.util.function.Function;
 
 /** Dials and accepts one loop's TCP connections. */
 final class NettyNetwork implements Network {
+  private static final int ACCEPTS_PER_TURN = 256;
   private static final long WARNING_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final Loop loop;
@@ -54,6 +56,12 @@ final class NettyNetwork implements Network {
         .group(loop.netty())
         .channel(EpollServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
+        // By default Netty takes one connection a turn, and a fleet that starts at once times out.
+        .option(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(ACCEPTS_PER_TURN))
         .childHandler(initializer(channel -> accept(channel, acceptor)))
         .bind(address)
         .addListener(

@@ -134,6 +134,41 @@ class NetworkTest {
   }
 
   @Test
+  void connectionsThatWaitAreAcceptedInOneTurn() throws Exception {
+    RealEnvironment server = loops.start(address);
+    AtomicInteger accepted = new AtomicInteger();
+    BlockingQueue<Integer> afterFirstTurn = new LinkedBlockingQueue<>();
+    on(
+        server,
+        () ->
+            server
+                .network()
+                .listen(
+                    connection -> {
+                      if (accepted.incrementAndGet() == 1) {
+                        server.atEndOfTurn(() -> afterFirstTurn.add(accepted.get()));
+                      }
+                      return heard;
+                    }));
+    CompletableFuture<Void> busy = new CompletableFuture<>();
+    CompletableFuture<Void> dialed = new CompletableFuture<>();
+    server.execute(
+        () -> {
+          busy.complete(null);
+          dialed.join();
+        });
+    busy.join();
+    try {
+      for (int i = 0; i < 100; i++) {
+        rawSocket().close();
+      }
+    } finally {
+      dialed.complete(null);
+    }
+    assertEquals(100, next(afterFirstTurn));
+  }
+
+  @Test
   void floodingClientsShareOneBoundedRationPerTurn() throws Exception {
     int clients = 100;
     int framesEach = 2000;

@@ -32,7 +32,7 @@ public final class Server {
   public static final String READY = " is ready";
 
   private static final long HANDOVER_SECONDS = 15;
-  private static final long MAX_TURN_GAP_NANOS = 20_000_000;
+
   private static final long ANSWER_SECONDS = 2;
 
   private final String name;
@@ -50,15 +50,12 @@ public final class Server {
 
   private record Hosted(RealEnvironment loop, Role role) {}
 
-  public Server(String name, ServerOptions options) throws IOException {
+  /** See {@link RealEnvironment#setTurnGap} for the gap. */
+  public Server(String name, ServerOptions options, long turnGapNanos) throws IOException {
     this.name = name;
     this.options = options;
     security = options.security.security(Rights.SERVER);
-    turnGapNanos = options.settings().number("turn_gap", 0);
-    if (turnGapNanos > MAX_TURN_GAP_NANOS) {
-      throw new IllegalArgumentException(
-          "turn_gap must be at most 20ms, or heartbeats would be late");
-    }
+    this.turnGapNanos = turnGapNanos;
     faults = options.faults == null ? null : new FaultFile(options.faults);
     if (options.tethered) {
       var unused = Waiting.inBackground("tether", Server::stopAtEndOfInput);
