@@ -30,13 +30,9 @@ public final class Suspicions {
   /** For the peers of a node that has just come back to notice that it has. */
   private static final long RETURN_NANOS = 700_000_000L;
 
-  /** For a link to recover by itself, where the network is losing packets all around. */
-  private static final long LOSSY_NANOS = 900_000_000L;
-
   private final Fleet fleet;
   private final Cuts cuts;
   private final Agenda agenda;
-  private final FalseAlarms falseAlarms;
   private final Map<Integer, Map<Integer, Complaint>> bySuspect = new TreeMap<>();
   private boolean scheduled;
 
@@ -46,7 +42,6 @@ public final class Suspicions {
     this.fleet = fleet;
     this.cuts = cuts;
     this.agenda = fleet.agenda;
-    falseAlarms = new FalseAlarms(agenda);
   }
 
   /** Replaces a node's complaints with those that it sent at that time. */
@@ -62,10 +57,7 @@ public final class Suspicions {
     for (int node : accuser.accusing) {
       Map<Integer, Complaint> complaints = bySuspect.get(node);
       if (complaints != null && !accusing.contains(node)) {
-        Complaint withdrawn = complaints.remove(accuser.node());
-        if (withdrawn != null && wasFalseAlarm(withdrawn)) {
-          falseAlarms.record(accuser.node(), node);
-        }
+        complaints.remove(accuser.node());
       }
     }
     accuser.accusing = List.copyOf(accusing);
@@ -73,16 +65,6 @@ public final class Suspicions {
     if (!accusing.isEmpty()) {
       weighSoon();
     }
-  }
-
-  private boolean wasFalseAlarm(Complaint withdrawn) {
-    NodeView accuser = withdrawn.accuser;
-    NodeView suspect = fleet.find(withdrawn.suspicion.suspect());
-    return suspect != null
-        && suspect.health() == Health.UP
-        && accuser.health() == Health.UP
-        && Math.max(suspect.changedNanos, accuser.changedNanos) < withdrawn.firstNanos
-        && fleet.peersOf(accuser).contains(suspect.node());
   }
 
   private void file(NodeView accuser, NodeView suspect, Suspicion suspicion) {
@@ -147,7 +129,7 @@ public final class Suspicions {
     if (suspect.heardNanos < since) {
       fleet.probe(suspect);
       boolean dead = says(open, Suspicion.Reason.DEAD);
-      long patience = dead ? BRIEF_NANOS : patienceWithSilence(suspect, standing);
+      long patience = dead || standing.size() > 1 ? BRIEF_NANOS : LONE_NANOS;
       if (fleet.isLenient() || now - Math.max(since, suspect.askedNanos) < patience) {
         return false;
       }
@@ -166,27 +148,10 @@ public final class Suspicions {
     return recordCuts(suspect, open);
   }
 
-  private long patienceWithSilence(NodeView suspect, List<Complaint> standing) {
-    if (standing.stream().allMatch(each -> isOnLossyLink(each, suspect))
-        && !isMajority(suspect, standing.size())) {
-      return LOSSY_NANOS;
-    }
-    return standing.size() > 1 ? BRIEF_NANOS : LONE_NANOS;
-  }
-
-  private boolean isOnLossyLink(Complaint complaint, NodeView suspect) {
-    return falseAlarms.areBothTroubled(complaint.accuser.node(), suspect.node());
-  }
-
-  private boolean isMajority(NodeView suspect, int accusers) {
-    return 2 * accusers > fleet.peersOf(suspect).size();
-  }
-
   private boolean recordCuts(NodeView suspect, List<Complaint> open) {
     boolean closed = true;
     for (Complaint complaint : open) {
-      long patience = isOnLossyLink(complaint, suspect) ? LOSSY_NANOS : CUT_NANOS;
-      if (agenda.now() - countsFrom(complaint, suspect) < patience) {
+      if (agenda.now() - countsFrom(complaint, suspect) < CUT_NANOS) {
         closed = false;
       } else {
         agenda.reached("manager: a cut between two live nodes");
@@ -200,7 +165,7 @@ public final class Suspicions {
   private boolean isOutvoted(NodeView suspect, int accusers) {
     return accusers > 1
         && agenda.now() > fleet.probationEndNanos(suspect) + 2 * RETURN_NANOS
-        && isMajority(suspect, accusers);
+        && 2 * accusers > fleet.peersOf(suspect).size();
   }
 
   private long countsFrom(Complaint complaint, NodeView suspect) {
