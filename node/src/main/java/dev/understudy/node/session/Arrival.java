@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Arrival implements Channel.Handler<ReportMessage> {
   private static final long PATIENCE_NANOS = 1_000_000_000L;
+
+  /** Patience grows with each round of the managers, so that a storm of knocks dies down. */
+  private static final int LONGEST_PATIENCES = 3;
+
   private static final long FIRST_PAUSE_NANOS = 5_000_000L;
   private static final long LONGEST_PAUSE_NANOS = 250_000_000L;
 
@@ -33,6 +37,7 @@ final class Arrival implements Channel.Handler<ReportMessage> {
   private @Nullable Timer timer;
   private long pauseNanos = FIRST_PAUSE_NANOS;
   private int turn;
+  private long knocks;
   private int rejections;
 
   /** The callback runs at the appointed time. */
@@ -57,7 +62,8 @@ final class Arrival implements Channel.Handler<ReportMessage> {
     if (older != null) {
       older.close();
     }
-    after(PATIENCE_NANOS, this::knock);
+    after(
+        Math.min(1 + knocks++ / managers.size(), LONGEST_PATIENCES) * PATIENCE_NANOS, this::knock);
   }
 
   @Override

@@ -29,6 +29,7 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
 
   private long pauseNanos = FIRST_PAUSE_NANOS;
   private long dialledNanos;
+  private long failedDials;
   private int manager = NodeIds.NONE;
   private boolean rejected;
 
@@ -42,6 +43,8 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
 
     /** Whether a leader is known, so that this link can wait. */
     boolean hasLeader();
+
+    boolean isRegistered();
 
     /** See {@link ManagerGroup#spreadNanos}. */
     long spreadNanos();
@@ -58,7 +61,12 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
     close();
     dialledNanos = env.nanos();
     channel = switchboard.connect(address, Hello.Purpose.REPORTS, ReportMessage.CODEC, this);
-    timer = env.schedule(DIAL_PATIENCE_NANOS, this::onLost);
+    // In a large fleet that is starting, a dial may only be queued, and another would queue behind.
+    long limit = listener.isRegistered() ? 0 : 6 * listener.spreadNanos();
+    timer =
+        env.schedule(
+            DIAL_PATIENCE_NANOS + Math.min(limit, 2 * failedDials++ * DIAL_PATIENCE_NANOS),
+            this::onLost);
   }
 
   /** Cuts a long pause short, since this manager may be needed now. */
@@ -105,6 +113,7 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
     cancelTimer();
     manager = hello.sender().node();
     rejected = false;
+    failedDials = 0;
     listener.onOpen(this);
   }
 

@@ -303,6 +303,11 @@ public final class ManagerSession implements Managers {
     }
 
     @Override
+    public boolean isRegistered() {
+      return syncedVersion != 0;
+    }
+
+    @Override
     public long spreadNanos() {
       return group.spreadNanos();
     }
