@@ -20,6 +20,9 @@ final class CachedRows implements Groups {
 
   final HotRows hot;
 
+  /** How often the store has been read. It wraps. */
+  int storeReads;
+
   private final DiskStore store;
   private final int partition;
   private final long tableSeed;
@@ -121,7 +124,11 @@ final class CachedRows implements Groups {
       if (kept != null) {
         return Slot.value(kept);
       }
-      byte[] value = stored ? store.get(Keys.row(Keys.group(partition, name), key)) : null;
+      byte[] value = null;
+      if (stored) {
+        storeReads++;
+        value = store.get(Keys.row(Keys.group(partition, name), key));
+      }
       HotRows.keep(hotGroup, key, Slot.of(value));
       return value;
     }
@@ -178,6 +185,7 @@ final class CachedRows implements Groups {
       }
       Merge merge = new Merge(changed().cursor(descending ? to : from, descending), visitor);
       if (stored) {
+        storeReads++;
         byte[] group = Keys.group(partition, name);
         store.scan(
             Keys.row(group, from),

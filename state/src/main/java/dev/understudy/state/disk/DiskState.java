@@ -124,6 +124,7 @@ final class DiskState implements LiveState {
     }
 
     private void call(Machine machine) {
+      int readsBefore = stored.storeReads();
       if (entry == null) {
         result = machine.read(command);
         status = Status.OK;
@@ -133,7 +134,7 @@ final class DiskState implements LiveState {
       }
       engine.writeBack.onCalled(stored);
       if (entry != null) {
-        engine.writeBack.onApplied(stored, entry.weightBytes());
+        engine.writeBack.onApplied(stored, entry.weightBytes(), stored.storeReads() - readsBefore);
       }
     }
 

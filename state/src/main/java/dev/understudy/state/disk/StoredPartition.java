@@ -65,6 +65,10 @@ final class StoredPartition {
     return machine;
   }
 
+  int storeReads() {
+    return rows == null ? 0 : rows.storeReads;
+  }
+
   long hotBytes() {
     return rows == null ? 0 : rows.hot.memoryBytes();
   }

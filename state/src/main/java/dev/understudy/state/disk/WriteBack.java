@@ -20,6 +20,9 @@ final class WriteBack {
   /** How much may be written after a batch only because it is old. */
   private static final long AGED_BYTES_A_BATCH = 256 << 10;
 
+  /** In a large store, replaying an entry costs mostly its reads, so they bring a flush nearer. */
+  private static final long READ_WEIGHT_BYTES = 4096;
+
   private final DiskStore store;
   private final long limitBytes;
 
@@ -49,12 +52,12 @@ final class WriteBack {
     this.limitBytes = limitBytes;
   }
 
-  void onApplied(StoredPartition partition, int entryBytes) {
+  void onApplied(StoredPartition partition, int entryBytes, int storeReads) {
     if (partition.changedAt < 0) {
       partition.changedAt = appliedBytes;
       changed.add(partition);
     }
-    appliedBytes += entryBytes;
+    appliedBytes += entryBytes + READ_WEIGHT_BYTES * storeReads;
     charge(partition, partition.memoryBytes());
     if (partition.chargedBytes > PARTITION_LIMIT_BYTES) {
       writeBack(partition);
