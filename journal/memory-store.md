@@ -40,11 +40,11 @@ outgrows 32 KB becomes a list of such pages.
   profile, finding the group took 30% of the time, and moving slots and rows about 12%. The store is bound by cache and
   TLB misses.
 - **That touching a cold page's hot spots early would hide most of them.** Alternating it on and off within one process
-  gave 12% while groups were growing and 4% after. It stays, as it is twenty lines. Going further means looking up
-  several writes' groups at once, and the byte-level service does not reveal which group a command will use.
+  gave 12% while groups were growing and 4% after. One write has too few misses that can overlap. The same reads are
+  now made for a batch of writes at once (`ApplyBatch`); the figures on this page are from before that.
 - **That pauses would come from the data.** With a heap that grows from 32 MB, the same load had pauses of 200 to
   1,300 ms, and took two to three times the CPU. With a fixed, touched heap the longest was 12 to 24 ms. On this
   virtual machine the first touch of a page is very slow, and G1 makes it inside a pause. Pinned nodes now touch their
   heap at the start.
 
-The aim of well under 1 µs is met only narrowly, by the inbox and store alone; the whole apply path misses it.
+The aim of well under 1 µs is met only narrowly, by the inbox and store alone; the whole apply path, one write at a time, missed it.
