@@ -53,6 +53,11 @@ final class Commands {
     }
     if (cores != null && isNode(place)) {
       options.addAll(List.of(PINNED, "-XX:ParallelGCThreads=" + launch.coresPerNode()));
+      if (launch.store() == StoreKind.MEMORY) {
+        // A pause is spent copying new rows, which stay. So copy them once, and few at a time.
+        options.addAll(
+            List.of("-Xmn" + 24 * launch.coresPerNode() + "m", "-XX:MaxTenuringThreshold=0"));
+      }
     }
     long heapMb = isNode(place) ? heapMb() : 0;
     if (heapMb > 0) {
