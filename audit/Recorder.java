@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
 /**
  * Loads the inbox through the typed client, and writes down what was sent and what came back. It
  * judges nothing. Arguments: ADDRESS KEYS RECORD SEED RATE SECONDS; with 0 seconds it runs until its
- * standard input closes.
+ * standard input closes, and each byte there stops or restarts the client that only reads.
  */
 public final class Recorder {
   private static final int RANKS = 2000;
@@ -51,7 +51,7 @@ public final class Recorder {
   private static final int OPEN_READS_PER_USER = 12;
   private static final int WHOLE_INBOX = 1000;
   private static final long SECOND = 1_000_000_000L;
-  private static final long GIVE_UP = 90 * SECOND;
+  private static final long GIVE_UP = 60 * SECOND;
 
   private final long origin = System.currentTimeMillis() * 1_000_000 - System.nanoTime();
   private final String run = Long.toString(System.currentTimeMillis(), 36);
@@ -66,6 +66,10 @@ public final class Recorder {
   private final Random random;
   private long serial;
   private volatile boolean stopped;
+  private volatile boolean readerRests;
+
+  /** Once an inbox cannot be read back the run has failed, and the rest get one short try each. */
+  private volatile boolean hopeless;
 
   private static final class User {
     final String name;
@@ -112,8 +116,12 @@ public final class Recorder {
       this.role = role;
     }
 
+    boolean reads() {
+      return role == Role.READ || role == Role.FINAL;
+    }
+
     AtomicInteger openOfUser() {
-      return role == Role.READ || role == Role.FINAL ? user.openReads : user.openWrites;
+      return reads() ? user.openReads : user.openWrites;
     }
 
     void begin(int client) {
@@ -169,11 +177,12 @@ public final class Recorder {
       } else if (failure instanceof CallFailedException failed) {
         doubtful |= failed.outcome() == Outcome.UNKNOWN;
         boolean quits = role == Role.PLAIN || (role == Role.QUITTER && !doubtful);
-        if (quits || failed.reason().contains("expired") || now() - start > GIVE_UP) {
+        if (quits || hopeless || failed.reason().contains("expired") || now() - start > GIVE_UP) {
+          hopeless |= role == Role.FINAL;
           finish(doubtful ? "unknown" : "refused", failed.reason());
         } else {
-          timer.schedule(
-              () -> attempt(client == READER ? READER : anyWriter()), 20, TimeUnit.MILLISECONDS);
+          int next = reads() ? client : anyWriter();
+          timer.schedule(() -> attempt(next), 20, TimeUnit.MILLISECONDS);
         }
       } else {
         finish("error", failure.toString());
@@ -251,7 +260,7 @@ public final class Recorder {
     if (reads) {
       String method = kind < 90 ? "list" : "unread";
       new Request(serial, user, method, 3, Role.READ)
-          .begin(random.nextBoolean() ? READER : anyWriter());
+          .begin(random.nextBoolean() && !readerRests ? READER : anyWriter());
       return;
     }
     int client = anyWriter();
@@ -282,7 +291,7 @@ public final class Recorder {
   private void readEverythingBack() throws InterruptedException {
     awaitOpenAtMost(0);
     for (User user : everyone) {
-      new Request(++serial, user, "list", WHOLE_INBOX, Role.FINAL).begin(READER + 1);
+      new Request(++serial, user, "list", WHOLE_INBOX, Role.FINAL).begin(FIRST_IMPATIENT);
       awaitOpenAtMost(255);
     }
     awaitOpenAtMost(0);
@@ -315,9 +324,11 @@ public final class Recorder {
     return String.valueOf(value);
   }
 
-  private void stopAtEndOfInput() {
+  private void obeyInput() {
     try {
-      System.in.readAllBytes();
+      while (System.in.read() >= 0) {
+        readerRests = !readerRests;
+      }
     } catch (IOException closed) {
       // That is an end of input too.
     }
@@ -330,7 +341,7 @@ public final class Recorder {
             arguments[0], Path.of(arguments[1]), Path.of(arguments[2]), Long.parseLong(arguments[3]));
     int seconds = Integer.parseInt(arguments[5]);
     if (seconds == 0) {
-      new Thread(recorder::stopAtEndOfInput).start();
+      new Thread(recorder::obeyInput).start();
     }
     System.out.println("recording");
     recorder.load(Integer.parseInt(arguments[4]), seconds);

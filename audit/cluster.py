@@ -95,15 +95,18 @@ class Cluster:
         pids = self.send(number, names)
         wait_until(lambda: all(threads(pid) <= 1 for pid in pids), f"{names} ended", 60)
 
+    def launch(self):
+        understudy("cluster", "up", "--dir", self.root, "--timeout", 0)
+
     def start(self):
         """Starts whatever is down, and returns when it listens."""
         down = self.stopped()
-        understudy("cluster", "up", "--dir", self.root, "--timeout", 0)
+        self.launch()
         for name in down:
             wait_until(lambda: self._listens(name) or not self._pid(name), f"{name} listened", 90, 0.2)
 
     def status(self):
-        return json.loads(understudy("status", "--cluster", self.address, "--tls", self.keys, "--json"))
+        return json.loads(understudy("status", "--cluster", self.address, "--tls", self.keys, "--nodes", "--json"))
 
     def await_whole(self, seconds=120):
         seen = {}

@@ -13,23 +13,27 @@ HOUR_MILLIS = 3_600_000
 
 
 class Faults:
-    SHORT = ["pauses", "cut_from_servers", "kill_with_leader", "lose_two_disks", "blackout"]
+    SHORT = ["pauses", "sleeping_primary", "kill_with_leader", "lose_two_disks", "blackout"]
     ALL = SHORT + [
         "kill_rack", "power_loss", "old_disk", "full_disk", "hung_disks", "cut_pair", "isolate",
-        "clock_jumps", "pause_with_clock_set_back", "managers_down", "manager_disk", "during_copies",
+        "clock_jumps", "cut_from_servers", "managers_down", "manager_disk", "during_copies",
         "during_handovers", "during_rolling_restart", "blackout_with_old_disk", "one_after_another",
     ]
 
-    def __init__(self, cluster, random, diary):
+    def __init__(self, cluster, random, diary, toggle_reader):
         self.cluster = cluster
         self.random = random
         self.diary = diary
+        self.toggle_reader = toggle_reader
         self.windows = []
         self.counts = Counter()
-        self.leader = None
+        self.leader = self.busiest = None
 
     def episode(self, name):
-        self.leader = self.cluster.await_whole()["manager_leader"]
+        status = self.cluster.await_whole()
+        self.leader = status["manager_leader"]
+        # A node that was hurt a moment ago may lead nothing, and so have nothing stale to serve.
+        self.busiest = f"node:{max(status['node_list'], key=lambda node: node['primaries'])['node']}"
         self.diary(f"{name}:")
         getattr(self, name)()
         if self.cluster.stopped():
@@ -41,6 +45,9 @@ class Faults:
 
     def _nodes(self, count=1):
         return self.random.sample(self.cluster.nodes, count)
+
+    def _all_but(self, names):
+        return [name for name in self.cluster.everyone if name not in names]
 
     def _linger(self):
         time.sleep(self.random.uniform(0.2, 3))
@@ -72,16 +79,17 @@ class Faults:
             self.cluster.replace_disk(name, name in old)
         self.cluster.start()
 
-    def _cut(self, these, those, seconds, one_way=False):
-        self._note("cut", f"{these} from {those}{', one way' * one_way}, for {seconds:.1f} s")
+    @contextlib.contextmanager
+    def _cut(self, these, those, one_way=False):
+        self._note("cut", f"{these} from {those}{', one way' * one_way}")
         near, far = ([self.cluster.listener(name) for name in side] for side in (these, those))
         self.cluster.impose(these, cannot_send_to=far, cannot_hear=None if one_way else far)
         self.cluster.impose(those, cannot_hear=near, cannot_send_to=None if one_way else near)
-        time.sleep(seconds)
+        yield
         self.cluster.impose(these + those, cannot_send_to=None, cannot_hear=None)
 
     def _jump(self, names, millis):
-        self._note("clock jump", f"{names} by {millis} ms")
+        self._note("clock jump", f"{names} to {millis:+} ms")
         self.cluster.impose(names, wall_offset_millis=millis)
 
     def _any_passing_fault(self):
@@ -97,12 +105,14 @@ class Faults:
 
     def cut_from_servers(self):
         """Clients still reach it, so only its leases keep it from answering reads."""
-        node = self._nodes()
-        self._cut(node, [name for name in self.cluster.everyone if name not in node], 3)
+        node = [self.busiest]
+        with self._cut(node, self._all_but(node)):
+            time.sleep(3)
 
     def cut_pair(self):
         one, other = self._nodes(2)
-        self._cut([one], [other], self.random.uniform(0.5, 4), self.random.random() < 0.5)
+        with self._cut([one], [other], one_way=self.random.random() < 0.5):
+            time.sleep(self.random.uniform(0.5, 4))
 
     def isolate(self):
         rack = self.random.choice(self.cluster.racks)
@@ -175,8 +185,9 @@ class Faults:
         self._note("full disk", node)
         self.cluster.impose(node, disk_full=True)
         time.sleep(4)
-        self._bring_back(node)
-        self._linger()
+        self._kill(node)
+        self.cluster.launch()
+        time.sleep(4)
         self.cluster.impose(node, disk_full=None)
         time.sleep(1)
         self.cluster.start()
@@ -200,13 +211,20 @@ class Faults:
             time.sleep(1)
             self._jump([name], 0)
 
-    def pause_with_clock_set_back(self):
-        node = self._nodes()
-        self.cluster.send(signal.SIGSTOP, node)
-        self._jump(node, -3000)
-        self._pause(node, 3)
-        time.sleep(1)
-        self._jump(node, 0)
+    def sleeping_primary(self):
+        """It wakes deposed and hears no news, and a client that has heard none either reads from it."""
+        node = [self.busiest]
+        self.toggle_reader()
+        with self._cut(node, self._all_but(node)):
+            time.sleep(0.1)
+            set_back = self.random.random() < 0.5
+            if set_back:
+                self._jump(node, -2500)
+            self._pause(node, 2.5)
+            self.toggle_reader()
+            time.sleep(1)
+        if set_back:
+            self._jump(node, 0)
 
     def managers_down(self):
         self._note("manager loss", "all")
