@@ -102,7 +102,7 @@ final class Dispatcher implements Link.Listener {
   private void onTick() {
     long now = env.nanos();
     links.recentNanos = now;
-    long lateNanos = Math.min(SEEK_AFTER_NANOS, settings.timeoutNanos());
+    long lateNanos = Math.min(links.pace.beyondUsual(SEEK_AFTER_NANOS), settings.timeoutNanos());
     List<Lane> troubled = new ArrayList<>();
     for (Lane lane : lanes.values()) {
       if (lane.doubtsRoute || lane.hasUnsent() || now - lane.oldest().startedNanos >= lateNanos) {
@@ -131,7 +131,9 @@ final class Dispatcher implements Link.Listener {
   private void resendIfForgotten(Lane lane, long now) {
     Call oldest = lane.oldest();
     Link link = oldest.link;
-    if (link != null && now - oldest.sentNanos >= RESEND_AFTER_NANOS && link.isDrained()) {
+    if (link != null
+        && now - oldest.sentNanos >= links.pace.beyondUsual(RESEND_AFTER_NANOS)
+        && link.isDrained()) {
       env.reached("client resends an unanswered call");
       lane.relayChoice++;
       lane.recall(false);
@@ -144,7 +146,8 @@ final class Dispatcher implements Link.Listener {
     if (link != null) {
       lane.sendUnsent(link, now);
     }
-    if (lane.doubtsRoute || now - lane.oldest().startedNanos >= SEEK_AFTER_NANOS) {
+    if (lane.doubtsRoute
+        || now - lane.oldest().startedNanos >= links.pace.beyondUsual(SEEK_AFTER_NANOS)) {
       navigator.seek(lane, now);
     }
   }
@@ -168,6 +171,7 @@ final class Dispatcher implements Link.Listener {
     Lane lane = call.lane;
     if (response.status() == CallMessage.Status.OK) {
       lane.onSuccess();
+      links.pace.onAnswered(links.recentNanos - call.sentNanos);
       finish(call, Outcome.OK, response.body());
       if (lane.hasUnsent()) {
         advance(lane, env.nanos());
@@ -252,8 +256,12 @@ final class Dispatcher implements Link.Listener {
       lane.trouble = reason;
       lane.doubtsRoute = true;
     }
-    long now = env.nanos();
-    affected.forEach(lane -> navigator.seek(lane, now));
+    // Seeking can lose further links, and a chain of thousands would overflow the stack.
+    env.atEndOfTurn(
+        () ->
+            affected.stream()
+                .filter(lane -> !lane.isEmpty())
+                .forEach(lane -> navigator.seek(lane, env.nanos())));
   }
 
   private void giveUp(Call call, String reason) {

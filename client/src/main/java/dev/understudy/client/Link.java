@@ -73,7 +73,9 @@ final class Link implements Channel.Handler<CallMessage> {
     if (failedNanos != 0) {
       return now - failedNanos + 1;
     }
-    return askedNanos == 0 ? 0 : Math.max(0, now - askedNanos - QUIET_NANOS);
+    return askedNanos == 0
+        ? 0
+        : Math.max(0, now - askedNanos - links.pace.beyondUsual(QUIET_NANOS));
   }
 
   boolean isDrained() {
@@ -88,7 +90,7 @@ final class Link implements Channel.Handler<CallMessage> {
     if (askedNanos == 0 && now - heardNanos >= links.pace.stretch(QUIET_NANOS)) {
       askedNanos = now;
       channel.send(new CallMessage.Ping());
-    } else if (askedNanos != 0 && now - askedNanos >= patience(channel)) {
+    } else if (askedNanos != 0 && now - askedNanos >= links.pace.beyondUsual(patience(channel))) {
       // The ping may be stuck behind large calls on a slow link, which must get through in the end.
       if (channel.isOpen()) {
         patienceNanos = Math.min(LONGEST_PATIENCE_NANOS, 2 * patienceNanos);

@@ -16,6 +16,9 @@ final class Navigator {
 
   private static final long SHORTEST_LOCATE_GAP_NANOS = 50_000_000;
 
+  /** No primary is replaced much sooner than this. */
+  private static final long TRUST_PRIMARY_NANOS = 600_000_000;
+
   private static final long LOOKUP_EVERY_NANOS = 250_000_000;
 
   /** Replicas can be reachable and still know nothing new, if they are cut off from the rest. */
@@ -105,6 +108,16 @@ final class Navigator {
     Link primary = links.to(route.primary());
     if (primary != null) {
       primary.probe(now);
+    }
+    // A primary that answers pings will say itself if it is deposed. Asking its backups about every
+    // slow call would multiply the traffic just when the cluster is overloaded.
+    boolean merelySlow =
+        primary != null
+            && !lane.doubtsRoute
+            && primary.unreachableNanos(now) == 0
+            && now - lane.oldest().startedNanos < links.pace.beyondUsual(TRUST_PRIMARY_NANOS);
+    if (merelySlow) {
+      return route.backups().size() + 1;
     }
     boolean due = now >= lane.nextLocateNanos;
     int reachable = 0;
