@@ -78,6 +78,10 @@ final class Link implements Channel.Handler<CallMessage> {
         : Math.max(0, now - askedNanos - links.pace.beyondUsual(QUIET_NANOS));
   }
 
+  boolean wasHeardSince(long nanos) {
+    return heardNanos > nanos;
+  }
+
   boolean isDrained() {
     return channel == null || channel.backlogBytes() == 0;
   }

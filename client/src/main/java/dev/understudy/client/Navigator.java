@@ -50,12 +50,16 @@ final class Navigator {
       // Looking at the backups may have evicted the primary's link.
       chosen = chosen == null ? links.to(routes.primary(lane.partition)) : chosen;
     }
+    boolean relayed = chosen != null && chosen.node != routes.primary(lane.partition);
     if (chosen != lane.target) {
       lane.recall(false);
-      lane.resume();
+      // Another relay leads to the same primary, so the pause that it earned still stands.
+      if (!relayed || !lane.relayed) {
+        lane.resume();
+      }
       lane.target = chosen;
     }
-    lane.relayed = chosen != null && chosen.node != routes.primary(lane.partition);
+    lane.relayed = relayed;
     return chosen != null && chosen.takesCalls(now) ? chosen : null;
   }
 
@@ -115,6 +119,7 @@ final class Navigator {
         primary != null
             && !lane.doubtsRoute
             && primary.unreachableNanos(now) == 0
+            && primary.wasHeardSince(lane.oldest().startedNanos)
             && now - lane.oldest().startedNanos < links.pace.beyondUsual(TRUST_PRIMARY_NANOS);
     if (merelySlow) {
       return route.backups().size() + 1;
