@@ -38,8 +38,4 @@ public record RuntimeOptions(
   public RuntimeOptions withMaxConnections(int limit) {
     return new RuntimeOptions(name, listen, directory, security, limit, onFatal);
   }
-
-  public RuntimeOptions withOnFatal(Consumer<Throwable> handler) {
-    return new RuntimeOptions(name, listen, directory, security, maxConnections, handler);
-  }
 }

@@ -72,20 +72,28 @@ class DashboardTest {
 
   private String render(String picture, String fragment) throws IOException, InterruptedException {
     assumeTrue(Files.isExecutable(CHROMIUM), "Chromium is not installed");
-    Process browser =
-        new ProcessBuilder(
+    List<String> command =
+        new ArrayList<>(
+            List.of(
                 CHROMIUM.toString(),
                 "--headless",
-                "--no-sandbox",
+                "--disable-quic",
+                "--no-first-run",
                 "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
                 "--user-data-dir=" + scratch,
                 "--virtual-time-budget=3000",
                 "--window-size=1400,1700",
                 "--screenshot=target/" + picture + ".png",
-                "--dump-dom",
-                "http://" + address + "/" + fragment)
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
+                "--dump-dom"));
+    if (System.getProperty("user.name").equals("root")) {
+      // Chromium refuses to start its sandbox as root.
+      command.add("--no-sandbox");
+    }
+    command.add("http://" + address + "/" + fragment);
+    Process browser =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
     String page = new String(browser.getInputStream().readAllBytes(), UTF_8);
     assertEquals(0, browser.waitFor());
     return page;
