@@ -1,5 +1,6 @@
 package dev.understudy.api;
 
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +23,12 @@ public interface Rows {
 
   /** A key that sorts as the number does, for numbers that are not negative. */
   static byte[] key(long number) {
-    return java.nio.ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+    return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
   }
 
   /** The number that {@link #key} encoded. */
   static long number(byte[] key) {
-    return java.nio.ByteBuffer.wrap(key).getLong();
+    return ByteBuffer.wrap(key).getLong();
   }
 
   /** Sees rows in order. It must not change the store. */

@@ -3,6 +3,7 @@ package dev.understudy.gateway;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * One command as it arrived: its name and then its arguments.
@@ -16,8 +17,7 @@ record Command(List<byte[]> words, int bytes) {
 
   /** A word in upper case, for names and options. */
   String keyword(int position) {
-    return new String(words.get(position), StandardCharsets.UTF_8)
-        .toUpperCase(java.util.Locale.ROOT);
+    return new String(words.get(position), StandardCharsets.UTF_8).toUpperCase(Locale.ROOT);
   }
 
   /** A word as text. Bytes that are not UTF-8 are refused, since replacing them would lose them. */

@@ -3,12 +3,12 @@ package dev.understudy.log;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
+import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,8 +84,6 @@ record Identity(int node, long cluster, long salt, int newestSegment) {
   }
 
   private static int checksum(byte[] bytes, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, Integer.BYTES, length - Integer.BYTES);
-    return (int) crc.getValue();
+    return Checksums.of(bytes, Integer.BYTES, length - Integer.BYTES);
   }
 }

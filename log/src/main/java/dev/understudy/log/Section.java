@@ -1,6 +1,7 @@
 package dev.understudy.log;
 
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
@@ -73,9 +74,8 @@ record Section(
 
   /** Checks the checksum and decodes the entries. */
   List<Entry> entries(byte[] bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, offset + CHECKSUM_BYTES, length - CHECKSUM_BYTES);
-    if (new Decoder(bytes, offset, length).getInt() != (int) crc.getValue()) {
+    int checksum = Checksums.of(bytes, offset + CHECKSUM_BYTES, length - CHECKSUM_BYTES);
+    if (new Decoder(bytes, offset, length).getInt() != checksum) {
       throw new MalformedException("a section fails its checksum");
     }
     Decoder in = new Decoder(bytes, entriesAt, offset + length - entriesAt);

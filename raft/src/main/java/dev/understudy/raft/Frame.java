@@ -1,9 +1,9 @@
 package dev.understudy.raft;
 
+import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,8 +58,6 @@ final class Frame {
   }
 
   private static int checksum(byte[] bytes, int offset, int length, long position) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, offset + LENGTH_AT, length - LENGTH_AT);
-    return (int) crc.getValue() ^ Long.hashCode(position);
+    return Checksums.placed(bytes, offset + LENGTH_AT, length - LENGTH_AT, position);
   }
 }

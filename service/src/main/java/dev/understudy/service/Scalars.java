@@ -3,6 +3,7 @@ package dev.understudy.service;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.service.Shape.Kind;
+import java.lang.invoke.MethodType;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -37,7 +38,7 @@ final class Scalars {
   private Scalars() {}
 
   static @Nullable Kind kindOf(Class<?> type) {
-    return KINDS.get(java.lang.invoke.MethodType.methodType(type).wrap().returnType());
+    return KINDS.get(MethodType.methodType(type).wrap().returnType());
   }
 
   static Codec<Object> codec(Kind kind) {

@@ -7,6 +7,7 @@ import dev.understudy.protocol.wire.Records;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -172,7 +173,7 @@ public record Shape(Kind kind, List<Field> parts) {
 
   @Override
   public String toString() {
-    String name = kind.name().toLowerCase(java.util.Locale.ROOT);
+    String name = kind.name().toLowerCase(Locale.ROOT);
     return switch (kind) {
       case ENUM -> parts.stream().map(Field::name).collect(Collectors.joining("|", "(", ")"));
       case RECORD ->

@@ -10,6 +10,7 @@ import java.lang.reflect.Parameter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One method of a service's interface, with the encoding of its Java arguments and result. */
@@ -61,7 +62,7 @@ public final class TypedMethod {
 
   private int keyPosition(Parameter[] declared) {
     int[] keys =
-        java.util.stream.IntStream.range(0, declared.length)
+        IntStream.range(0, declared.length)
             .filter(i -> declared[i].isAnnotationPresent(Key.class))
             .toArray();
     if (keys.length != 1) {

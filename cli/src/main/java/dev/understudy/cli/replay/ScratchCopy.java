@@ -1,5 +1,6 @@
 package dev.understudy.cli.replay;
 
+import dev.understudy.cli.cluster.Linux;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.state.memory.CheckpointName;
 import java.io.IOException;
@@ -7,7 +8,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Comparator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -64,11 +64,7 @@ public record ScratchCopy(Path directory, int node) implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
-    try (Stream<Path> files = Files.walk(directory)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(file);
-      }
-    }
+  public void close() {
+    Linux.deleteTree(directory);
   }
 }

@@ -1,11 +1,11 @@
 package dev.understudy.state.copy;
 
+import dev.understudy.protocol.wire.Checksums;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * A run of bytes whose ends are chosen by the content. So two snapshots of nearly the same state
@@ -38,9 +38,7 @@ record Chunk(long offset, int length, Digest digest) {
   }
 
   static int checksum(byte[] bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return (int) crc.getValue();
+    return Checksums.of(bytes, 0, bytes.length);
   }
 
   private static int endOfChunk(byte[] bytes, int from) {

@@ -1,11 +1,11 @@
 package dev.understudy.state.snapshot;
 
+import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.copy.Snapshots;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 
 /**
  * Blocks in a file. Each follows its length and a checksum, which also covers its place in the
@@ -28,7 +28,8 @@ public final class Frames {
     block.accept(out.putLong(0));
     int length = out.length() - start - HEADER;
     out.setInt(start, length);
-    out.setInt(start + 4, checksum(out.array(), start + HEADER, length, fileOffset + start));
+    out.setInt(
+        start + 4, Checksums.placed(out.array(), start + HEADER, length, fileOffset + start));
   }
 
   /**
@@ -42,7 +43,7 @@ public final class Frames {
     while (bytes.length - at >= HEADER && frameLength(bytes, at) <= bytes.length - at) {
       int length = frameLength(bytes, at) - HEADER;
       int stored = new Decoder(bytes, at + 4, 4).getInt();
-      if (stored != checksum(bytes, at + HEADER, length, fileOffset + at)) {
+      if (stored != Checksums.placed(bytes, at + HEADER, length, fileOffset + at)) {
         throw new MalformedException("the block at byte " + (fileOffset + at) + " is damaged");
       }
       taker.accept(bytes, at + HEADER, length);
@@ -58,11 +59,5 @@ public final class Frames {
       throw new MalformedException("no block has " + length + " bytes");
     }
     return HEADER + length;
-  }
-
-  private static int checksum(byte[] bytes, int offset, int length, long place) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, offset, length);
-    return (int) crc.getValue() ^ Long.hashCode(place);
   }
 }
