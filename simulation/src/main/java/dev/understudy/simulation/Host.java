@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process of a scenario and the faults that are on it. Each of its loops is an emulated machine
@@ -41,7 +42,7 @@ final class Host {
   private int holds = 1;
   private int life;
   private int halts;
-  private int leaving;
+  private @Nullable Runnable afterLeaving;
 
   /** What runs on each loop. */
   interface Program {
@@ -71,32 +72,32 @@ final class Host {
     startIfFree();
   }
 
-  /** A planned stop, which ends in a hold. */
+  /** A planned stop, which ends in a hold: at once, if something else stops the process first. */
   void leave(Runnable then) {
-    boolean[] stopped = {false};
-    Runnable stop =
-        () -> {
-          if (!stopped[0]) {
-            stopped[0] = true;
-            hold(Machine::kill);
-            then.run();
-          }
-        };
-    if (!isRunning() || leaving > 0) {
-      stop.run();
+    if (!isRunning() || afterLeaving != null) {
+      hold(Machine::kill);
+      then.run();
       return;
     }
-    leaving = loops.size();
+    afterLeaving = then;
+    int leavingLife = life;
+    Runnable stop =
+        () -> {
+          if (life == leavingLife) {
+            stop(Machine::kill);
+          }
+        };
     world.after(LEAVE_LIMIT, stop);
+    int[] staying = {loops.size()};
+    Runnable onLeft =
+        () -> {
+          if (--staying[0] == 0) {
+            world.after(Duration.ZERO, stop);
+          }
+        };
     for (int loop = 0; loop < loops.size(); loop++) {
       Machine machine = loops.get(loop);
-      farewells.get(loop).accept(() -> machine.tell(() -> onLeft(stop)));
-    }
-  }
-
-  private void onLeft(Runnable stop) {
-    if (--leaving == 0) {
-      world.after(Duration.ZERO, stop);
+      farewells.get(loop).accept(() -> machine.tell(onLeft));
     }
   }
 
@@ -175,10 +176,16 @@ final class Host {
 
   private void stop(Consumer<Machine> how) {
     life++;
-    leaving = 0;
+
     loops.forEach(how);
     Collections.fill(farewells, Runnable::run);
     onRunning.accept(false);
+    Runnable then = afterLeaving;
+    if (then != null) {
+      afterLeaving = null;
+      holds++;
+      then.run();
+    }
   }
 
   private void startIfFree() {

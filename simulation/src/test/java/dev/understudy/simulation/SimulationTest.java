@@ -70,6 +70,38 @@ class SimulationTest {
     assertNotEquals(0, report.number("reconfigurations"));
   }
 
+  /** The managers are away and the other member is down, so only a third node can know. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aRollbackThatOnlyAPeerWitnessedIsNotTrusted(long seed) {
+    Scenario scenario =
+        Scenario.parse(
+            """
+            fleet = { nodes = 5, racks = 5, partitions = 20, replicas = 2 }
+            workload = { users = 20, clients = 1, rate = 50, duration = "24s" }
+            [[fault]]
+            at = "1s"
+            do = "power_loss"
+            target = "managers"
+            for = "6s"
+            [[fault]]
+            at = "5s"
+            do = "rollback"
+            target = "primary:u0"
+            to = "2s"
+            for = "1s"
+            [[fault]]
+            at = "5s"
+            do = "power_loss"
+            target = "backup:u0"
+            for = "15s"
+            """);
+    Report report = new Simulation(scenario, Subject.inbox(), seed).run().report();
+    assertEquals(List.of(), report.violations());
+    assertFalse(report.toJson().contains("ended_early"));
+    assertEquals(0, report.number("unanswered"));
+  }
+
   @Test
   void anExpectationThatIsMissedFailsTheRun() {
     Scenario scenario = Scenario.parse(SMALL + "[expect]\nwrite_p50_ms = 0.1");
