@@ -264,8 +264,8 @@ public final class Recorder {
       return;
     }
     int client = anyWriter();
-    Role role =
-        client < FIRST_IMPATIENT ? Role.PLAIN : kind % 5 == 0 ? Role.QUITTER : Role.PERSISTENT;
+    boolean plain = client < FIRST_IMPATIENT && random.nextInt(4) > 0;
+    Role role = plain ? Role.PLAIN : kind % 5 == 0 ? Role.QUITTER : Role.PERSISTENT;
     if (kind < 48) {
       user.appends++;
       String body = serial + ".".repeat(random.nextInt(40));

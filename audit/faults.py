@@ -7,7 +7,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Broken, understudy
-from promises import Window
+from promises import SLOW_SYNC, Window
 
 HOUR_MILLIS = 3_600_000
 
@@ -15,7 +15,7 @@ HOUR_MILLIS = 3_600_000
 class Faults:
     SHORT = ["pauses", "sleeping_primary", "kill_with_leader", "lose_two_disks", "blackout"]
     ALL = SHORT + [
-        "kill_rack", "power_loss", "old_disk", "full_disk", "hung_disks", "cut_pair", "isolate",
+        "kill_rack", "power_loss", "old_disk", "full_disk", "hung_disks", "slow_disks", "cut_pair", "isolate",
         "clock_jumps", "cut_from_servers", "managers_down", "manager_disk", "during_copies",
         "during_handovers", "during_rolling_restart", "blackout_with_old_disk", "one_after_another",
     ]
@@ -193,16 +193,22 @@ class Faults:
         self.cluster.start()
 
     def hung_disks(self):
-        """With two good disks and no manager to drop a member, no write can be saved."""
-        hung = self._nodes(len(self.cluster.nodes) - 2)
+        self._hold_up_every_partition("hung disk", "no_acks", "disk_stalled", True)
+
+    def slow_disks(self):
+        self._hold_up_every_partition("slow disk", "slow", "sync_nanos", SLOW_SYNC)
+
+    def _hold_up_every_partition(self, fault, window, key, value):
+        """With two good disks and no manager to drop a member, every write needs a bad disk."""
+        bad = self._nodes(len(self.cluster.nodes) - 2)
         with self._window("outage"):
             self.cluster.send(signal.SIGSTOP, self.cluster.managers)
-            self._note("hung disk", hung)
-            self.cluster.impose(hung, disk_stalled=True)
+            self._note(fault, bad)
+            self.cluster.impose(bad, **{key: value})
             time.sleep(0.7)
-            with self._window("no_acks"):
+            with self._window(window):
                 time.sleep(2)
-            self.cluster.impose(hung, disk_stalled=None)
+            self.cluster.impose(bad, **{key: None})
             self.cluster.send(signal.SIGCONT, self.cluster.managers)
 
     def clock_jumps(self):

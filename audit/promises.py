@@ -6,10 +6,12 @@ from order import first_unexplained
 from record import READS, SECOND
 
 LONGEST_WAIT = 15 * SECOND
+SLOW_SYNC = SECOND // 2
 
 # A time during which the injected faults change what must hold:
 #   outage   no majority of managers, or no replica, could be reached; P4 counts from its end
 #   no_acks  every partition had a replica that could neither sync nor be dropped
+#   slow     the same, but its syncs took SLOW_SYNC
 #   serving  only managers were down, so writes must go on
 Window = namedtuple("Window", "kind start end")
 Violation = namedtuple("Violation", "promise kind evidence")
@@ -105,8 +107,10 @@ def _check_windows(calls, windows):
         if window.kind == "outage":
             continue
         inside = [call for call in saved if window.start < call.start and call.end < window.end]
-        if window.kind == "no_acks" and inside:
-            yield Violation("P1", "acknowledged before every replica synced", (window, inside[0]))
+        quick = [call for call in inside if call.end - call.start < SLOW_SYNC]
+        early = {"no_acks": inside, "slow": quick}.get(window.kind)
+        if early:
+            yield Violation("P1", "acknowledged before every replica synced", (window, early[0]))
         if window.kind == "serving" and not inside:
             yield Violation("P4", "no writes without managers", window)
 
