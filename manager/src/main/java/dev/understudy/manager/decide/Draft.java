@@ -24,6 +24,10 @@ final class Draft {
   final List<Config.Learner> learners;
   final List<Member> formers;
   final List<Integer> heirs;
+
+  /** Restarted members that the primary gave up on in this batch. Their logs may be old images. */
+  final List<Integer> disinherited = new ArrayList<>(0);
+
   Config.@Nullable StandIn standIn;
   int successor;
   int outgoing;

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
   private static final int MAX_REVIEWS = 20_000;
   private static final int MAX_ERRANDS = 100_000;
-  private static final long MARKS_PERIOD_NANOS = 1_000_000_000L;
+  private static final long MARKS_PERIOD_NANOS = 250_000_000L;
   private static final long REFUSED_PAUSE_NANOS = 20_000_000L;
 
   private final ClusterState state;

@@ -19,7 +19,11 @@ final class Proposals {
       return false;
     }
     Config config = standing.state.config(proposal.partition());
-    return config.version() == proposal.version() && config.primary().equals(proposer);
+    // A primary that is down itself would make its sick copy the last one. It asks again if it
+    // recovers.
+    boolean heeded =
+        proposal.kind() != Proposal.Kind.DROP || standing.view(proposer).health().isAlive();
+    return heeded && config.version() == proposal.version() && config.primary().equals(proposer);
   }
 
   /** Applies a current proposal to a draft that nothing else has changed. */
@@ -89,6 +93,9 @@ final class Proposals {
     Member member = Draft.on(node, draft.members);
     if (member != null) {
       draft.drop(member);
+      if (!standing.isVerified(member)) {
+        draft.disinherited.add(node);
+      }
     } else if (draft.isStandIn(node)) {
       draft.standIn = null;
     } else {

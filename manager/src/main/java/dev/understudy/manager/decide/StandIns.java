@@ -39,7 +39,7 @@ final class StandIns {
       draft.heirs.clear();
       draft.base.members().stream()
           .map(Member::node)
-          .filter(draft::isIntactFormer)
+          .filter(node -> draft.isIntactFormer(node) && !draft.disinherited.contains(node))
           .forEach(draft.heirs::add);
       name(draft, Config.Cover.FRESH);
     } else if (standing.isLed(draft) && (standIn == null || mustGo(standIn.member(), draft))) {

@@ -124,10 +124,6 @@ public final class Fleet {
     return probation.untilNanos(view.node());
   }
 
-  public boolean isOnProbation(NodeView view) {
-    return probation.isActive(view.node());
-  }
-
   /** Raises a node's mark, if this is one of its registered boot. */
   public void witness(Mark mark) {
     NodeView view = views.get(mark.member().node());
