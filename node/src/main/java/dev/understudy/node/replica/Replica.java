@@ -218,7 +218,10 @@ final class Replica {
     if (index > commitIndex) {
       commitIndex = index;
       // A primary that commits in its own term has outwaited all those before it.
-      if (owesGraceOfEarlierBoot && log.termAt(index) == config.term()) {
+      // The base can be ahead of the commit point known here, after a copy that outran the log.
+      if (owesGraceOfEarlierBoot
+          && index >= log.baseIndex()
+          && log.termAt(index) == config.term()) {
         owesGraceOfEarlierBoot = false;
       }
       applier.run();

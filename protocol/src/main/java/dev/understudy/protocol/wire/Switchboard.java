@@ -128,7 +128,9 @@ public final class Switchboard {
       } else if (!purpose.isOpenTo(connection.rights())) {
         refuse(purpose, "a " + connection.rights() + " certificate may not be used for " + purpose);
       } else if (acceptor == null) {
-        refuse(purpose, "this process does not serve " + purpose + " (wrong port?)");
+        // A node that has yet to register turns its peers away, which is no cause for a warning.
+        greet(connection, purpose, "this process does not serve " + purpose + " (wrong port?)");
+        connection.close();
       } else {
         if (purpose.isOpenTo(Rights.CLIENT)) {
           connection.rationReading();

@@ -1,0 +1,43 @@
+# Suspicion time against false failovers
+
+## The problem
+
+Detection is nearly all of the longest wait: of about 700 ms for a silent node, the decision, the fence and the client's move take a few tens of
+milliseconds. A shorter suspicion time cuts the headline figure directly, and turns more pauses and lost packets into failovers.
+
+## Measured
+
+`bench/suspicion`, in the emulator: 24 nodes, 600 partitions, 4,000 requests/s for 30 s, the worst of three seeds. A cell is the longest write wait and, in brackets,
+the reconfigurations. One real failure is about 77. *Pauses* freezes six nodes in turn for 100 to 600 ms, as a bad collector would. *Loss* is on every node at once, so
+a link sees twice the figure. These runs had a fixed patience.
+
+| Heartbeat, lease, grace, suspicion (ms) | Silent | Killed | Pauses | 1% loss | 5% loss | 10% loss | Frames/s a node |
+|---|---|---|---|---|---|---|---|
+| 200, 700, 800, 1,000 (starting design) | 984 | 790 | 600 (0) | 1,233 (57) | 7,683 (649) | 56,460 (6,995) | 1,284 |
+| **100, 500, 600, 700** | 695 | 590 | 601 (0) | 1,062 (343) | 6,755 (1,910) | 24,851 (10,131) | 1,346 |
+| 50, 250, 300, 350 | 342 | 301 | 353 (863) | 789 (39) | 4,203 (510) | 11,035 (23,467) | 1,548 |
+| 50, 0, 0, 350 | 342 | 141 | 358 (839) | 1,050 (18) | 3,703 (805) | 13,210 (25,597) | 1,859 |
+| 50, 0, 0, 200 | 213 | 101 | 213 (1,431) | 1,022 (492) | 2,717 (5,730) | 14,339 (69,221) | 1,859 |
+
+## The choice
+
+700 ms. It is the shortest that rides out a 600 ms pause, and we have seen pauses of 200 to 1,300 ms from a real G1 heap that was growing on a virtual machine. It also
+outlasts two TCP retransmissions in a row (200 and 400 ms). A fleet with fixed, pre-touched heaps and a clean network can halve its wait with the third row.
+
+## Wrong guesses
+
+We expected shorter timers to be worse under packet loss. They cause more reconfigurations at 10%, but shorter waits at every rate. Our reading, which we did not isolate, is that
+heartbeats are the only traffic on a sparse link, so more of them let TCP notice a loss without its time-out, and that a shorter timer replaces a stuck connection sooner.
+
+We then made patience adaptive: when most of a node's links have lately gone quiet and recovered, it waits three times their usual gap, up to 2.8 s. We expected that to cure heavy
+loss. It did not:
+
+| Default timing | 1% loss | 5% loss | 10% loss |
+|---|---|---|---|
+| Fixed patience | 1,062 (343) | 6,755 (1,910) | 24,851 (10,131) |
+| Adaptive | 1,062 (343) | 6,473 (1,332) | 37,285 (3,368) |
+
+It cuts the churn to a third at 10%, and makes the worst wait longer, because the waits come from TCP's back-off and not from the failovers. Only a transport with
+quicker retransmission would fix those. We kept it for another reason. On real machines, 100 cold nodes at 25 to a machine accused each other a second after the cluster
+was created, and dropped about 3,000 members. With adaptive patience and a longer wait for first contact, 750 nodes started with no accusation, and were then driven past their
+capacity, to waits of 8 s, with no reconfiguration. Its price is that a real failure during such noise is noticed later.
