@@ -99,6 +99,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     } else if (ready && channel != null) {
       ByteBuf out = network.allocator.directBuffer(Integer.BYTES + length);
       write(channel, out.writeInt(length).writeBytes(frame, 0, length));
+      if (sizes.isRationed() && backlogBytes() > 0) {
+        network.unsent.onQueued(this, length);
+      }
     } else {
       early = early == null ? Unpooled.buffer() : early;
       early.writeInt(length).writeBytes(frame, 0, length);
@@ -186,7 +189,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  private void reject(String reason) {
+  void reject(String reason) {
     if (ending == null && !closed) {
       network.warn(
           "closed the connection with "
@@ -217,7 +220,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (event instanceof SslHandshakeCompletionEvent handshake) {
       if (!handshake.isSuccess()) {
         reject(
-            "TLS failed (do both sides use --tls, with keys made together?): "
+            "TLS failed (the other side went away, lacks --tls, or has keys made apart): "
                 + handshake.cause().getClass().getSimpleName());
         return;
       }

@@ -76,6 +76,41 @@ class NetworkTest {
   }
 
   @Test
+  void manyClientsThatStopReadingShareOneLimit() throws Exception {
+    RealEnvironment server = loops.start(address);
+    BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
+    on(
+        server,
+        () ->
+            server
+                .network()
+                .listen(
+                    connection -> {
+                      connection.rationReading();
+                      accepted.add(connection);
+                      return heard;
+                    }));
+    byte[] answer = new byte[1 << 20];
+    List<Socket> frozen = new ArrayList<>();
+    List<Connection> clients = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      frozen.add(rawSocket());
+      Connection client = next(accepted);
+      clients.add(client);
+      for (int sent = 0; sent < 30; sent++) {
+        on(server, () -> client.send(answer, answer.length));
+      }
+    }
+    long held =
+        server.call(() -> clients.stream().mapToLong(Connection::backlogBytes).sum()).join();
+    assertTrue(held > 0 && held <= SendBudget.MAX_BYTES, held + " bytes are held");
+    assertTrue(next(heard.endings).contains("unread answers"));
+    for (Socket socket : frozen) {
+      socket.close();
+    }
+  }
+
+  @Test
   void aPortWithNoListenerRefuses() throws Exception {
     dial(loops.start((Address) null), address, heard, new byte[1]);
     assertTrue(next(heard.endings).startsWith("REFUSED"));

@@ -1,0 +1,47 @@
+package dev.understudy.runtime;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Bounds the unsent answers of all of a loop's clients together. A limit for each connection is not
+ * enough, since many clients can stop reading at once, as when their rack goes silent.
+ */
+final class SendBudget {
+  static final long MAX_BYTES = Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8);
+
+  private static final int MAX_UNCOUNTED_CLIENTS = 16_384;
+
+  private final Set<NettyConnection> behind = new LinkedHashSet<>();
+
+  /** Never below the true total, as bytes that have left are taken off only by a recount. */
+  private long estimatedBytes;
+
+  /** Counts a frame that the socket did not take at once. */
+  void onQueued(NettyConnection client, int bytes) {
+    behind.add(client);
+    estimatedBytes += bytes;
+    if (estimatedBytes > MAX_BYTES || behind.size() > MAX_UNCOUNTED_CLIENTS) {
+      shed();
+    }
+  }
+
+  /** Closes those furthest behind. They lose only answers, and ask again with the same ids. */
+  private void shed() {
+    behind.removeIf(client -> client.backlogBytes() == 0);
+    List<NettyConnection> worstFirst = new ArrayList<>(behind);
+    worstFirst.sort(Comparator.comparingLong(NettyConnection::backlogBytes).reversed());
+    estimatedBytes = worstFirst.stream().mapToLong(NettyConnection::backlogBytes).sum();
+    for (NettyConnection client : worstFirst) {
+      if (estimatedBytes <= MAX_BYTES / 4 * 3) {
+        return;
+      }
+      estimatedBytes -= client.backlogBytes();
+      behind.remove(client);
+      client.reject("clients' unread answers take too much memory");
+    }
+  }
+}
