@@ -5,6 +5,7 @@ import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.routes.RoutePage;
 import dev.understudy.protocol.wire.Switchboard;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -190,7 +191,7 @@ final class Dispatcher implements Link.Listener {
     Lane lane = call.lane;
     switch (response.status()) {
       case INVALID -> giveUp(call, new String(response.body(), StandardCharsets.UTF_8));
-      case EXPIRED -> onExpired(call, link);
+      case EXPIRED -> onExpired(call, link, response.body());
       case OVERLOADED -> retry(call, "it is overloaded");
       default -> {
         lane.doubtsRoute = true;
@@ -212,7 +213,7 @@ final class Dispatcher implements Link.Listener {
   }
 
   /** A write that is known never to have been applied can safely take a later time of issue. */
-  private void onExpired(Call call, Link link) {
+  private void onExpired(Call call, Link link, byte[] horizon) {
     if (call.explicit || call.doubts > 0 || call.reissues == MAX_REISSUES) {
       call.doubts += call.explicit ? 1 : 0;
       giveUp(call, "the request id has expired");
@@ -220,6 +221,17 @@ final class Dispatcher implements Link.Listener {
     }
     env.reached("client reissues an expired id");
     RequestId old = Objects.requireNonNull(call.id);
+    long horizonMillis = horizon.length == Long.BYTES ? ByteBuffer.wrap(horizon).getLong() : 0;
+    if (call.reissues > 0 && horizonMillis >= clock.millis(env.nanos())) {
+      // A fresh clock reading did not help: the cluster's clocks were ahead, and the horizon still
+      // is.
+      env.reached("client reissues an id beyond the horizon");
+      call.reissues++;
+      call.id = new RequestId(old.client(), old.sequence(), horizonMillis + 1);
+      call.lane.hold(call);
+      advance(call.lane, env.nanos());
+      return;
+    }
     if (call.reissues++ == 0) {
       clock.distrust();
     }

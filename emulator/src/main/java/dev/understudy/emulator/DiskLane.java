@@ -1,6 +1,7 @@
 package dev.understudy.emulator;
 
 import dev.understudy.env.Completion;
+import dev.understudy.env.Disk;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ final class DiskLane extends Event {
 
   private final EmulatedProcess process;
   private final Machine machine;
+  private final Disk.Lane lane;
   private final ArrayDeque<Operation> queue = new ArrayDeque<>(2);
 
   /** One operation. What has not begun when the process dies never happens. */
@@ -42,7 +44,8 @@ final class DiskLane extends Event {
     }
   }
 
-  DiskLane(EmulatedProcess process) {
+  DiskLane(EmulatedProcess process, Disk.Lane lane) {
+    this.lane = lane;
     this.process = process;
     machine = process.machine;
   }
@@ -84,7 +87,7 @@ final class DiskLane extends Event {
     }
     Operation operation = queue.element();
     if (machine.drive().isStalled()) {
-      machine.drive().whenMoving(machine.shard.now, () -> machine.schedule(0, this));
+      machine.drive().whenMoving(lane, machine.shard.now, () -> machine.schedule(0, this));
     } else if (operation.bytes > 0) {
       machine.schedule(nextSliceNanos(operation), this);
     } else {

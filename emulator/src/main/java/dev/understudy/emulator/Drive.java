@@ -1,5 +1,6 @@
 package dev.understudy.emulator;
 
+import dev.understudy.env.Disk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ public final class Drive {
   private final SeededRandom random;
   private final List<Runnable> hung = new ArrayList<>();
   private long syncNanos;
-  private long hungSince;
+  private long logHangsSince = Long.MAX_VALUE;
   private int syncsToFail;
   private boolean stalled;
 
@@ -48,12 +49,13 @@ public final class Drive {
     if (!stall) {
       hung.forEach(Runnable::run);
       hung.clear();
+      logHangsSince = Long.MAX_VALUE;
     }
   }
 
-  /** Whether an operation has been hanging since that true time, or longer. */
+  /** Whether the lane that writers wait for has been hanging since that true time, or longer. */
   public boolean hangsSince(long nanos) {
-    return !hung.isEmpty() && hungSince <= nanos;
+    return logHangsSince <= nanos;
   }
 
   /** While full, a write that would make a file longer fails. */
@@ -142,9 +144,9 @@ public final class Drive {
     return stalled;
   }
 
-  void whenMoving(long now, Runnable action) {
-    if (hung.isEmpty()) {
-      hungSince = now;
+  void whenMoving(Disk.Lane lane, long now, Runnable action) {
+    if (lane == Disk.Lane.LOG) {
+      logHangsSince = Math.min(logHangsSince, now);
     }
     hung.add(action);
   }

@@ -24,7 +24,10 @@ public sealed interface CallMessage {
     INVALID,
     /** The primary lost its role, so this attempt may or may not take effect. Try again. */
     UNCERTAIN,
-    /** The id is too old to be checked. It was not applied now, but may have been earlier. */
+    /**
+     * The id is too old to be checked. It was not applied now, but may have been earlier. The body
+     * is the time of issue that a new id must exceed, in 8 bytes.
+     */
     EXPIRED;
 
     private static final Status[] ALL = values();

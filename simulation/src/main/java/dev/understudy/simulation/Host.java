@@ -21,7 +21,7 @@ final class Host {
   private static final int MAX_RESTART_DOUBLINGS = 5;
   private static final Duration LEAVE_LIMIT = Duration.ofSeconds(30);
 
-  /** Nobody can know that a disk has stalled until something has waited for it a while. */
+  /** Nobody can know that a disk has stalled until the log has waited for it a while. */
   private static final long NOTICED_HANG_NANOS = 5_000_000_000L;
 
   final String name;

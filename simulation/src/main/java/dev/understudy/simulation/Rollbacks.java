@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
  * Keeps the disk images for rollbacks, and knows the one case that no system can detect: nobody
@@ -62,6 +63,7 @@ final class Rollbacks {
         if (config.standIn() != null) {
           holders.add(config.standIn().member());
         }
+        holders.addAll(config.formers());
         holders.stream()
             .filter(
                 member ->
@@ -88,11 +90,13 @@ final class Rollbacks {
         heirLeads
             ? List.of(Objects.requireNonNull(standIn).member())
             : config.members().stream().filter(member -> member.boot() != Member.LOST).toList();
-    trusted |=
-        !sources.isEmpty()
-            && sources.stream()
-                .allMatch(
-                    source -> config.term() > unwitnessed.getOrDefault(source, Long.MAX_VALUE));
+    Predicate<Member> isOld =
+        source -> config.term() > unwitnessed.getOrDefault(source, Long.MAX_VALUE);
+    trusted |= !sources.isEmpty() && sources.stream().allMatch(isOld);
+    // A fresh stand-in may not have been told its base yet, which leaves only the heir's own log.
+    if (heirLeads && Objects.requireNonNull(standIn).cover() == Config.Cover.FRESH) {
+      trusted |= config.formers().stream().filter(config.primary()::sameDisk).anyMatch(isOld);
+    }
   }
 
   /** Every disk at one moment, and for how long each could be witnessed to have moved on since. */

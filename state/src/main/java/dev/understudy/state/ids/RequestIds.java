@@ -133,6 +133,11 @@ public final class RequestIds {
     return record == null ? 0 : ClientRecord.warm(record);
   }
 
+  /** The latest time of issue among the ids evicted. A new id must be later. */
+  public long horizonMillis() {
+    return horizonMillis;
+  }
+
   /** About the memory that the ids take. */
   public long weightBytes() {
     return weight;

@@ -8,6 +8,7 @@ import dev.understudy.service.StateMachine;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.GuardedStore;
+import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +89,10 @@ public final class Machine {
         yield result;
       }
       case REPEATED -> ids.result(write);
-      case EXPIRED -> refuse(Status.EXPIRED);
+      case EXPIRED -> {
+        status = Status.EXPIRED;
+        yield ByteBuffer.allocate(Long.BYTES).putLong(ids.horizonMillis()).array();
+      }
       case NO_ROOM -> refuse(Status.OVERLOADED);
     };
   }
