@@ -5,5 +5,5 @@ stopped, and so did the next one.
 
 **Cause.** Unsent answers were limited for each connection, and nothing limited their sum. Exploration could not see it: the emulator models a backlog, but no memory limit.
 
-**The kind.** A bound for each client with none for all of them. One budget for each loop now covers every client connection, on nodes and managers alike, and closes those furthest behind. Unfinished
-incoming frames already had such a budget. The gateway bounds only each connection.
+**The kind.** A bound for each client with none for all of them. One budget for each loop now covers every client connection, on nodes, managers and the gateway alike, and closes those furthest behind. Unfinished
+incoming frames already had such a budget.

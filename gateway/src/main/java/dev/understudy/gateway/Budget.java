@@ -1,7 +1,10 @@
 package dev.understudy.gateway;
 
-/** The memory that all connections together may hold in commands. */
+import dev.understudy.runtime.SendBudget;
+
+/** The memory that all connections together may hold in commands and in unread replies. */
 final class Budget {
+  final SendBudget unsent = new SendBudget();
   private long freeBytes;
 
   Budget(long bytes) {

@@ -5,6 +5,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.remote.CallFailedException;
 import dev.understudy.remote.Cluster;
+import dev.understudy.runtime.SendBudget;
 import dev.understudy.service.Signature;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * together, and those on one key run one after another, since a retry could reorder them.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-final class Session extends ChannelInboundHandlerAdapter {
+final class Session extends ChannelInboundHandlerAdapter implements SendBudget.Client {
   static final int MAX_PIPELINED_COMMANDS = 1024;
   private static final int MAX_PIPELINED_BYTES = 8 << 20;
   private static final long NEWS_NANOS = 100_000_000;
@@ -213,7 +214,11 @@ final class Session extends ChannelInboundHandlerAdapter {
       lastWords = null;
     }
     if (out.isReadable()) {
+      int bytes = out.readableBytes();
       channel.writeAndFlush(out).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+      if (backlogBytes() > 0) {
+        budget.unsent.onQueued(this, bytes);
+      }
     } else {
       out.release();
     }
@@ -222,6 +227,18 @@ final class Session extends ChannelInboundHandlerAdapter {
     } else {
       startCommands();
     }
+  }
+
+  @Override
+  public long backlogBytes() {
+    return channel.isActive() ? channel.bytesBeforeWritable() : 0;
+  }
+
+  @Override
+  public void reject(String reason) {
+    cluster.environment().log(Environment.Level.WARN, "closed a connection: " + reason);
+    // Closing from the first handler skips TLS's farewell, which would wait behind the replies.
+    channel.pipeline().firstContext().close();
   }
 
   /** Takes no more commands, and closes once those that came have been answered. */

@@ -25,7 +25,8 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** One TCP connection. A frame is a four-byte big-endian length and that many bytes. */
-final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+final class NettyConnection extends ChannelInboundHandlerAdapter
+    implements Connection, SendBudget.Client {
   private static final int MAX_BACKLOG_BYTES = 256 << 20;
   private static final long FIRST_FRAME_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -189,7 +190,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  void reject(String reason) {
+  @Override
+  public void reject(String reason) {
     if (ending == null && !closed) {
       network.warn(
           "closed the connection with "
