@@ -39,6 +39,10 @@ It also crashed ([bugs/client-overflows-its-stack.md](bugs/client-overflows-its-
 **Where the wait goes.** For the paused rack, the first verdict came 0.7 s after the pause and the last batch 0.4 s later. For the cut rack the batches took 0.9 s, and the leader lost an election just before and again just after. Deciding
 and pushing 13,000 changes to about 900 nodes shares one loop and one link with Raft's heartbeats. That is the next thing to fix: the emulator charges for messages, but not for a cold JVM making decisions.
 
+**The 7.4 s after a power loss.** We repeated that fault on 180 nodes, 15 to a machine of 4 cores, at 16,000 writes/s. The longest wait was 1.24 s, at the cut. The log showed a likely cause all the same: the
+restarted nodes, cold and all replaying at once, were readmitted, fell silent for lack of CPU and were dropped again. Admitting a learner only after its link has been steady for a second should help. We did not build it, having no
+run left that could show a gain.
+
 ## Spent
 
 About 630 core-hours, 33 of them on a start that failed.
