@@ -19,10 +19,10 @@ With 4,000 nodes in 80 racks, 300,000 partitions of 60 MB and 5 managers, at lig
 | A rack and the leader lose power | 100,000 | 703 ms | 11,250 | (they stay down) |
 | A rack loses its disks, for 2 s | 40,000 | 695 ms | 53,028 | after 70 s and 675 GB; write p99 3.1 ms |
 | 400 random nodes lose power, for 5 s | 40,000 | 7.0 s | 288,765 | 1.3 s after their return; 2,985 copies to stand-ins |
-| Everything loses power, for 1 s | 40,000 | 5.2 s | 615,124 | never short |
+| Everything loses power, for 1 s | 40,000 | 5.0 s | 620,459 | never short |
 
 The 7.0 s is 5 s of outage and a restarted node's 2 s of grace: about one partition in a thousand
-loses all three replicas. The last row was measured before arrivals were metered, as described below.
+loses all three replicas.
 
 ## Three herds
 

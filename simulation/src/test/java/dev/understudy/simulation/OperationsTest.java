@@ -50,6 +50,24 @@ class OperationsTest {
   }
 
   @Test
+  void aNewLeaderDoesNotCountEarlierCopiesAgain() {
+    try (Story story = sixNodes()) {
+      StoryOperator operator = new StoryOperator(story);
+      story.client.append("state");
+      int node = story.primary();
+      story.wipe(node);
+      story.start(node);
+      operator.awaitStatus(status -> status.fullCopies() > 0);
+      operator.awaitWhole();
+      story.run(Duration.ofSeconds(2));
+      assertEquals(story.count("received a full copy"), operator.status().fullCopies());
+      story.cluster.managers.get(story.cluster.managerLeader()).hold(Machine::kill);
+      operator.awaitWhole();
+      assertEquals(0, operator.status().fullCopies());
+    }
+  }
+
+  @Test
   void nodesComeInPages() {
     try (Story story = sixNodes()) {
       StoryOperator operator = new StoryOperator(story);

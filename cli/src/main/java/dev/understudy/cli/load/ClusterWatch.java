@@ -87,9 +87,10 @@ public final class ClusterWatch implements Targets.View, AutoCloseable {
 
   private synchronized void note(Status status) {
     // These totals live in the leader's memory, so they start over with each leader.
-    fullCopies += growth(latest.fullCopies(), status.fullCopies());
-    bytesCopied += growth(latest.bytesCopied(), status.bytesCopied());
-    if (status.leader() == latest.leader()) {
+    boolean sameLeader = status.leader() == latest.leader();
+    fullCopies += growth(sameLeader ? latest.fullCopies() : 0, status.fullCopies());
+    bytesCopied += growth(sameLeader ? latest.bytesCopied() : 0, status.bytesCopied());
+    if (sameLeader) {
       messages += Math.max(0, status.messages() - latest.messages());
     }
     if (status.underReplicated() > 0 || status.unavailable() > 0) {

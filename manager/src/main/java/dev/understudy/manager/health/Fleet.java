@@ -59,6 +59,7 @@ public final class Fleet {
   /** Takes in a node whose first registration has been committed. */
   public void add(NodeEntry entry) {
     NodeView view = new NodeView(entry);
+    view.registeredHere = true;
     view.changedNanos = agenda.now();
     views.put(view.node(), view);
     reviewStarved();
@@ -92,6 +93,7 @@ public final class Fleet {
     if (!record.life().equals(view.life())) {
       view.markPosition = 0;
       view.report = null;
+      view.registeredHere = true;
       view.slowSinceNanos = 0;
     }
     view.record = record;
@@ -253,10 +255,7 @@ public final class Fleet {
     return agenda.now() < lenientUntilNanos;
   }
 
-  /**
-   * Full copies that nodes have reported receiving, in their present lives or during this
-   * leadership.
-   */
+  /** Full copies that nodes have finished during this leadership. */
   public long copiesReceived() {
     return copiesReceived;
   }

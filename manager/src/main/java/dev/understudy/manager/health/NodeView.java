@@ -30,6 +30,10 @@ public final class NodeView {
 
   long ackedVersion;
   boolean hasAcked;
+
+  /** Whether its present life registered during this leadership. */
+  boolean registeredHere;
+
   boolean ahead;
   int muteStage;
   long vouchCheckedNanos;

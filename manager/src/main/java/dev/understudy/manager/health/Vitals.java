@@ -70,9 +70,12 @@ public final class Vitals {
       double requests = (double) Math.max(0, report.requests() - before.requests());
       view.requestsPerSecond = Math.round(requests * SECOND_NANOS / (now - view.reportedNanos));
     }
-    fleet.copiesReceived +=
-        report.copiesReceived() - (before == null ? 0 : before.copiesReceived());
-    fleet.bytesReceived += report.bytesReceived() - (before == null ? 0 : before.bytesReceived());
+    // The totals in the first report of an older life were counted by earlier leaders.
+    if (before != null || view.registeredHere) {
+      fleet.copiesReceived +=
+          report.copiesReceived() - (before == null ? 0 : before.copiesReceived());
+      fleet.bytesReceived += report.bytesReceived() - (before == null ? 0 : before.bytesReceived());
+    }
     for (int partition : report.diverged()) {
       if (before == null || !before.diverged().contains(partition)) {
         agenda.note(
