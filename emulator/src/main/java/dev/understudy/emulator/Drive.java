@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A machine's disk, which outlives its processes: its faults, and a look at what it holds. */
 public final class Drive {
@@ -19,6 +20,10 @@ public final class Drive {
   private final List<Runnable> hung = new ArrayList<>();
   private long syncNanos;
   private long logHangsSince = Long.MAX_VALUE;
+  private @Nullable StoredFile lastLogFile;
+  private long lastLogStart;
+  private long lastLogEnd;
+  private boolean lastLogWriteDamaged;
   private int syncsToFail;
   private boolean stalled;
 
@@ -94,6 +99,20 @@ public final class Drive {
 
   public void flipBit(String name, long position) {
     file(name).flipBit(position, random.nextInt(Byte.SIZE));
+    lastLogWriteDamaged |=
+        file(name) == lastLogFile && position >= lastLogStart && position < lastLogEnd;
+  }
+
+  /** Whether a flipped bit lies in the log lane's latest write, where it looks like a torn one. */
+  public boolean isLastLogWriteDamaged() {
+    return lastLogWriteDamaged;
+  }
+
+  void onLogWrite(StoredFile file, long start, long end) {
+    lastLogFile = file;
+    lastLogStart = start;
+    lastLogEnd = end;
+    lastLogWriteDamaged = false;
   }
 
   public Snapshot snapshot() {

@@ -130,7 +130,8 @@ final class Injector {
     };
   }
 
-  private static Runnable stop(Host host, Consumer<Machine> how) {
+  private Runnable stop(Host host, Consumer<Machine> how) {
+    host.loops.forEach(rollbacks::onCrash);
     host.hold(how);
     return host::release;
   }

@@ -52,13 +52,26 @@ final class Rollbacks {
   void rollBack(Machine machine, long scenarioNanos) {
     Images taken = Objects.requireNonNull(images.get(scenarioNanos));
     machine.rollback(taken.disks.get(machine.index()));
-    if (taken.calmSamples[machine.index()] >= SAMPLES_TO_WITNESS) {
-      return;
+    if (taken.calmSamples[machine.index()] < SAMPLES_TO_WITNESS) {
+      markUnwitnessed(machine, config -> true);
     }
+  }
+
+  /**
+   * Damage to the last write before a crash cannot be told from a torn write, so it rolls the disk
+   * back by that write. A node that goes on alone has no peer to witness that.
+   */
+  void onCrash(Machine machine) {
+    if (machine.isRunning() && machine.drive().isLastLogWriteDamaged()) {
+      markUnwitnessed(machine, Config::alone);
+    }
+  }
+
+  private void markUnwitnessed(Machine machine, Predicate<Config> concerned) {
     Configurations configurations = watch.checkers.configurations();
     for (int partition = 0; partition < configurations.partitions(); partition++) {
       Config config = configurations.of(partition);
-      if (config != null) {
+      if (config != null && concerned.test(config)) {
         List<Member> holders = new ArrayList<>(config.members());
         if (config.standIn() != null) {
           holders.add(config.standIn().member());
