@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -111,10 +112,7 @@ final class SimTracing {
     List<String> ids =
         requests.stream()
             .map(RequestId::parse)
-            .flatMap(
-                id ->
-                    java.util.stream.Stream.of(
-                        id.toString(), "%x-%s ".formatted(id.client(), id.sequence())))
+            .flatMap(id -> Stream.of(id.toString(), "%x-%s ".formatted(id.client(), id.sequence())))
             .toList();
     return new Trace.Filter(new TreeSet<>(processes), chosen, ids);
   }

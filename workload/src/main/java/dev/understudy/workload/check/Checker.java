@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /** Checks a history, key by key, starting from a service with no data. */
@@ -69,8 +70,7 @@ public final class Checker {
   }
 
   private Verdict check(
-      History history,
-      java.util.function.BiFunction<List<Request>, List<Finding>, List<Request>> preparation) {
+      History history, BiFunction<List<Request>, List<Finding>, List<Request>> preparation) {
     IntStream shards =
         history.size() < PARALLEL_FROM_REQUESTS ? history.shards() : history.shards().parallel();
     List<Finding> findings =

@@ -4,6 +4,7 @@ import dev.understudy.workload.history.Request;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** A request to the inbox, boiled down to numbers. */
@@ -116,7 +117,7 @@ final class InboxCall {
   /** A checksum, which sees any local damage, beside the length and the first letters. */
   private static long hash(@Nullable Object value) {
     byte[] body = as(String.class, value, "text").getBytes(StandardCharsets.UTF_8);
-    java.util.zip.CRC32C checksum = new java.util.zip.CRC32C();
+    CRC32C checksum = new CRC32C();
     checksum.update(body);
     long head = body.length;
     for (int i = 0; i < Math.min(body.length, 16); i++) {

@@ -2,6 +2,8 @@ package dev.understudy.workload.history;
 
 import dev.understudy.client.Outcome;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +37,7 @@ public record Request(
   public String toString() {
     String end =
         !answered()
-            ? outcome.name().toLowerCase(java.util.Locale.ROOT)
+            ? outcome.name().toLowerCase(Locale.ROOT)
             : error != null ? "threw " + error : String.valueOf(result);
     return "%s(%s%s) -> %s [client %s, id %s, %s..%s ns]"
         .formatted(
@@ -43,7 +45,7 @@ public record Request(
             shorten(key),
             args.stream()
                 .map(arg -> ", " + shorten(String.valueOf(arg)))
-                .collect(java.util.stream.Collectors.joining()),
+                .collect(Collectors.joining()),
             shorten(end),
             client,
             id,

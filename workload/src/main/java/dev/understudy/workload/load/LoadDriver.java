@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 
 /**
  * One client's share of a load. Call each phase on the client's loop, in order, and only once every
@@ -56,8 +57,7 @@ public final class LoadDriver {
 
   public void preload(Runnable done) {
     long users = (load.users - index + load.clients() - 1L) / load.clients();
-    Iterator<Long> turns =
-        java.util.stream.LongStream.range(0, users * traffic.preload()).iterator();
+    Iterator<Long> turns = LongStream.range(0, users * traffic.preload()).iterator();
     new Batch(
             env,
             caller,

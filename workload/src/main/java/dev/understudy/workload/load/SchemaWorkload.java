@@ -5,6 +5,7 @@ import dev.understudy.service.Schema;
 import dev.understudy.service.Shape;
 import dev.understudy.service.Signature;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,7 +82,7 @@ final class SchemaWorkload implements Workload {
       case STRING -> small % 2 == 0 ? draw.body() : "word" + small % 8;
       case BYTES -> draw.body().getBytes(StandardCharsets.UTF_8);
       case UUID -> new java.util.UUID(0, small).toString();
-      case INSTANT -> java.time.Instant.ofEpochSecond(small).toString();
+      case INSTANT -> Instant.ofEpochSecond(small).toString();
       case ENUM -> shape.parts().get(small % shape.parts().size()).name();
       case OPTIONAL -> small % 4 == 0 ? null : value(shape.part(0), draw);
       case RECORD, LIST, SET, MAP -> compound(shape, small % (MOST_ITEMS + 1), draw);

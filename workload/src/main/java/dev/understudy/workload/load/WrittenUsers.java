@@ -1,7 +1,9 @@
 package dev.understudy.workload.load;
 
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /** The users that any client wrote, at a bit each. The order of adding does not show in it. */
 final class WrittenUsers {
@@ -20,12 +22,11 @@ final class WrittenUsers {
 
   /** One of several disjoint shares that together hold every user. */
   Iterator<Integer> share(int index, int shares) {
-    return java.util.stream.IntStream.iterate(
-            index, word -> word < words.length(), word -> word + shares)
+    return IntStream.iterate(index, word -> word < words.length(), word -> word + shares)
         .filter(word -> words.get(word) != 0)
         .flatMap(
             word ->
-                java.util.BitSet.valueOf(new long[] {words.get(word)}).stream()
+                BitSet.valueOf(new long[] {words.get(word)}).stream()
                     .map(bit -> word * Long.SIZE + bit))
         .iterator();
   }

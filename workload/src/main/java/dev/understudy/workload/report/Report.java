@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -233,9 +234,7 @@ public final class Report {
           decode(extra.path("write_us").asText()),
           decode(extra.path("read_us").asText()),
           true);
-    } catch (JsonProcessingException
-        | DataFormatException
-        | java.nio.BufferUnderflowException bad) {
+    } catch (JsonProcessingException | DataFormatException | BufferUnderflowException bad) {
       throw new IllegalArgumentException("this is not a report: " + bad, bad);
     }
   }

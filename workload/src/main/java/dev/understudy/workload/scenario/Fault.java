@@ -1,6 +1,7 @@
 package dev.understudy.workload.scenario;
 
 import java.util.List;
+import java.util.Locale;
 
 /**
  * One {@code [[fault]]}. Values that its kind does not use are zero or empty.
@@ -113,7 +114,7 @@ public record Fault(
     /** The name in a scenario file. */
     @Override
     public String toString() {
-      return name().toLowerCase(java.util.Locale.ROOT);
+      return name().toLowerCase(Locale.ROOT);
     }
   }
 }

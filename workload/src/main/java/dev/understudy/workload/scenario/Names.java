@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 
 /** Says what a mistyped name was probably meant to be. */
 public final class Names {
@@ -15,8 +16,7 @@ public final class Names {
   /** The error for a name that is not among the valid ones. */
   public static ScenarioException unknown(String what, String name, Collection<String> valid) {
     String typed =
-        name.substring(0, Math.min(name.length(), LONGEST_SHOWN))
-            .toLowerCase(java.util.Locale.ROOT);
+        name.substring(0, Math.min(name.length(), LONGEST_SHOWN)).toLowerCase(Locale.ROOT);
     String nearest = Collections.min(valid, Comparator.comparingInt(each -> distance(typed, each)));
     return new ScenarioException(
         "unknown %s %s; did you mean '%s'?".formatted(what, quote(name), nearest));

@@ -1,6 +1,7 @@
 package dev.understudy.workload.scenario;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -62,8 +63,7 @@ public final class Quantity {
       }
       for (Unit unit : units) {
         if (unit.name.toLowerCase(Locale.ROOT).equals(parts.group(2).toLowerCase(Locale.ROOT))) {
-          java.math.BigInteger value =
-              number.multiply(BigDecimal.valueOf(unit.worth)).toBigInteger();
+          BigInteger value = number.multiply(BigDecimal.valueOf(unit.worth)).toBigInteger();
           if (value.bitLength() >= Long.SIZE) {
             throw new ScenarioException(Names.quote(text) + " is too large");
           }

@@ -1,5 +1,7 @@
 package dev.understudy.workload.scenario;
 
+import java.util.Locale;
+
 /**
  * Names machines, such as {@code rack:3} or {@code primary:u42}.
  *
@@ -25,7 +27,7 @@ public record Target(Kind kind, String argument) {
 
     @Override
     public String toString() {
-      return name().toLowerCase(java.util.Locale.ROOT);
+      return name().toLowerCase(Locale.ROOT);
     }
   }
 
