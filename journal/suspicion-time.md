@@ -41,3 +41,6 @@ It cuts the churn to a third at 10%, and makes the worst wait longer, because th
 quicker retransmission would fix those. We kept it for another reason. On real machines, 100 cold nodes at 25 to a machine accused each other a second after the cluster
 was created, and dropped about 3,000 members. With adaptive patience and a longer wait for first contact, 750 nodes started with no accusation, and were then driven past their
 capacity, to waits of 8 s, with no reconfiguration. Its price is that a real failure during such noise is noticed later.
+
+That price then showed. On a busy machine two rack losses among real processes waited 2.9 s, which matches the cap, and the cold start's own gaps were being remembered as noise. The cap is now twice the suspicion
+time, which keeps a failure during noise under 2 s, and a link's first second does not count. The table above and the real fleet were measured with the cap at 2.8 s.

@@ -221,9 +221,9 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private void noteGap(long nanos, long awake) {
     long suspicionNanos = links.timing.suspicionNanos();
     boolean noise =
-        heartbeats > 1
+        heartbeats >= SETTLING_HEARTBEATS
             && nanos > 2 * links.timing.heartbeatNanos()
-            && nanos <= Patience.MOST_SUSPICIONS * suspicionNanos;
+            && nanos <= Patience.NOISE_SUSPICIONS * suspicionNanos;
     if (noise && nanos >= recentGapNanos()) {
       gapNanos = nanos;
       gapForgottenAt = awake + Patience.MEMORY_SUSPICIONS * suspicionNanos;
@@ -241,7 +241,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     long suspicionNanos = links.timing.suspicionNanos();
     // Peers that start together are all busy loading code and opening their partitions.
     boolean starting = heartbeats < SETTLING_HEARTBEATS && links.isStarting();
-    long limit = starting ? Patience.MOST_SUSPICIONS * suspicionNanos : links.patienceNanos();
+    long limit = starting ? Patience.NOISE_SUSPICIONS * suspicionNanos : links.patienceNanos();
     if (users == 0) {
       return null;
     } else if (refused && awake - heardAt >= suspicionNanos * 3 / 7) {

@@ -82,7 +82,7 @@ public final class Links {
   /** Whether this node got its first peers only moments ago. */
   boolean isStarting() {
     return clock.awakeNanos() - lastAloneAt
-        < 2 * Patience.MOST_SUSPICIONS * timing.suspicionNanos();
+        < 2 * Patience.NOISE_SUSPICIONS * timing.suspicionNanos();
   }
 
   public int size() {

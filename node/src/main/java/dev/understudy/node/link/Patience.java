@@ -8,8 +8,11 @@ import java.util.Arrays;
  * to it. One bad peer, or one bad rack, does not move the median.
  */
 final class Patience {
-  /** The most that patience grows to, in suspicion times. A longer gap is an outage, not noise. */
-  static final int MOST_SUSPICIONS = 4;
+  /** In suspicion times. A longer gap is an outage, and not noise or a slow start. */
+  static final int NOISE_SUSPICIONS = 4;
+
+  /** The most that patience grows to, since a real failure during the noise waits that long. */
+  private static final int MOST_SUSPICIONS = 2;
 
   /** For how many suspicion times a gap is remembered. */
   static final int MEMORY_SUSPICIONS = 30;
