@@ -5,6 +5,8 @@ import dev.understudy.emulator.World;
 import dev.understudy.workload.report.ClusterCounts;
 import dev.understudy.workload.report.Report;
 import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +82,7 @@ final class Meter {
         .with("manager_cores", rounded(perSecond(Reading::managerBusyNanos) / 1e9));
   }
 
-  private double perSecond(java.util.function.ToLongFunction<Reading> total) {
+  private double perSecond(ToLongFunction<Reading> total) {
     Reading to = last == null ? read() : last;
     if (first == null || to.nanos() == first.nanos()) {
       return 0;
@@ -104,7 +106,7 @@ final class Meter {
         usage(cluster.managers).mapToLong(Machine.Usage::busyNanos).sum());
   }
 
-  private static java.util.stream.Stream<Machine.Usage> usage(List<Host> hosts) {
+  private static Stream<Machine.Usage> usage(List<Host> hosts) {
     return hosts.stream().flatMap(host -> host.loops.stream()).map(Machine::usage);
   }
 }

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -215,10 +216,7 @@ final class Run implements Injector.Listener {
       reportedAt = System.nanoTime();
       tell(
           String.format(
-              java.util.Locale.ROOT,
-              "%.2f s emulated, %,d events",
-              world.nanos() / 1e9,
-              world.events()));
+              Locale.ROOT, "%.2f s emulated, %,d events", world.nanos() / 1e9, world.events()));
     }
     return rollbacks.isUnwitnessedTrusted()
         || !watch.verdicts.isClean()

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.World;
 import dev.understudy.workload.report.Report;
@@ -30,7 +31,7 @@ final class Scales {
 
   private static long stop(List<Host> hosts) {
     long running = hosts.stream().filter(Host::isRunning).count();
-    hosts.forEach(host -> host.hold(dev.understudy.emulator.Machine::powerLoss));
+    hosts.forEach(host -> host.hold(Machine::powerLoss));
     return Math.max(1, running);
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,7 +155,7 @@ final class Shrinker {
     }
     runsLeft -= SEEDS_PER_CANDIDATE;
     long seed = best.seed();
-    java.util.stream.LongStream.range(seed, seed + SEEDS_PER_CANDIDATE)
+    LongStream.range(seed, seed + SEEDS_PER_CANDIDATE)
         .parallel()
         .mapToObj(each -> new Attempt(candidate, each))
         .map(attempt -> Map.entry(attempt, run.apply(attempt)))
