@@ -1,0 +1,36 @@
+# The garbage collector
+
+## The problem
+
+A write needs all three nodes, so a pause of any of them holds up every write in flight. With G1 and a goal of 10 ms, a
+pinned node paused for 8 to 21 ms about two and a half times a second, and the load generator for 7 to 17 ms once a
+second. That alone breaks a p99 of 20 ms. What survives a collection is mostly inbox pages that have just grown, which are
+18% of the bytes allocated.
+
+## Options
+
+Single runs of `bench/write-cost`, as writes/s (p99 in ms), with a touched 3 GB heap. Compare only within a column.
+
+| | Sitting 1 | 2, host busy | 3, host busy | 4 |
+|---|---|---|---|---|
+| G1, sizing its young generation itself | 336,163 (27.0) | | | |
+| **G1, 48 MB young, promoting at once** | 375,013 (20.9) | 361,793 (22.4) | 241,954 (35.1) | 416,861 (16.5) |
+| ZGC | 453,471 (18.3) | 288,631 (28.8) | 370,022 (20.1) | 408,757 (18.4) |
+
+With the small young generation most pauses take 3 to 8 ms. The parallel collector did no better than untuned G1
+([write-cost.md](write-cost.md)), and collects its old generation in one pause.
+
+## The choice
+
+ZGC won two sittings and lost two, by as much as the machine drifts. In the calmest, the fourth, the two are level, and
+ZGC used 1.63 cores to G1's 1.53. So G1 stays. This workload also suits ZGC unusually well: the state is a few large
+arrays, and JDK 17's ZGC marks the whole heap in each cycle. A heap service with millions of objects was not measured.
+`--jvm=-XX:+UseZGC` switches.
+
+Only pinned nodes with the memory store get the fixed young generation, of 24 MB a core. Other nodes keep the pause goal.
+The load generator has a small one too, since its own pauses count in the latency that it reports.
+
+## A wrong guess
+
+That touching the load generator's heap ahead would help, as it does for nodes. Its heap is not fixed, so G1 grew it to
+26 GB and touched it inside a pause of 1.5 s.
