@@ -49,7 +49,8 @@ public interface Raft {
   /**
    * Starts adding a manager, as a learner that is promoted when it has caught up. Safe to repeat.
    *
-   * @return empty if the change is under way or done (watch {@link #seats}), or else why not
+   * @return empty if the change is under way or done (watch {@link #seats}), or else why not: see
+   *     {@link #isPassing}
    */
   String add(int id, Address address);
 
@@ -60,6 +61,11 @@ public interface Raft {
    * @return as for {@link #add}
    */
   String remove(int id);
+
+  /** Whether an objection to a change ends by itself, so that asking again will do. */
+  static boolean isPassing(String objection) {
+    return objection.equals(Seating.BUSY) || objection.equals(Seating.HANDING_OVER);
+  }
 
   /**
    * Starts handing leadership to a voter, or to {@link #ANY}. It ends in {@link

@@ -4,7 +4,8 @@ import dev.understudy.env.Address;
 
 /** The leader's membership changes. Each adds or removes at most one voter. */
 final class Seating {
-  private static final String BUSY = "another change of managers is under way; try again";
+  static final String BUSY = "another change of managers is under way; try again";
+  static final String HANDING_OVER = "that manager leads and is handing over; ask its successor";
 
   private final Replica replica;
   private final Leader leader;
@@ -46,7 +47,7 @@ final class Seating {
       return BUSY;
     } else if (id == replica.id()) {
       leader.handOver(Raft.ANY);
-      return "manager " + id + " leads and is handing over; ask its successor";
+      return HANDING_OVER;
     }
     leader.changeMembership(remaining, "removing manager " + id);
     return "";

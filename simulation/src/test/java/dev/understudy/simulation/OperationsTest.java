@@ -68,6 +68,16 @@ class OperationsTest {
   }
 
   @Test
+  void removingTheLeadingManagerIsNeverRefused() {
+    try (Story story = sixNodes()) {
+      StoryOperator operator = new StoryOperator(story);
+      int leader = story.cluster.managerLeader();
+      operator.finish(new OperatorMessage.RemoveManager(leader));
+      assertTrue(operator.status().managers().stream().noneMatch(seat -> seat.id() == leader));
+    }
+  }
+
+  @Test
   void nodesComeInPages() {
     try (Story story = sixNodes()) {
       StoryOperator operator = new StoryOperator(story);

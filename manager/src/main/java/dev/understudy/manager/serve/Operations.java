@@ -94,6 +94,9 @@ public final class Operations {
   }
 
   private static Reply seating(String objection, boolean done, int id, String verb) {
+    if (Raft.isPassing(objection)) {
+      return new Progress(false, 1, "manager:" + id + " is about to be " + verb);
+    }
     return objection.isEmpty()
         ? new Progress(done, done ? 0 : 1, "manager:" + id + (done ? " is " : " is being ") + verb)
         : new Refused(objection);
