@@ -17,6 +17,7 @@ Real processes: three nodes of two cores on a busy machine, default timing, one 
 | Reads/s with 2,560 in flight | 1,553,527 | 1,636,142 |
 | A node's cores at that rate | 0.90 | 1.42 |
 | Longest write wait, a node killed at 168,000 writes/s | 719 ms | 719 ms |
+| The same on six unpinned nodes at 1,400 writes/s (`ONLY=^kill bench/faults drill --store memory`) | 572 ms | 404 ms |
 
 The emulator, with 24 nodes, a heartbeat of 50 ms and a suspicion time of 350 ms (`bench/suspicion`):
 
@@ -37,4 +38,5 @@ reading. They are the right setting where clocks cannot be trusted.
 
 - That rounds would lower the peak read rate. One round serves a whole turn's reads, and with leases the nodes were not
   the limit.
-- That the loaded real cluster would show the emulator's gain after a kill. It showed none, and the cause was not traced.
+- That the loaded real cluster would show the emulator's gain after a kill. Only the lightly loaded one did, and the
+  cause was not traced.

@@ -59,7 +59,7 @@ number of crashes. A new id needs no clearing.
 restarted process can read a batch that a second sync will never write.
 
 **Checkpoints are asked for by cost.** A memory checkpoint rewrites the whole partition. The log asks for one only when
-the partition has logged as many bytes as it would write, until the log nears its limit. A partition with few live
+the partition has logged twice as many bytes as it would write, until the log nears its limit. A partition with few live
 entries has them carried forward instead, within a quarter of the replay size for all of them together.
 
 **Reads sweep.** Waiting requests are served in rounds over a 4 MB window that starts at the oldest data wanted, so

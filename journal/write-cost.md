@@ -54,12 +54,14 @@ about 9% of the loop's time. That is less than the drift between runs, so only t
 
 ## Wrong guesses
 
-- That JRaft's peak is 250,000, so that 500,000 would do. Side by side it ranged from 241,000 to 358,000.
+- That JRaft's peak is 250,000, so that 500,000 would do. Side by side it ranged from 241,000 to 394,000.
 - That spreading checkpoints would recover the 522,000 of a run without them. It did not come close. That run was also in
   a faster sitting: a write took 2.5 µs of a loop's time in it, and about 3 µs in later ones.
 - That `write_bytes` in `/proc` tells the disk's load. It showed 246 MB/s for 1,000 small writes a second.
 
 ## The limit
+
+JRaft's three servers spend 14 to 21 µs of CPU on a write at their peak, and our three nodes about 12.5.
 
 At 400,000 writes/s a node uses 1.5 of its 2 cores: 3.8 µs a write, of which about 3 are on the loops and 0.5 on the log's
 threads. So even full cores would give about 530,000. The loops are bound by **memory latency**, and not by instructions.
