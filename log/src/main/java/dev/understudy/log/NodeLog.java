@@ -41,6 +41,9 @@ public interface NodeLog {
   /** Replaces the saved marks of other nodes. It does not move this node's own mark. */
   void witness(List<Mark> marks);
 
+  /** Syncs a batch even if nothing has changed, so that a hung disk shows as a stall. */
+  void probe();
+
   /** For how long the oldest unsynced change has waited; it keeps growing while the disk fails. */
   long stalledNanos();
 

@@ -152,6 +152,11 @@ public final class SharedLog implements NodeLog {
   }
 
   @Override
+  public void probe() {
+    writer.saveWitnessed();
+  }
+
+  @Override
   public void witness(List<Mark> marks) {
     if (!marks.equals(witnessed)) {
       witnessed = List.copyOf(marks);

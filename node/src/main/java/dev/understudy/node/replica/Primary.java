@@ -306,7 +306,14 @@ final class Primary {
       proposer.considerDrops();
     }
     reads.expire(nowNanos);
-    return !isSettled() || !reads.isEmpty() || replica.commitIndex() < replica.log.lastIndex();
+    boolean unapplied = replica.state.appliedIndex() < replica.commitIndex();
+    if (unapplied) {
+      replica.node.probeDisk(nowNanos);
+    }
+    return unapplied
+        || !isSettled()
+        || !reads.isEmpty()
+        || replica.commitIndex() < replica.log.lastIndex();
   }
 
   void resign() {

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replicas implements Links.Listener {
   private static final int BUSIEST_REPORTED = 8;
+  private static final long PROBE_INTERVAL_NANOS = 1_000_000_000L;
 
   final NodeParts parts;
   final Member self;
@@ -56,6 +57,7 @@ public final class Replicas implements Links.Listener {
   private final IntConsumer onRouteChanged;
   private List<Primary> watched = new ArrayList<>();
   private long lastTicket;
+  private long probedNanos;
   private long loadSinceNanos;
 
   /**
@@ -336,6 +338,17 @@ public final class Replicas implements Links.Listener {
     if (!primary.watched) {
       primary.watched = true;
       watched.add(primary);
+    }
+  }
+
+  /**
+   * Makes the log sync, at most once a second. Only a sync shows that a disk has hung (L5), and a
+   * primary that waits for a read may take no write that would cause one.
+   */
+  void probeDisk(long nowNanos) {
+    if (nowNanos - probedNanos >= PROBE_INTERVAL_NANOS) {
+      probedNanos = nowNanos;
+      parts.log().probe();
     }
   }
 
