@@ -56,6 +56,9 @@ C is in use: it leaves room under both of the emulator's limits, and keeps the l
 probably not what sets it. The rebuilt node's cold JVM and the shared disk are the suspects; neither was isolated. The
 script's default of 20 GB needs 80 GB of disk, and has not been run.
 
+On an idle virtual machine with 8 cores, rule C with 4 GB (2) gave 2.4 / 12.9 / 275 ms, a ratio of 5.3, with 94% of the link in use. So the noise had been hiding the miss, not
+causing it. The pace's tolerance is evidently too loose for a 2 ms baseline. The 275 ms just after the rebuild is unexplained. Killing the sender and then the receiver resumed the copy.
+
 ## Wrong guesses
 
 - Rule A looked best in the emulator, whose latencies hardly vary. On a busy machine a window is often high by chance,
