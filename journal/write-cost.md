@@ -10,7 +10,7 @@ those in one table are from one sitting. Profiles are async-profiler's, taken on
 
 ## Where it stood
 
-Commit 0b45470, with 4,096 in flight:
+Shortly before commit ce6cf2c, with 4,096 in flight:
 
 | | Writes/s | p99, ms | A node's cores |
 |---|---|---|---|
