@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the batches of all segments, oldest first, and works out what the log held. */
@@ -34,6 +35,9 @@ final class Scan {
 
   /** Whether a batch is damaged that a later one shows to have been synced. */
   boolean sawDamage;
+
+  /** Whether something unreadable follows the last intact batch: a torn write, or damage. */
+  boolean badTail;
 
   /** The records of the last intact batch, whose sync may never have succeeded. */
   private byte[] lastRecords = new byte[0];
@@ -66,6 +70,7 @@ final class Scan {
     }
     if (last != null) {
       segment.usedBytes = last.end();
+      badTail = IntStream.range(last.end(), length).anyMatch(at -> bytes[at] != 0);
       lastRecords = Arrays.copyOfRange(bytes, last.recordsAt(), last.end());
       lostTrack |= manifest != null && length < manifest.segmentBytes();
     }
