@@ -8,11 +8,22 @@ import org.jspecify.annotations.Nullable;
  * One position in a partition's log. Indexes count from 1.
  *
  * @param wallMillis the cluster's wall time as the primary judged it
- * @param elapsedMillis monotonic time since that primary's previous entry; 0 in its first
+ * @param elapsedMillis monotonic time since that primary's previous entry. No time has passed at
+ *     its first, which holds the term's id window here, negated.
  * @param write null in the entry that opens a term
  */
 public record Entry(
     long term, long index, long wallMillis, long elapsedMillis, @Nullable Write write) {
+
+  /** A term's first entry, which tells every replica for how long to remember request ids. */
+  public static Entry opening(long term, long index, long wallMillis, int idWindowMillis) {
+    return new Entry(term, index, wallMillis, -idWindowMillis, null);
+  }
+
+  /** The id window from this entry on, or 0 if it stays as it is. */
+  public int idWindowMillis() {
+    return elapsedMillis < 0 && write == null ? (int) -elapsedMillis : 0;
+  }
 
   public void encode(Encoder out) {
     out.putLong(term).putVar(index).putLong(wallMillis).putVar(elapsedMillis);

@@ -38,6 +38,9 @@ final class Cluster implements Targets.View, Conditions {
   final List<Host> clients = new ArrayList<>();
   final List<Address> managerAddresses;
 
+  /** The nodes that differ from the scenario in these settings, from their next start. */
+  final Map<Integer, StateSettings> ownStateSettings = new HashMap<>();
+
   private final World world;
   private final Scenario scenario;
   private final Watch watch;
@@ -78,7 +81,7 @@ final class Cluster implements Targets.View, Conditions {
                       managerAddresses,
                       timing,
                       log,
-                      state),
+                      ownStateSettings.getOrDefault(node, state)),
                   machine,
                   env);
       nodes.add(host("node:" + node, fleet.rackOf(node), fleet.loops(), program));

@@ -20,6 +20,9 @@ public interface NodeState {
   /** Forgets a partition. A later one of that number starts empty. */
   void remove(int partition);
 
+  /** For how long request ids are to be remembered in the terms that this node leads. */
+  int idWindowMillis();
+
   /** Whether applying has fallen so far behind that new writes should be refused. */
   boolean isSaturated();
 

@@ -30,6 +30,7 @@ public final class NodeStates implements NodeState {
 
   final Copies copies;
   private final Environment env;
+  private final int idWindowMillis;
   private final Map<Integer, PartitionHandle> partitions = new HashMap<>();
   private final List<Listener> listeners = new ArrayList<>(1);
 
@@ -67,6 +68,7 @@ public final class NodeStates implements NodeState {
       Observer observer) {
     this.env = env;
     this.log = log;
+    idWindowMillis = settings.idWindowMillis();
     Host host = new Host(env, service, settings, observer, new EngineEvents());
     engine = diskStore == null ? new MemoryEngine(host) : new DiskEngine(host, diskStore);
 
@@ -120,6 +122,11 @@ public final class NodeStates implements NodeState {
     if (handle != null) {
       handle.end();
     }
+  }
+
+  @Override
+  public int idWindowMillis() {
+    return idWindowMillis;
   }
 
   @Override

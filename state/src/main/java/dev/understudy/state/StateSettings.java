@@ -7,8 +7,8 @@ import dev.understudy.state.copy.CopySettings;
  *
  * @param ballastBytes modelled state of each partition, for which the emulator charges copies. Like
  *     state on disk, it is neither rewritten by a checkpoint nor read at start-up.
- * @param idWindowMillis for how long request ids are remembered. It decides what a write does, so
- *     it must be the same on every node, and when a log is replayed.
+ * @param idWindowMillis for how long request ids are remembered in the terms that this node leads.
+ *     It decides what a write does, so replicas take it from the log.
  * @param writeBackBytes how much of the heap the disk store's changed rows may take. Rows that were
  *     read take up to half as much again.
  */

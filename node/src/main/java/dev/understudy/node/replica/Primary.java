@@ -128,10 +128,14 @@ final class Primary {
   /** Logs an entry here and sends it to the followers, without waiting for earlier ones. */
   void append(@Nullable Write write) {
     long nowMillis = parts.clock().turnNanos() / 1_000_000;
-    long elapsedMillis = write == null ? 0 : nowMillis - lastAppendMillis;
+    long elapsedMillis = nowMillis - lastAppendMillis;
     lastAppendMillis = nowMillis;
     long index = replica.log.lastIndex() + 1;
-    Entry entry = new Entry(term, index, parts.clock().wallMillis(), elapsedMillis, write);
+    long wallMillis = parts.clock().wallMillis();
+    Entry entry =
+        write == null
+            ? Entry.opening(term, index, wallMillis, parts.state().idWindowMillis())
+            : new Entry(term, index, wallMillis, elapsedMillis, write);
     replica.log.append(entry);
     followers.onAppended(entry);
   }

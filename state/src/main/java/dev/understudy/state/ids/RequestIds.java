@@ -28,7 +28,7 @@ public final class RequestIds {
 
   private static final int CROWDED_SWEEP_GAP_MILLIS = 250;
 
-  private final int windowMillis;
+  private int windowMillis;
   private byte[] @Nullable [] table = new byte[4][];
   private int clients;
   private long weight;
@@ -58,6 +58,11 @@ public final class RequestIds {
 
   public RequestIds(int windowMillis) {
     this.windowMillis = windowMillis;
+  }
+
+  /** Changes the window. Either way is safe, since the horizon covers whatever has been evicted. */
+  public void setWindowMillis(int millis) {
+    windowMillis = millis;
   }
 
   /** Takes the times of the next entry, and evicts what is old enough. */
@@ -151,9 +156,10 @@ public final class RequestIds {
         .filter(Objects::nonNull)
         .sorted(Comparator.comparingLong(ClientRecord::client))
         .forEach(record -> ClientRecord.encode(record, out));
-    return out.toBytes();
+    return out.putVar(windowMillis).toBytes();
   }
 
+  /** The window given counts only for ids that were stored without theirs. */
   public static RequestIds decode(byte[] bytes, int windowMillis) {
     Decoder in = new Decoder(bytes);
     RequestIds ids = new RequestIds(windowMillis);
@@ -166,6 +172,9 @@ public final class RequestIds {
       byte[] record = ClientRecord.decode(in, bytes);
       ids.table[next] = record;
       ids.weight += ClientRecord.weight(record);
+    }
+    if (in.remaining() > 0) {
+      ids.windowMillis = in.getVarInt();
     }
     ids.rehash();
     return ids;

@@ -22,8 +22,11 @@ public final class Machine {
   private static final byte[] NOTHING = {};
 
   private final Service service;
-  private final int idWindowMillis;
   private final Supplier<? extends Groups> groups;
+
+  /** The window that the ids start with. */
+  private int idWindowMillis;
+
   private long index;
   private long term;
   private Status status = Status.OK;
@@ -31,7 +34,11 @@ public final class Machine {
   private @Nullable GuardedStore store;
   private @Nullable StateMachine instance;
 
-  /** The state at a position, with its request ids as {@link #encodeIds} gave them. */
+  /**
+   * The state at a position, with its request ids as {@link #encodeIds} gave them.
+   *
+   * @param idWindowMillis counts only until the ids or an entry state a window
+   */
   public Machine(
       Service service,
       int idWindowMillis,
@@ -72,6 +79,12 @@ public final class Machine {
     term = entry.term();
     status = Status.OK;
     Write write = entry.write();
+    if (entry.idWindowMillis() > 0) {
+      idWindowMillis = entry.idWindowMillis();
+      if (ids != null) {
+        ids.setWindowMillis(idWindowMillis);
+      }
+    }
     if (ids == null) {
       if (write == null) {
         return NOTHING;
@@ -112,7 +125,7 @@ public final class Machine {
   }
 
   public byte[] encodeIds() {
-    return ids == null ? NOTHING : ids.encode();
+    return (ids == null ? new RequestIds(idWindowMillis) : ids).encode();
   }
 
   /** The service's instance for this partition. */

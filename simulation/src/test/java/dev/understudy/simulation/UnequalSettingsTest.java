@@ -1,0 +1,67 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.understudy.client.Outcome;
+import dev.understudy.client.RequestId;
+import dev.understudy.emulator.Machine;
+import dev.understudy.state.StateSettings;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes that were started with different settings must still apply a log alike. */
+class UnequalSettingsTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk"})
+  void backupsRememberIdsForAsLongAsTheirPrimary(String store) {
+    try (Story story =
+        new Story(
+            1,
+            "settings.store",
+            store,
+            "settings.segment_bytes",
+            "8KB",
+            "settings.checkpoint_bytes",
+            "8KB")) {
+      RequestId late = story.client.client.newId();
+      RequestId retried = story.client.client.newId();
+      // Enough for checkpoints, so that the backups cannot take the window from the log again.
+      for (int i = 0; i < 100; i++) {
+        story.client.send("append", "bob", "x".repeat(1000)).result();
+      }
+      int first = story.primary();
+      story.backups().forEach(backup -> restartWithWindow(story, backup, 1000));
+      assertEquals(first, story.primary());
+      assertEquals(1L, story.client.sendAppend(retried, "retried").result());
+      writeForSeconds(story, 4);
+      assertEquals(2L, story.client.sendAppend(late, "late").result());
+      assertEquals(1L, story.client.sendAppend(retried, "retried").result());
+
+      story.stop(first, Machine::kill);
+      assertEquals(List.of("retried", "late"), story.client.bodies());
+      story.start(first);
+      story.awaitWhole(3);
+      writeForSeconds(story, 4);
+      assertEquals(Outcome.UNKNOWN, story.client.sendAppend(late, "late").await());
+      story.run(ofSeconds(1));
+      assertEquals(3, story.count("applied .*late.*EXPIRED"));
+    }
+  }
+
+  private static void restartWithWindow(Story story, int node, int millis) {
+    story.cluster.ownStateSettings.put(node, StateSettings.DEFAULTS.withIdWindowMillis(millis));
+    story.stop(node, Machine::kill);
+    story.start(node);
+    story.run(ofSeconds(3));
+    story.awaitWhole(3);
+  }
+
+  private static void writeForSeconds(Story story, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      story.run(ofSeconds(1));
+      story.client.send("append", "bob", "tick").result();
+    }
+  }
+}
