@@ -67,9 +67,9 @@ public final class Client {
     return whenReady == null;
   }
 
-  /** What last went wrong in reaching the managers. */
+  /** What the client still waits for, or what last went wrong in reaching the managers. */
   public String whyNotReady() {
-    return directory.problem();
+    return dispatcher.survey.hasStarted() ? "no node has answered" : directory.problem();
   }
 
   public int partitions() {
@@ -180,6 +180,10 @@ public final class Client {
 
     @Override
     public void onPagesLoaded() {
+      dispatcher.survey.start(this::onTimeKnown);
+    }
+
+    private void onTimeKnown() {
       Runnable ready = whenReady;
       whenReady = null;
       if (ready != null) {

@@ -30,6 +30,8 @@ final class Dispatcher implements Link.Listener {
 
   private static final int MAX_REISSUES = 3;
 
+  final TimeSurvey survey;
+
   private final Environment env;
   private final ClientSettings settings;
   private final Routes routes;
@@ -57,6 +59,7 @@ final class Dispatcher implements Link.Listener {
     this.clock = clock;
     links = new Links(env, switchboard, routes, settings.maxConnections(), this);
     navigator = new Navigator(routes, links, directory);
+    survey = new TimeSurvey(env, routes, links, directory);
   }
 
   /** Why a call of that size cannot start, or null if it can. */
@@ -161,6 +164,7 @@ final class Dispatcher implements Link.Listener {
       onLocated(answer, false);
     } else if (message instanceof CallMessage.Pong pong) {
       clock.onNodeTime(pong.clusterWallMillis(), env.nanos());
+      survey.onTimeFrom(link.node);
     }
   }
 
@@ -246,6 +250,9 @@ final class Dispatcher implements Link.Listener {
     if (news && routes.wantsReload(answer.partition())) {
       directory.wantPage(RoutePage.pageOf(answer.partition()));
     }
+    if (news) {
+      survey.onRoute(answer.partition());
+    }
     Lane lane = lanes.get(answer.partition());
     if (lane != null && news) {
       lane.doubtsRoute = false;
@@ -292,6 +299,7 @@ final class Dispatcher implements Link.Listener {
 
   void close() {
     closed = true;
+    survey.stop();
     links.close();
     while (!lanes.isEmpty()) {
       giveUp(lanes.values().iterator().next().oldest(), "the client was closed");

@@ -223,6 +223,26 @@ class ClientTest {
   }
 
   @Test
+  void aFirstIdIsDatedByNeitherAManagerNorOneNode() {
+    cluster.managerClockErrorMillis = -3_600_000;
+    primary.machine.clock().jump(Duration.ofHours(-2));
+    cluster.nodes.get(1).machine.powerLoss();
+    Client client = cluster.connect(ClientSettings.DEFAULTS.withLoadAllRoutes(false));
+    assertEquals(cluster.nodes.get(2).env.wallMillis(), client.newId().issuedMillis(), 100.0);
+  }
+
+  @Test
+  void aClientThatStartsWithNoNodeInReachLearnsTheTimeWithoutACall() {
+    cluster.managerClockErrorMillis = -3_600_000;
+    world.cut(List.of(cluster.clientMachine), cluster.nodes.stream().map(n -> n.machine).toList());
+    Client client = cluster.connect(ClientSettings.DEFAULTS);
+    world.runFor(ofSeconds(20));
+    world.heal();
+    world.runFor(ofSeconds(5));
+    assertEquals(primary.env.wallMillis(), client.newId().issuedMillis(), 100.0);
+  }
+
+  @Test
   void anExpiredWriteThatMayHaveBeenAppliedIsNotReissued() {
     Client client = warmClient();
     Iterator<Status> answers = List.of(Status.UNCERTAIN, Status.EXPIRED, Status.OK).iterator();
