@@ -49,6 +49,9 @@ public interface Environment {
   /** Notes that a rare branch ran, for the emulator's coverage report. */
   default void reached(String branch) {}
 
+  /** Notes work that the emulator cannot see, so that it can charge processor time for it. */
+  default void did(Work work) {}
+
   /** Tells the operator of an infrequent event. */
   void log(Level level, String message);
 

@@ -1,5 +1,6 @@
 package dev.understudy.manager.decide;
 
+import dev.understudy.env.Work;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.Policy;
 import dev.understudy.manager.health.Fleet;
@@ -268,6 +269,7 @@ public final class Planner {
   }
 
   private void review(Draft draft) {
+    agenda.did(Work.DECISION);
     for (Member member : draft.members) {
       if (fleet.isAhead(fleet.view(member.node())) && !draft.isChanged()) {
         return;

@@ -1,6 +1,7 @@
 package dev.understudy.manager.work;
 
 import dev.understudy.env.Environment;
+import dev.understudy.env.Work;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
@@ -122,6 +123,11 @@ public final class Agenda {
   /** See {@link Environment#reached}. */
   public void reached(String branch) {
     env.reached(branch);
+  }
+
+  /** See {@link Environment#did}. */
+  public void did(Work work) {
+    env.did(work);
   }
 
   public void after(long delayNanos, Runnable task) {

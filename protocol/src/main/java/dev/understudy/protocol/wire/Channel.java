@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Receiver;
+import dev.understudy.env.Work;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that carries messages of one family. A turn's messages share a frame. */
@@ -65,6 +66,7 @@ public final class Channel<M> {
       buffer = switchboard.borrowBuffer(this);
     }
     codec.encode(message, buffer);
+    switchboard.env.did(Work.MESSAGE);
     if (switchboard.env.tracing()) {
       switchboard.env.trace(partitionOf(message), "send " + message);
     }
@@ -149,6 +151,7 @@ public final class Channel<M> {
         if (switchboard.env.tracing()) {
           switchboard.env.trace(partitionOf(message), "receive " + message);
         }
+        switchboard.env.did(Work.MESSAGE);
         handler.onMessage(Channel.this, message);
       }
     }
