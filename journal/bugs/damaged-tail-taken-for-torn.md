@@ -8,4 +8,9 @@ torn, and the member later led alone.
 We first filed both under the loss that cannot be detected, and nearly widened the checker's excuse. But in both, recovery had found other damage on the same disk.
 
 **The kind.** Giving a disk the benefit of the doubt after it has shown damage. A bad tail together with any other damage now counts as a loss that cannot be traced, so the node
-rejoins with a new disk id. Damage that hits the last batch and nothing else still looks torn, and remains a stated limit.
+rejoins with a new disk id.
+
+**With no other damage** (seed 1046660) there is no such hint. Refusing every bad tail would make an ordinary power loss of a sole survivor an outage, against P4. A stamp in each
+sector would tell a stale sector from a damaged one, at the price of a new format and another pass over every batch, and would still not give the write back. The checksum that is
+already there can: CRC32C locates a single wrong bit. Recovery now puts such a bit right, if the sections' own checksums then agree, and writes the entries again.
+`RecoveryTest` flips a bit in each byte of a last batch in turn. Wider damage to nothing but the last batch, with no witness in reach, still looks torn and remains a stated limit.

@@ -1,10 +1,14 @@
 package dev.understudy.log;
 
+import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +100,73 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
       }
     }
     return null;
+  }
+
+  /**
+   * The batch at an offset if a single flipped bit is all that is wrong with it, or null. The bit
+   * is put right in the array. A torn write leaves more wrong than that, and only damage can have
+   * come after the batch was acknowledged.
+   */
+  static @Nullable Batch mended(byte[] bytes, int offset, int limit, int segment, long salt) {
+    if (limit - offset < FIXED_BYTES) {
+      return null;
+    }
+    Decoder head = new Decoder(bytes, offset, FIXED_BYTES);
+    long wrongBits = Long.bitCount(head.getLong() ^ salt);
+    if (wrongBits + Integer.bitCount(head.getInt() ^ segment) > 1) {
+      return null;
+    }
+    int length = head.getInt();
+    LongStream suspects = LongStream.range(0, 8L * FIXED_BYTES);
+    if (length >= FIXED_BYTES && length <= limit - offset) {
+      int difference = head.getInt() ^ checksum(bytes, offset, length);
+      long inBody = FlippedBit.locate(difference, length - FIXED_BYTES);
+      if (inBody >= 0) {
+        suspects = LongStream.of(8L * FIXED_BYTES + inBody);
+      }
+    }
+    for (long bit : suspects.toArray()) {
+      flip(bytes, offset, bit);
+      Batch batch = at(bytes, offset, limit, segment);
+      if (batch != null && batch.salt == salt && batch.hasIntactSections(bytes)) {
+        return batch;
+      }
+      flip(bytes, offset, bit);
+    }
+    return null;
+  }
+
+  private static void flip(byte[] bytes, int offset, long bit) {
+    bytes[offset + (int) (bit >>> 3)] ^= (byte) (1 << (bit & 7));
+  }
+
+  /** A long torn batch can be one bit from its checksum by chance, but not from these as well. */
+  private boolean hasIntactSections(byte[] bytes) {
+    try {
+      forEachSection(bytes, recordsAt, end, (partition, entries) -> {});
+      return true;
+    } catch (MalformedException torn) {
+      return false;
+    }
+  }
+
+  /** Checks and decodes the sections among a batch's records. */
+  static void forEachSection(
+      byte[] bytes, int recordsAt, int end, BiConsumer<Integer, List<Entry>> action) {
+    Decoder in = new Decoder(bytes, recordsAt, end - recordsAt);
+    while (in.remaining() > 0) {
+      switch (in.getByte()) {
+        case ENTRIES -> {
+          Section section = Section.parse(in);
+          action.accept(section.partition(), section.entries(bytes));
+        }
+        case SHAPE -> {
+          in.getVarInt();
+          new FoundPartition().onShape(in);
+        }
+        default -> in.skip(in.remaining());
+      }
+    }
   }
 
   /** A salt whose first byte is not zero, so that the search skips unused space quickly. */

@@ -39,6 +39,9 @@ final class Scan {
   /** Whether something unreadable follows the last intact batch: a torn write, or damage. */
   boolean badTail;
 
+  /** Whether a segment's last batch had one wrong bit, which was put right in memory. */
+  boolean mendedTail;
+
   /** The records of the last intact batch, whose sync may never have succeeded. */
   private byte[] lastRecords = new byte[0];
 
@@ -68,6 +71,12 @@ final class Scan {
       last = batch;
       batch = Batch.next(bytes, batch.end(), length, number, salt);
     }
+    Batch mended = Batch.mended(bytes, last == null ? 0 : last.end(), length, number, salt);
+    if (mended != null) {
+      mendedTail = true;
+      onBatch(mended, segment, bytes);
+      last = mended;
+    }
     if (last != null) {
       segment.usedBytes = last.end();
       badTail = IntStream.range(last.end(), length).anyMatch(at -> bytes[at] != 0);
@@ -78,21 +87,8 @@ final class Scan {
 
   /** The entries of the last intact batch, section by section. */
   void forEachLastSection(BiConsumer<Integer, List<Entry>> action) {
-    Decoder in = new Decoder(lastRecords);
     try {
-      while (in.remaining() > 0) {
-        switch (in.getByte()) {
-          case Batch.ENTRIES -> {
-            Section section = Section.parse(in);
-            action.accept(section.partition(), section.entries(lastRecords));
-          }
-          case Batch.SHAPE -> {
-            in.getVarInt();
-            new FoundPartition().onShape(in);
-          }
-          default -> in.skip(in.remaining());
-        }
-      }
+      Batch.forEachSection(lastRecords, 0, lastRecords.length, action);
     } catch (MalformedException unreadable) {
       // The scan has met the same bytes, and a later read of those entries reports them.
       sawDamage = true;

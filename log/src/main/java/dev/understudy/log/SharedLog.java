@@ -233,6 +233,10 @@ public final class SharedLog implements NodeLog {
           }
         });
     reportDamage(scan.sawDamage);
+    if (scan.mendedTail) {
+      env.reached("log: mended a last batch");
+      env.log(Environment.Level.WARN, "a bit of the log was wrong on the disk, and was put right");
+    }
     whenOpen =
         () -> {
           all().forEach(this::reportLogged);

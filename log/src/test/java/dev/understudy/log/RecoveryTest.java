@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.emulator.Drive;
 import dev.understudy.protocol.Member;
 import java.time.Duration;
 import java.util.Arrays;
@@ -46,9 +47,39 @@ class RecoveryTest {
     host.world.runFor(Duration.ofNanos(100_000));
     host.machine.kill();
     host.damage(1, 20);
+    host.damage(1, 21);
     host.open();
     assertEquals(List.of(), flagged());
     assertEquals(4, host.verify(1));
+  }
+
+  @Test
+  void noFlippedBitInTheLastBatchLosesASyncedEntry() {
+    writeRounds(4);
+    host.append(1, 3);
+    host.append(3, 1);
+    host.sync();
+    host.machine.kill();
+    Drive.Snapshot crashed = host.drive.snapshot();
+    String name = host.segments().get(host.segments().size() - 1);
+    byte[] bytes = host.drive.read(name);
+    int start = 0;
+    int end = 0;
+    for (Batch batch;
+        (batch = Batch.at(bytes, end, bytes.length, Segment.numberOf(name))) != null; ) {
+      start = end;
+      end = batch.end();
+    }
+    assertTrue(end - start > 100);
+    for (int position = start; position < end; position++) {
+      host.machine.rollback(crashed);
+      host.drive.flipBit(name, position);
+      for (int boot = 0; boot < 2; boot++) {
+        restart();
+        assertEquals(List.of(), flagged());
+        assertEquals(List.of(7, 4, 5), List.of(host.verify(1), host.verify(2), host.verify(3)));
+      }
+    }
   }
 
   @Test
