@@ -1,6 +1,7 @@
 package dev.understudy.cli;
 
 import dev.understudy.cli.support.Json;
+import dev.understudy.simulation.Result;
 import dev.understudy.simulation.explore.Explorer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,6 +62,7 @@ final class SimExploration {
   private record Summary(
       boolean ok,
       long seeds,
+      long endedEarly,
       List<Saved> failures,
       Map<String, Long> coverage,
       List<String> neverReached,
@@ -118,6 +120,7 @@ final class SimExploration {
         new Summary(
             failures.isEmpty(),
             findings.seeds(),
+            coverage.getOrDefault(Result.ENDED_EARLY, 0L),
             failures,
             coverage,
             never,
@@ -168,6 +171,8 @@ final class SimExploration {
         + summary.seeds()
         + ", failures: "
         + summary.failures().size()
+        + ", ended early: "
+        + summary.endedEarly()
         + ", in "
         + summary.wallS()
         + " s";

@@ -158,8 +158,12 @@ final class Cluster implements Targets.View, Conditions {
     return hosts.get(machine.index());
   }
 
+  Host node(int node) {
+    return nodes.get(NodeIds.machine(node));
+  }
+
   Machine machine(int node) {
-    return nodes.get(NodeIds.machine(node)).loops.get(NodeIds.loop(node));
+    return node(node).loops.get(NodeIds.loop(node));
   }
 
   @Nullable Host hostOf(Machine machine) {
@@ -207,17 +211,17 @@ final class Cluster implements Targets.View, Conditions {
 
   @Override
   public boolean isHealthy(int node) {
-    return nodes.get(NodeIds.machine(node)).isHealthy();
+    return node(node).isHealthy();
   }
 
   @Override
   public boolean wasDamaged(int node) {
-    return nodes.get(NodeIds.machine(node)).damaged;
+    return node(node).damaged;
   }
 
   @Override
   public boolean isOut(int node) {
-    return nodes.get(NodeIds.machine(node)).isOut();
+    return node(node).isOut();
   }
 
   @Override

@@ -42,6 +42,7 @@ final class Host {
   private int holds = 1;
   private int life;
   private int halts;
+  private long changedAt;
   private @Nullable Runnable afterLeaving;
 
   /** What runs on each loop. */
@@ -130,6 +131,16 @@ final class Host {
             .allMatch(fault -> fault.kind() == Kind.CLOCK_JUMP || fault.kind() == Kind.CLOCK_DRIFT);
   }
 
+  /** Since when no fault has begun or ended on it, or the end of time if it is not healthy. */
+  long healthySince() {
+    return isHealthy() ? changedAt : Long.MAX_VALUE;
+  }
+
+  /** Changes whenever the process stops or starts. */
+  int life() {
+    return life;
+  }
+
   boolean isOut() {
     return (!isRunning() && halts == 0)
         || has(Kind.PAUSE)
@@ -144,6 +155,7 @@ final class Host {
 
   /** Sets the machines as the lasting faults demand. Where two overlap, the later one counts. */
   void applyFaults() {
+    changedAt = world.nanos();
     for (Machine machine : loops) {
       machine.rejoin();
       machine.degradeNetwork(0, Duration.ZERO);

@@ -10,8 +10,8 @@ import dev.understudy.workload.report.Report;
  * @param failedAtNanos when that was seen, from the end of the warm-up
  */
 public record Result(
-    Report report,
-    String firstRule,
-    String firstViolation,
-    long failedAtNanos,
-    Coverage coverage) {}
+    Report report, String firstRule, String firstViolation, long failedAtNanos, Coverage coverage) {
+  /** The one reason for which a run ends early and passes. The coverage counts such runs. */
+  public static final String ENDED_EARLY =
+      "writes were lost with a disk whose rollback nobody could have witnessed";
+}

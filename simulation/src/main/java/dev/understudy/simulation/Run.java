@@ -41,9 +41,6 @@ final class Run implements Injector.Listener {
   /** The workload ends its own phases, unless a client has been frozen for good. */
   private static final Duration OVERTIME = Duration.ofMinutes(10);
 
-  private static final String UNDETECTABLE =
-      "a partition had to trust a disk whose rollback nobody could have witnessed";
-
   private static final Duration HANDOVER = Duration.ofMillis(500);
   private static final long PROGRESS_NANOS = 5_000_000_000L;
 
@@ -92,7 +89,9 @@ final class Run implements Injector.Listener {
 
   Result toEnd() throws IOException {
     boolean finished = start() && drive();
-    Report report = load.report().with(meter.counts());
+    Report report =
+        load.report(key -> !watch.checkers.hasLostWritesUndetectably(partitionOf(key)))
+            .with(meter.counts());
     if (finished && !Objects.equals(report.number("unanswered"), 0.0) && owesEveryAnswer()) {
       load.history().forEach(this::blameIfNeverAnswered);
     }
@@ -127,9 +126,9 @@ final class Run implements Injector.Listener {
           world.nanos());
     }
     Coverage coverage = world.coverage();
-    if (rollbacks.isUnwitnessedTrusted()) {
-      report = report.with("ended_early", UNDETECTABLE);
-      coverage.count(UNDETECTABLE, 1);
+    if (watch.checkers.hasLostWritesUndetectably()) {
+      report = report.with("ended_early", Result.ENDED_EARLY);
+      coverage.count(Result.ENDED_EARLY, 1);
     }
     if (options.weighs) {
       report = Scales.weigh(world, cluster, report);
@@ -194,9 +193,13 @@ final class Run implements Injector.Listener {
     if (request.outcome() == Outcome.UNKNOWN
         && request.startNanos() < drainedAt
         && request.endNanos() - owedFrom > BackInTime.LIMIT.toNanos()) {
-      int partition = Partitioning.partitionOf(request.key(), scenario.fleet().partitions());
-      watch.verdicts.broken("P4", partition, "a request was never answered: " + request);
+      watch.verdicts.broken(
+          "P4", partitionOf(request.key()), "a request was never answered: " + request);
     }
+  }
+
+  private int partitionOf(String key) {
+    return Partitioning.partitionOf(key, scenario.fleet().partitions());
   }
 
   private boolean owesEveryAnswer() {
@@ -218,7 +221,7 @@ final class Run implements Injector.Listener {
           String.format(
               Locale.ROOT, "%.2f s emulated, %,d events", world.nanos() / 1e9, world.events()));
     }
-    return rollbacks.isUnwitnessedTrusted()
+    return watch.checkers.hasLostWritesUndetectably()
         || !watch.verdicts.isClean()
         || (options.trace != null && options.trace.stop() != null);
   }

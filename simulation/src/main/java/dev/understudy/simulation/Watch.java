@@ -34,12 +34,27 @@ final class Watch {
   final LongAdder copiedBytes = new LongAdder();
   final LongAdder managerMessages = new LongAdder();
 
-  private final Map<String, long[]> logSyncs = new ConcurrentHashMap<>();
+  private final Map<String, Activity> activities = new ConcurrentHashMap<>();
   private final World world;
   private final BoundService service;
   private final @Nullable SameEffects effects;
   private final @Nullable Trace trace;
   private final @Nullable Timeline timeline;
+
+  /** What a machine's processes have done so far. Times are true ones. */
+  static final class Activity {
+    /** How often a partition's log has become durable. */
+    long logSyncs;
+
+    long bootNanos;
+
+    /** When the latest boot began that got a role, which takes a committed registration. */
+    long registeredBootNanos = -1;
+
+    boolean isRegistered() {
+      return registeredBootNanos == bootNanos;
+    }
+  }
 
   Watch(
       World world,
@@ -71,13 +86,8 @@ final class Watch {
     return new Witness(checkers.observer(node, machine), machine, env);
   }
 
-  /** How often a partition's log has become durable on that machine. */
-  long logSyncs(Machine machine) {
-    return logSyncsOf(machine)[0];
-  }
-
-  private long[] logSyncsOf(Machine machine) {
-    return logSyncs.computeIfAbsent(machine.name(), name -> new long[1]);
+  Activity activity(Machine machine) {
+    return activities.computeIfAbsent(machine.name(), name -> new Activity());
   }
 
   void onRunning(String process, boolean running) {
@@ -127,13 +137,14 @@ final class Watch {
     private final Observer checks;
     private final Machine machine;
     private final Environment env;
-    private final long[] syncs;
+    private final Activity activity;
 
     Witness(Observer checks, Machine machine, Environment env) {
       this.checks = checks;
       this.machine = machine;
       this.env = env;
-      syncs = logSyncsOf(machine);
+      activity = activity(machine);
+      activity.bootNanos = machine.trueNanos();
     }
 
     @Override
@@ -149,7 +160,7 @@ final class Watch {
 
     @Override
     public void onLogged(int partition, long index, long term) {
-      syncs[0]++;
+      activity.logSyncs++;
       checks.onLogged(partition, index, term);
       if (env.tracing()) {
         env.trace(partition, "synced through " + index + " of term " + term);
@@ -184,6 +195,7 @@ final class Watch {
 
     @Override
     public void onRole(int partition, long term, String role) {
+      activity.registeredBootNanos = activity.bootNanos;
       if (env.tracing()) {
         env.trace(partition, "is " + role + " in term " + term);
       }

@@ -27,6 +27,8 @@ public final class Checkers {
   /** For each partition, the last forced recovery that the checkers have allowed for. */
   private final long[] forgivenAt;
 
+  private final AllowedLosses losses;
+
   public Checkers(
       int partitions,
       int replicaCount,
@@ -39,6 +41,7 @@ public final class Checkers {
     replicas = new EqualReplicas(partitions, describe, verdicts);
     once = new AppliedOnce(partitions, describe, verdicts);
     forgivenAt = new long[partitions];
+    losses = new AllowedLosses(partitions, primaries, replicas);
     back = new BackInTime(configurations, primaries, verdicts);
   }
 
@@ -53,6 +56,35 @@ public final class Checkers {
   /** Whether every partition has committed an entry. */
   public boolean allHaveStarted() {
     return primaries.allHaveStarted();
+  }
+
+  public boolean hasCommittedIn(Config config) {
+    return primaries.hasCommittedIn(config.partition(), config.term());
+  }
+
+  /** Whether the node has at some time synced all that the partition has committed. */
+  public boolean hasSyncedAllCommits(int node, int partition) {
+    return saved.covers(
+        partition, node, primaries.committedIndex(partition), primaries.newestTerm(partition));
+  }
+
+  /** Whether the partition's stand-in has synced its base, or more, since it was named. */
+  public boolean hasStandInLogged(int partition) {
+    return losses.hasStandInLogged(configurations.of(partition));
+  }
+
+  /** Lets the partition's next term begin below what has been committed. */
+  public void allowLoss(int partition) {
+    losses.allow(partition);
+  }
+
+  /** Whether a write went with an allowed loss, after which no promise holds. */
+  public boolean hasLostWritesUndetectably() {
+    return losses.tookWrites();
+  }
+
+  public boolean hasLostWritesUndetectably(int partition) {
+    return losses.tookWritesOf(partition);
   }
 
   /** The observer for the node or manager on a machine. */
@@ -88,7 +120,12 @@ public final class Checkers {
 
     @Override
     public void onLogged(int partition, long index, long term) {
-      machine.tell(partition, () -> saved.onLogged(node, partition, index, term));
+      machine.tell(
+          partition,
+          () -> {
+            saved.onLogged(node, partition, index, term);
+            losses.onLogged(node, configurations.of(partition), index);
+          });
     }
 
     @Override
@@ -97,6 +134,7 @@ public final class Checkers {
           config.partition(),
           () -> {
             saved.onCommitted(config, index, entryTerm);
+            losses.beforeCommit(config.partition(), index, entryTerm);
             primaries.onCommitted(node, config, index, entryTerm);
           });
     }
@@ -126,6 +164,7 @@ public final class Checkers {
             if (write == null) {
               onTermOpened(partition, entry);
             }
+            losses.onApplied(partition, entry, entryDigest);
             if (replicas.onApplied(node, partition, entry, entryDigest, resultDigest) && executed) {
               once.onExecuted(partition, entry, id, resultDigest);
             }

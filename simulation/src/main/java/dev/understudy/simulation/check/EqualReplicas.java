@@ -22,9 +22,15 @@ final class EqualReplicas {
     this.verdicts = verdicts;
   }
 
-  /** An operator has given up the entries from this index on. */
+  /** The entries from this index on have been given up. */
   void forgetFrom(int partition, long index) {
     digests[partition] = Arrays.copyOf(digests[partition], Math.toIntExact(index));
+  }
+
+  /** Whether some replica has applied a different entry at that index. */
+  boolean knowsAnother(int partition, long index, int entryDigest) {
+    long known = index < digests[partition].length ? digests[partition][(int) index] : 0;
+    return known != 0 && known >> 32 != (entryDigest | 1);
   }
 
   /** Says whether this replica is the first to apply that index. */

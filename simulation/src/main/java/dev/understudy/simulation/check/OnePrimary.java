@@ -19,9 +19,25 @@ final class OnePrimary {
     this.verdicts = verdicts;
   }
 
+  boolean opensTerm(int partition, long entryTerm) {
+    return entryTerm > newestTerm[partition];
+  }
+
+  void forgetFrom(int partition, long index) {
+    committedIndex[partition] = index - 1;
+  }
+
+  long newestTerm(int partition) {
+    return newestTerm[partition];
+  }
+
+  long committedIndex(int partition) {
+    return committedIndex[partition];
+  }
+
   void onCommitted(int node, Config config, long index, long entryTerm) {
     int partition = config.partition();
-    if (entryTerm > newestTerm[partition]) {
+    if (opensTerm(partition, entryTerm)) {
       if (index <= committedIndex[partition] && config.forcedAt() <= newestTerm[partition]) {
         verdicts.broken(
             "P1",

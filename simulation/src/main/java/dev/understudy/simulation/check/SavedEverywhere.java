@@ -74,7 +74,7 @@ final class SavedEverywhere {
     }
   }
 
-  private boolean covers(int partition, int node, long index, long term) {
+  boolean covers(int partition, int node, long index, long term) {
     long[] positions = synced[partition];
     int slot = slot(partition, node);
     return slot < positions.length

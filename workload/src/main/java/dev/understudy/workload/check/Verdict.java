@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The outcome of checking a history.
@@ -31,6 +32,11 @@ public record Verdict(long requests, List<Finding> findings) {
   /** Keys with no contradiction found, but no order found either. */
   public long undecidedKeys() {
     return findings.stream().filter(finding -> !finding.certain()).count();
+  }
+
+  /** The verdict on some of the keys. */
+  public Verdict on(Predicate<String> keys) {
+    return new Verdict(requests, findings.stream().filter(each -> keys.test(each.key())).toList());
   }
 
   /** The verdict on two histories, each checked alone. */

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,7 +138,12 @@ public final class Load {
 
   /** What the clients measured, with the verdict. An unanswered request is no violation here. */
   public Report report() {
-    Verdict checked = verdict();
+    return report(key -> true);
+  }
+
+  /** The same, with the verdict on some of the keys only. */
+  public Report report(Predicate<String> judgedKeys) {
+    Verdict checked = verdict().on(judgedKeys);
     Measurements all = new Measurements();
     drivers.values().forEach(driver -> all.add(driver.caller.measurements));
     return Report.of(all, scenario.workload().durationNanos(), scenario.expect(), part.count() > 1)

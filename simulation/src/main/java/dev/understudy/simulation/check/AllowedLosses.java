@@ -1,0 +1,98 @@
+package dev.understudy.simulation.check;
+
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Member;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exception to P1 that R6 makes. It excuses one thing only: the next term to commit may begin
+ * below what had been committed. If that takes no write, the run is judged on.
+ */
+final class AllowedLosses {
+  private final OnePrimary primaries;
+  private final EqualReplicas replicas;
+  private final boolean[] allowed;
+  private final long[] lastApplied;
+  private final long[] lastWrite;
+  private final @Nullable Member[] standInWithBase;
+  private final @Nullable Position[] atStake;
+  private final Set<Integer> robbed = ConcurrentHashMap.newKeySet();
+
+  private record Position(long term, long index) {}
+
+  AllowedLosses(int partitions, OnePrimary primaries, EqualReplicas replicas) {
+    this.primaries = primaries;
+    this.replicas = replicas;
+    allowed = new boolean[partitions];
+    lastApplied = new long[partitions];
+    lastWrite = new long[partitions];
+    atStake = new Position[partitions];
+    standInWithBase = new Member[partitions];
+  }
+
+  void allow(int partition) {
+    allowed[partition] = true;
+  }
+
+  boolean tookWrites() {
+    return !robbed.isEmpty();
+  }
+
+  boolean tookWritesOf(int partition) {
+    return robbed.contains(partition);
+  }
+
+  void onLogged(int node, @Nullable Config newest, long index) {
+    if (newest != null) {
+      Config.StandIn standIn = newest.standIn();
+      if (standIn == null) {
+        standInWithBase[newest.partition()] = null;
+      } else if (standIn.member().node() == node && index > 0) {
+        standInWithBase[newest.partition()] = standIn.member();
+      }
+    }
+  }
+
+  boolean hasStandInLogged(@Nullable Config newest) {
+    return newest != null
+        && newest.standIn() != null
+        && newest.standIn().member().equals(standInWithBase[newest.partition()]);
+  }
+
+  void beforeCommit(int partition, long index, long entryTerm) {
+    if (allowed[partition] && primaries.opensTerm(partition, entryTerm)) {
+      allowed[partition] = false;
+      if (atStake[partition] == null) {
+        atStake[partition] =
+            new Position(primaries.newestTerm(partition), primaries.committedIndex(partition));
+      }
+      primaries.forgetFrom(partition, index);
+    }
+  }
+
+  /**
+   * A commit may cover many entries, so only applying shows where the new history leaves the old.
+   */
+  void onApplied(int partition, Entry entry, int entryDigest) {
+    Position committed = atStake[partition];
+    if (committed != null
+        && (entry.term() > committed.term()
+            || replicas.knowsAnother(partition, entry.index(), entryDigest))) {
+      atStake[partition] = null;
+      if (entry.index() <= committed.index()) {
+        // An entry that nobody has applied yet may be a write that is about to be acknowledged.
+        if (lastWrite[partition] >= entry.index() || lastApplied[partition] < committed.index()) {
+          robbed.add(partition);
+        }
+        replicas.forgetFrom(partition, entry.index());
+      }
+    }
+    lastApplied[partition] = Math.max(lastApplied[partition], entry.index());
+    if (entry.write() != null) {
+      lastWrite[partition] = Math.max(lastWrite[partition], entry.index());
+    }
+  }
+}
