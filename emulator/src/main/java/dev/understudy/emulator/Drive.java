@@ -23,7 +23,7 @@ public final class Drive {
   private @Nullable StoredFile lastLogFile;
   private long lastLogStart;
   private long lastLogEnd;
-  private boolean lastLogWriteDamaged;
+  private int lastLogWriteFlips;
   private int syncsToFail;
   private boolean stalled;
 
@@ -99,20 +99,21 @@ public final class Drive {
 
   public void flipBit(String name, long position) {
     file(name).flipBit(position, random.nextInt(Byte.SIZE));
-    lastLogWriteDamaged |=
-        file(name) == lastLogFile && position >= lastLogStart && position < lastLogEnd;
+    if (file(name) == lastLogFile && position >= lastLogStart && position < lastLogEnd) {
+      lastLogWriteFlips++;
+    }
   }
 
-  /** Whether a flipped bit lies in the log lane's latest write, where it looks like a torn one. */
-  public boolean isLastLogWriteDamaged() {
-    return lastLogWriteDamaged;
+  /** How many flipped bits lie in the log lane's latest write, which they make look torn. */
+  public int flipsInLastLogWrite() {
+    return lastLogWriteFlips;
   }
 
   void onLogWrite(StoredFile file, long start, long end) {
     lastLogFile = file;
     lastLogStart = start;
     lastLogEnd = end;
-    lastLogWriteDamaged = false;
+    lastLogWriteFlips = 0;
   }
 
   public Snapshot snapshot() {

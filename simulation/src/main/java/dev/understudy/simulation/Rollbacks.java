@@ -56,11 +56,12 @@ final class Rollbacks {
   }
 
   /**
-   * Damage to the last write before a crash cannot be told from a torn write, so it rolls the disk
-   * back by that write. A node that goes on alone has no peer to witness that.
+   * Recovery mends one flipped bit in the last write before a crash. More cannot be told from a
+   * torn write, and roll the disk back by that write. A node that goes on alone has no peer to
+   * witness that.
    */
   void onCrash(Machine machine) {
-    if (machine.isRunning() && machine.drive().isLastLogWriteDamaged()) {
+    if (machine.isRunning() && machine.drive().flipsInLastLogWrite() > 1) {
       markUnseen(machine, List.of(), Config::alone);
     }
   }
