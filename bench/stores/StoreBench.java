@@ -33,11 +33,15 @@ import javax.management.openmbean.CompositeData;
 /**
  * Applies the appends of the cost-per-write scenario to one store, with no log and no network, and
  * prints what they cost every five seconds. Arguments: memory or disk, an empty directory, seconds,
- * and appends a second (0 for as many as it takes).
+ * and appends a second (0 for as many as it takes). System properties: {@code partitions}; {@code
+ * users}; {@code round}, the appends in which every partition is checkpointed once, as a log would
+ * ask; and {@code appends}, which reports after every so many in place of every five seconds.
  */
 public final class StoreBench implements Host.Events {
-  private static final int USERS = 45_000;
-  private static final int PARTITIONS = 225;
+  private static final int USERS = Integer.getInteger("users", 45_000);
+  private static final int PARTITIONS = Integer.getInteger("partitions", 225);
+  private static final long ROUND = Long.getLong("round", Long.MAX_VALUE);
+  private static final long STEP = Long.getLong("appends", 0);
   private static final int IN_FLIGHT = 4096;
   private static final int TURN = 500;
   private static final int DRAWS = 1 << 23;
@@ -54,6 +58,7 @@ public final class StoreBench implements Host.Events {
   private final long rate;
   private long startNanos;
   private long sent;
+  private long asked;
   private volatile boolean stopped;
 
   public static void main(String[] args) throws InterruptedException {
@@ -107,6 +112,10 @@ public final class StoreBench implements Host.Events {
       Write write = new Write(sent % 4, index, wall, index - 20, commands[user].clone());
       state.apply(new Entry(1, index, wall, 0, write), answer);
     }
+    // The log asks when it begins a segment, which holds about this many appends.
+    for (; asked < (sent >> 16 << 16) * PARTITIONS / ROUND; asked++) {
+      states[(int) (asked % PARTITIONS)].checkpoint();
+    }
     if (!stopped) {
       env.schedule(sent < limit ? 0 : 1_000_000, this::turn);
     }
@@ -131,13 +140,18 @@ public final class StoreBench implements Host.Events {
     for (int elapsed = 5; elapsed <= seconds; elapsed += 5) {
       long before = answered.get();
       long cpuBefore = system.getProcessCpuTime();
-      Thread.sleep(5000);
+      long loopBefore = loopCpuNanos();
+      long start = System.nanoTime();
+      do {
+        Thread.sleep(STEP == 0 ? 5000 : 5);
+      } while (answered.get() < elapsed / 5 * STEP);
       long appends = Math.max(1, answered.get() - before);
       System.out.printf(
-          "%3d s: %,9d appends/s, %,6d ns of CPU each; pauses %4d ms, longest %3d ms%n",
-          elapsed,
-          appends / 5,
+          "%,11d: %,9d appends/s, %,6d ns of CPU each, %,5d on the loop; pauses %4d ms, longest %3d ms%n",
+          before + appends,
+          appends * 1_000_000_000 / (System.nanoTime() - start),
           (system.getProcessCpuTime() - cpuBefore) / appends,
+          (loopCpuNanos() - loopBefore) / appends,
           allPauses.getThenReset(),
           longestPause.getThenReset());
     }
