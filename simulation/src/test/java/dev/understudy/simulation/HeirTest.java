@@ -45,6 +45,31 @@ class HeirTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void anHeirThatWasRolledBackBelowTheBaseNeverServes(long seed) {
+    try (Story story = new Story(seed, "fleet.replicas", 2, "fleet.ballast", "20GB")) {
+      int last = story.primary();
+      int heir = story.backups().get(0);
+      story.client.append("in the image");
+      story.run(ofSeconds(2));
+      Drive.Snapshot image = story.node(heir).drive().snapshot();
+      story.client.append("below the base");
+      story.stop(heir, machine -> machine.rollback(image));
+      story.client.append("on the stand-in");
+      story.stop(last, Machine::kill);
+      story.start(heir);
+      story.await(() -> story.primary() == heir);
+      StoryClient.Pending read = story.client.send("unread", Story.USER);
+      story.run(ofSeconds(5));
+      assertNull(read.outcome, "answered without a saved write");
+
+      story.start(last);
+      assertEquals(
+          List.of("in the image", "below the base", "on the stand-in"), story.client.bodies());
+    }
+  }
+
   private static void damage(Drive drive, String text) {
     for (String file : drive.list().keySet()) {
       int at =

@@ -118,7 +118,7 @@ public final class Planner {
     }
     submit(
         round -> {
-          marks.forEach(mark -> registrar.weigh(mark, round));
+          registrar.onTestimony(view, marks, round);
           registrar.onDamage(view, damaged, round);
           marksDue = true;
           round.afterCommit.add(then);

@@ -192,6 +192,16 @@ final class Registrar {
     }
   }
 
+  /** Takes the marks in a report. A witness that includes its own has left none out. */
+  void onTestimony(NodeView witness, List<Mark> marks, Round round) {
+    for (Mark mark : marks) {
+      weigh(mark, round);
+      if (mark.member().equals(witness.life())) {
+        standing.witnesses.onAnswer(witness);
+      }
+    }
+  }
+
   /** Takes a mark from any witness. */
   void weigh(Mark mark, Round round) {
     fleet.witness(mark);

@@ -5,7 +5,6 @@ import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.health.Silence;
 import dev.understudy.manager.state.ClusterState;
-import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Member;
@@ -16,14 +15,12 @@ import java.util.function.Predicate;
 final class Standing {
   private static final long SECOND_NANOS = 1_000_000_000L;
 
-  /** How long witnesses get to contradict a restarted log that nothing can be compared with. */
-  private static final long WITNESS_NANOS = 5 * SECOND_NANOS;
-
   final ClusterState state;
   final Agenda agenda;
   final Fleet fleet;
   final Cuts cuts;
   final Silence silence;
+  final Witnesses witnesses;
   private final Backoff leading;
   private final Backoff following;
 
@@ -33,6 +30,7 @@ final class Standing {
     this.fleet = fleet;
     this.cuts = cuts;
     this.silence = silence;
+    witnesses = new Witnesses(state, agenda, fleet);
     leading = new Backoff(agenda, SECOND_NANOS, 6 * SECOND_NANOS);
     following = new Backoff(agenda, SECOND_NANOS / 10, 60 * SECOND_NANOS);
   }
@@ -51,15 +49,14 @@ final class Standing {
   }
 
   /**
-   * Whether a log may be trusted on its own: it is verified, or no witness has contradicted it in
-   * the time allowed. The managers themselves hold a mark of every boot that they registered.
+   * Whether a log may be trusted on its own: it is verified, or the witnesses have been heard and
+   * none contradicts it. The managers themselves hold a mark of every boot that they registered.
    */
   boolean isTrusted(Member member, Draft draft) {
-    NodeEntry entry = view(member).entry();
-    boolean committed = entry.record().life().equals(view(member).life());
-    long registered = committed ? entry.registeredNanos() : agenda.now();
     // With one replica there are no peers, and so no witnesses to wait for.
-    return isVerified(member) || replicas() == 1 || hasPassed(registered + WITNESS_NANOS, draft);
+    return isVerified(member)
+        || replicas() == 1
+        || witnesses.haveSpoken(view(member), draft.partition);
   }
 
   /** Whether a time has come. If not, the partition is reviewed then. */

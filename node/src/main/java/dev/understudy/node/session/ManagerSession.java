@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Registers a node with the managers, and keeps its configurations in step with theirs. */
@@ -121,6 +122,11 @@ public final class ManagerSession implements Managers {
   @Override
   public void testify(Mark mark) {
     reporter.testify(mark);
+  }
+
+  @Override
+  public void testifyFrom(Supplier<List<Mark>> marks) {
+    reporter.testifyFrom(marks);
   }
 
   @Override
@@ -281,6 +287,7 @@ public final class ManagerSession implements Managers {
         releaseLeavers();
       } else if (message instanceof ReportMessage.Inspect inspect) {
         link.send(holding(inspect.partition()));
+        reporter.testifyInFull();
       } else if (message instanceof ReportMessage.Rejected rejected) {
         env.halt("the managers refused this node: " + rejected.reason());
       }

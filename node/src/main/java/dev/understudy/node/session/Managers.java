@@ -8,6 +8,7 @@ import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Suspicion;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's side of its conversation with the managers. It finds the leader and retries. */
@@ -20,8 +21,11 @@ public interface Managers {
 
   void withdraw(int partition);
 
-  /** Passes on a mark of an earlier boot of a peer that has restarted. */
+  /** Passes on the last mark of a peer that has gone quiet or restarted. */
   void testify(Mark mark);
+
+  /** Says where to find all of this node's marks of its peers, when the managers ask for them. */
+  void testifyFrom(Supplier<List<Mark>> marks);
 
   /** Reports that this node's copy of a partition has been found damaged while running. */
   void reportDamage(int partition);

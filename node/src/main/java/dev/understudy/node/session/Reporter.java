@@ -6,11 +6,13 @@ import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.state.NodeState;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends status reports at the pace that the leader asks for, and repeats unanswered ones. */
@@ -31,6 +33,8 @@ final class Reporter {
   private final Map<Mark, Long> testimony = new LinkedHashMap<>();
 
   private final Map<Integer, Long> damaged = new TreeMap<>();
+  private Supplier<List<Mark>> allMarks = List::of;
+  private boolean allMarksWanted;
   private @Nullable Timer timer;
   private long dueNanos;
   private long sequence;
@@ -59,6 +63,16 @@ final class Reporter {
     if (testimony.size() < MAX_LISTED && testimony.putIfAbsent(mark, sequence + 1) == null) {
       reportWithin(0);
     }
+  }
+
+  void testifyFrom(Supplier<List<Mark>> marks) {
+    allMarks = marks;
+  }
+
+  /** Puts every mark in one report. A manager that misses it asks again. */
+  void testifyInFull() {
+    allMarksWanted = true;
+    reportWithin(0);
   }
 
   void reportDamage(int partition) {
@@ -100,6 +114,16 @@ final class Reporter {
     timer = env.schedule(delayNanos, this::report);
   }
 
+  private List<Mark> marksToReport() {
+    List<Mark> marks = new ArrayList<>(testimony.keySet());
+    if (allMarksWanted) {
+      allMarksWanted = false;
+      marks.addAll(allMarks.get());
+      marks.add(log.mark());
+    }
+    return marks;
+  }
+
   private void report() {
     Managers.Vitals vitals = node.vitals();
     unsettledReports = vitals.notServing().isEmpty() ? 0 : unsettledReports + 1;
@@ -118,7 +142,7 @@ final class Reporter {
             state.copies(),
             state.copiesReceived(),
             state.bytesReceived(),
-            List.copyOf(testimony.keySet()),
+            marksToReport(),
             List.copyOf(damaged.keySet()));
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;

@@ -104,7 +104,8 @@ public sealed interface ReportMessage {
   /**
    * The periodic status report.
    *
-   * @param testimony marks of other nodes' earlier boots, repeated until the report is answered
+   * @param testimony the last marks of peers that have gone quiet or restarted, repeated until the
+   *     report is answered. After an {@link Inspect}: all marks held, and the node's own.
    * @param damaged partitions found damaged while running, likewise repeated
    */
   record Report(
@@ -148,7 +149,7 @@ public sealed interface ReportMessage {
   /** A leaving node has no role left that can be handed over. */
   record MayStop() implements ReportMessage {}
 
-  /** Asks for a {@link Holding}, on behalf of an operator. */
+  /** Asks for a {@link Holding}, and for a {@link Report} with every mark that the node holds. */
   record Inspect(int partition) implements ReportMessage {}
 
   /** Where a node's log of a partition ends, and whether it has the state to go with it. */

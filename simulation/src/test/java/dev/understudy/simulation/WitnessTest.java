@@ -1,0 +1,73 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.understudy.emulator.Drive;
+import dev.understudy.emulator.Machine;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A disk that was rolled back, of which only a peer and not the managers can tell (R6). */
+class WitnessTest {
+  private static final List<String> SAVED = List.of("in the image", "after it");
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void timeInWhichTheManagersHeardNobodyDoesNotCountForADisk(long seed) {
+    try (Story story = new Story(seed, "fleet.racks", 2, "fleet.nodes", 2, "fleet.replicas", 2)) {
+      int witness = story.primary();
+      int rolledBack = story.backups().get(0);
+      story.client.append("in the image");
+      rollBackUnseenByManagers(story, rolledBack);
+      story.node(witness).isolate();
+      story.start(rolledBack);
+      story.awaitEvent("restarted");
+      story.managers().forEach(Machine::pause);
+      story.run(ofSeconds(6));
+
+      story.managers().forEach(Machine::resume);
+      story.run(ofSeconds(2));
+      story.node(witness).rejoin();
+      story.run(ofSeconds(8));
+      assertEquals(SAVED, story.client.bodies());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aPeerThatNoLongerFollowsTheNodeIsHeard(long seed) {
+    // The ballast keeps the stand-in copying, so that it does not become a member.
+    try (Story story = new Story(seed, "fleet.replicas", 2, "fleet.ballast", "20GB")) {
+      int last = story.primary();
+      Drive witness = story.node(story.backups().get(0)).drive();
+      witness.stall(true);
+      story.client.append("in the image");
+      int standIn = Objects.requireNonNull(story.config().standIn()).member().node();
+      rollBackUnseenByManagers(story, last);
+      story.stop(standIn, Machine::kill);
+      story.start(last);
+      story.run(ofSeconds(12));
+
+      witness.stall(false);
+      story.start(standIn);
+      story.run(ofSeconds(8));
+      assertEquals(SAVED, story.client.bodies());
+    }
+  }
+
+  /** Leaves the node down with an image that lacks a saved write. */
+  private static void rollBackUnseenByManagers(Story story, int node) {
+    story.run(ofSeconds(2));
+    Drive.Snapshot image = story.node(node).drive().snapshot();
+    Runnable heal = story.world.cut(List.of(story.node(node)), story.managers());
+    story.client.append("after it");
+    story.run(ofMillis(300));
+    story.cluster.nodes.get(node).mayHalt = true;
+    story.stop(node, machine -> machine.rollback(image));
+    heal.run();
+  }
+}
