@@ -3,13 +3,9 @@ package dev.understudy.manager.decide;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.placement.Move;
-import dev.understudy.manager.placement.Placement;
-import dev.understudy.protocol.PartitionLoad;
-import dev.understudy.protocol.report.ReportMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -18,18 +14,11 @@ final class Balancer {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long BUSY_PERIOD_NANOS = SECOND_NANOS / 5;
 
-  /** Load counts only on a node that takes this many requests a second, and far above the mean. */
-  private static final long HOT_REQUESTS = 1000;
-
-  private static final double HOT_FACTOR = 1.5;
-  private static final long HOT_FOR_NANOS = 60 * SECOND_NANOS;
-
   private final Standing standing;
   private final Fleet fleet;
   private final Handovers handovers;
   private final Repairs repairs;
-  private final Map<Integer, Long> hotSinceNanos = new HashMap<>();
-  private final Map<Integer, Long> weighedNanos = new TreeMap<>();
+  private final Loads loads;
   private long dueNanos;
 
   Balancer(Standing standing, Handovers handovers, Repairs repairs) {
@@ -37,6 +26,7 @@ final class Balancer {
     this.fleet = standing.fleet;
     this.handovers = handovers;
     this.repairs = repairs;
+    loads = new Loads(standing);
     standing.agenda.every(BUSY_PERIOD_NANOS, standing.agenda::wake);
   }
 
@@ -46,7 +36,7 @@ final class Balancer {
     if (now < dueNanos) {
       return;
     }
-    weighHotNodes(now);
+    loads.weigh(now);
     Map<Integer, Boolean> calm = new HashMap<>();
     IntPredicate isCalm = node -> calm.computeIfAbsent(node, this::isCalm);
     int limit = Math.max(64, fleet.views().size() / 4);
@@ -88,35 +78,5 @@ final class Balancer {
       }
     }
     return true;
-  }
-
-  /** Tells the placement of the load on nodes that stay hot, so that passing skew moves nothing. */
-  private void weighHotNodes(long now) {
-    Placement placement = standing.state.placement();
-    double mean = fleet.views().stream().mapToLong(NodeView::requestsPerSecond).average().orElse(0);
-    for (NodeView view : fleet.views()) {
-      ReportMessage.Report report = view.report();
-      if (report == null || view.requestsPerSecond() < Math.max(HOT_REQUESTS, HOT_FACTOR * mean)) {
-        hotSinceNanos.remove(view.node());
-      } else if (now - hotSinceNanos.computeIfAbsent(view.node(), n -> now) >= HOT_FOR_NANOS) {
-        report.busiest().forEach(load -> weighedNanos.put(load.partition(), now));
-      }
-      // A partition that has counted goes on counting wherever it is, or it would be moved back.
-      for (PartitionLoad load : report == null ? List.<PartitionLoad>of() : report.busiest()) {
-        int partition = load.partition();
-        if (standing.state.hasPartition(partition)
-            && weighedNanos.replace(partition, now) != null) {
-          placement.setLoad(partition, (int) Math.min(load.requestsPerSecond(), Integer.MAX_VALUE));
-        }
-      }
-    }
-    for (int partition : List.copyOf(weighedNanos.keySet())) {
-      if (now - weighedNanos.getOrDefault(partition, now) > HOT_FOR_NANOS) {
-        weighedNanos.remove(partition);
-        if (standing.state.hasPartition(partition)) {
-          placement.setLoad(partition, 0);
-        }
-      }
-    }
   }
 }

@@ -19,7 +19,13 @@ final class Holder {
   Use use = Use.DOWN;
   int replicas;
   int primaries;
-  long load;
+
+  /** Requests a second. A handover takes its partition's along, ahead of the reports. */
+  double load;
+
+  /** Whether its load has been high for long enough to act on. */
+  boolean hot;
+
   int sortedReplicas;
   boolean unsorted;
 

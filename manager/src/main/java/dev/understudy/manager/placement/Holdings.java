@@ -2,13 +2,16 @@ package dev.understudy.manager.placement;
 
 import dev.understudy.manager.placement.Placement.Use;
 import dev.understudy.protocol.NodeIds;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +29,7 @@ final class Holdings {
   /** Copysets with two nodes in one rack, by the number of racks that they span. */
   private final TreeMap<Integer, Set<Copyset>> crowded = new TreeMap<>();
 
-  private final Map<Integer, Integer> loads = new HashMap<>();
+  private final Map<Integer, Double> loads = new HashMap<>();
   private final @Nullable Copyset[] copysetOf;
   private final int[] primaryOf;
   private final int[] next;
@@ -73,14 +76,32 @@ final class Holdings {
     return primaryOf[partition];
   }
 
-  void setLoad(int partition, int load) {
-    lead(partition, -1);
+  /** Its primary's load is measured apart, and does not change with it. */
+  void setLoad(int partition, double load) {
     loads.compute(partition, (key, old) -> load == 0 ? null : load);
-    lead(partition, 1);
   }
 
-  int load(int partition) {
-    return loads.isEmpty() ? 0 : loads.getOrDefault(partition, 0);
+  /** It is 0 for all but the busiest partitions of each node. */
+  double load(int partition) {
+    return loads.isEmpty() ? 0 : loads.getOrDefault(partition, 0.0);
+  }
+
+  /** The partitions that a node leads and whose loads are known, busiest first. */
+  List<Integer> busiestLedBy(Holder node) {
+    List<Integer> led = new ArrayList<>();
+    for (Copyset copyset : node.copysets) {
+      for (int partition = copyset.first; partition != END; partition = next[partition]) {
+        if (primaryOf[partition] == node.id && load(partition) > 0) {
+          led.add(partition);
+        }
+      }
+    }
+    led.sort(Comparator.comparingDouble(partition -> -load(partition)));
+    return led;
+  }
+
+  Copyset copyset(int partition) {
+    return Objects.requireNonNull(copysetOf[partition]);
   }
 
   /** The ids must be sorted and distinct. */
@@ -126,7 +147,7 @@ final class Holdings {
     if (primaryOf[partition] != NodeIds.NONE) {
       Holder primary = node(primaryOf[partition]);
       primary.primaries += sign;
-      primary.load += (long) sign * load(partition);
+      primary.load += sign * load(partition);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -25,6 +26,7 @@ public final class Placement {
 
   private final Holdings holdings;
   private final HolderChoice choice;
+  private final LoadMoves loadMoves;
 
   /** For each copy that was proposed or is under way, the node that will be dropped at its end. */
   private final Map<Integer, Integer> leavers = new HashMap<>();
@@ -35,6 +37,7 @@ public final class Placement {
   public Placement(int partitions, int replicas, int copysetsPerNode) {
     holdings = new Holdings(partitions, replicas);
     choice = new HolderChoice(holdings, copysetsPerNode);
+    loadMoves = new LoadMoves(holdings, choice);
   }
 
   /** Adds a node or changes it. A node that has been removed is simply down. */
@@ -69,9 +72,37 @@ public final class Placement {
     holdings.setPrimary(partition, primary);
   }
 
-  /** Sets a partition's recent requests a second, so that primaries are balanced by load too. */
-  public void setLoad(int partition, int requestsPerSecond) {
-    holdings.setLoad(partition, requestsPerSecond);
+  /** Moves a node's load towards a measurement, by a weight from 0 to 1. */
+  public void blendNodeLoad(int node, long requestsPerSecond, double weight) {
+    Holder holder = holdings.node(node);
+    holder.load = blend(holder.load, requestsPerSecond, weight);
+  }
+
+  /** The same for a partition, whose requests are among its primary's. */
+  public void blendPartitionLoad(int partition, long requestsPerSecond, double weight) {
+    holdings.setLoad(partition, blend(holdings.load(partition), requestsPerSecond, weight));
+  }
+
+  private static double blend(double known, long measured, double weight) {
+    return known == 0 ? measured : known + weight * (measured - known);
+  }
+
+  /**
+   * Decides which nodes are to be relieved of load.
+   *
+   * @param hasLasted asked of each node that is hot now
+   * @param onCool told of each node that is far from it
+   */
+  public void markHot(IntPredicate hasLasted, IntConsumer onCool) {
+    Heat heat = Heat.of(holdings);
+    for (Holder node : holdings.nodes()) {
+      if (node.load > heat.hot()) {
+        node.hot = hasLasted.test(node.id);
+      } else if (node.load <= heat.warm()) {
+        node.hot = false;
+        onCool.accept(node.id);
+      }
+    }
   }
 
   /** The candidate that should lead: one that is up, and leads least. NONE if there is none. */
@@ -111,10 +142,12 @@ public final class Placement {
     Plan plan =
         new Plan(
             holdings, limit, partition -> !started.contains(partition) && movable.test(partition));
-    PrimaryMoves primaries = new PrimaryMoves(holdings, plan);
-    ReplicaMoves replicas = new ReplicaMoves(holdings, choice, plan);
+    Heat heat = Heat.of(holdings);
+    PrimaryMoves primaries = new PrimaryMoves(holdings, plan, heat);
+    ReplicaMoves replicas = new ReplicaMoves(holdings, choice, plan, heat);
     primaries.drain();
     replicas.drain();
+    loadMoves.relieve(plan, heat);
     primaries.balance();
     replicas.spreadOverRacks();
     replicas.balance();

@@ -43,21 +43,25 @@ final class Plan {
         && copyset.holders.stream().noneMatch(holder -> holder.use == Use.DOWN);
   }
 
-  /** Moves one of the copyset's partitions, if any may move. */
-  boolean copy(Copyset copyset, Holder from, Holder to) {
+  /** Moves one of the copyset's partitions, if any may move that has no more than this load. */
+  boolean copy(Copyset copyset, Holder from, Holder to, double mostLoad) {
     int partition = copyset.first;
-    while (partition != Holdings.END && !mayMove(partition)) {
+    while (partition != Holdings.END
+        && !(holdings.load(partition) <= mostLoad && mayMove(partition))) {
       partition = holdings.next(partition);
     }
-    if (partition == Holdings.END) {
-      return false;
+    if (partition != Holdings.END) {
+      copy(partition, from, to);
     }
-    int moved = partition;
-    moves.put(moved, new Move(moved, from.id, to.id, true));
-    undo.add(() -> holdings.setHolders(moved, copyset.ids));
+    return partition != Holdings.END;
+  }
+
+  void copy(int partition, Holder from, Holder to) {
+    List<Integer> ids = holdings.copyset(partition).ids;
+    moves.put(partition, new Move(partition, from.id, to.id, true));
+    undo.add(() -> holdings.setHolders(partition, ids));
     holdings.setHolders(
-        moved, copyset.ids.stream().map(id -> id == from.id ? to.id : id).sorted().toList());
-    return true;
+        partition, ids.stream().map(id -> id == from.id ? to.id : id).sorted().toList());
   }
 
   void handOver(int partition, Holder to) {

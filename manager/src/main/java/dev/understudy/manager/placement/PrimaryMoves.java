@@ -6,35 +6,25 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Plans handovers: off draining nodes, off hot nodes, and towards even counts. */
+/** Plans handovers: off draining nodes, and towards even counts. */
 final class PrimaryMoves {
-  /** A node is hot above this multiple of the mean load. Skewed keys alone make it about 1.3. */
-  private static final double HOT = 1.5;
-
-  /** Below this many requests a second a node is nearly idle, whatever the others do. */
-  private static final long IDLE_LOAD = 1000;
-
-  /** A handover for load must take at least this share off the busier of the two nodes. */
-  private static final double LEAST_GAIN = 0.1;
-
   private final Holdings holdings;
   private final Plan plan;
   private final Band band;
-  private final double hotLoad;
+  private final Heat heat;
 
   /** How good a handover would be. Only a positive score is worth making. */
   @FunctionalInterface
   private interface Score {
-    double of(Holder from, Holder to, int load);
+    double of(Holder from, Holder to, double load);
   }
 
-  PrimaryMoves(Holdings holdings, Plan plan) {
+  PrimaryMoves(Holdings holdings, Plan plan, Heat heat) {
     this.holdings = holdings;
     this.plan = plan;
     List<Holder> up = holdings.nodes().stream().filter(Holder::isUp).toList();
     band = Band.around(up.stream().mapToInt(node -> node.primaries).average().orElse(0));
-    hotLoad =
-        Math.max(IDLE_LOAD, HOT * up.stream().mapToLong(node -> node.load).average().orElse(0));
+    this.heat = heat;
   }
 
   void drain() {
@@ -45,18 +35,14 @@ final class PrimaryMoves {
   }
 
   void balance() {
-    repeat(
-        node -> node.isUp() && node.load > hotLoad,
-        true,
-        (from, to, load) ->
-            from.load * (1 - LEAST_GAIN) - Math.max(from.load - load, to.load + load));
     repeat(node -> node.isUp() && node.primaries < band.low(), false, this::evensCounts);
     repeat(node -> node.isUp() && node.primaries > band.high(), true, this::evensCounts);
   }
 
   /** Never makes a node hot, or the two kinds of balance would undo each other. */
-  private double evensCounts(Holder from, Holder to, int load) {
-    boolean heats = to.load + load > hotLoad && load >= LEAST_GAIN * (to.load + load) / 2;
+  private double evensCounts(Holder from, Holder to, double load) {
+    double after = to.load + load;
+    boolean heats = after > heat.warm() && load >= LoadMoves.HANDOVER_SHARE * after / 2;
     return heats ? 0 : (from.primaries - to.primaries - 1) * (1 + 1.0 / (2.0 + load));
   }
 

@@ -18,11 +18,13 @@ final class ReplicaMoves {
   private final Holdings holdings;
   private final HolderChoice choice;
   private final Plan plan;
+  private final Heat heat;
 
-  ReplicaMoves(Holdings holdings, HolderChoice choice, Plan plan) {
+  ReplicaMoves(Holdings holdings, HolderChoice choice, Plan plan, Heat heat) {
     this.holdings = holdings;
     this.choice = choice;
     this.plan = plan;
+    this.heat = heat;
   }
 
   void drain() {
@@ -96,7 +98,7 @@ final class ReplicaMoves {
     Holder to =
         choice.choose(
             copyset.without(leaver), mostCrowding, node -> !copyset.holders.contains(node));
-    return to != null && plan.copy(copyset, leaver, to);
+    return to != null && plan.copy(copyset, leaver, to, Double.MAX_VALUE);
   }
 
   /** Takes a partition that then joins a copyset which the receiver is already in. */
@@ -187,6 +189,6 @@ final class ReplicaMoves {
     return from.replicas - to.replicas >= 2
         && to.crowding(staying) <= Math.min(from.crowding(staying), staying.size())
         && plan.isHealthy(source)
-        && plan.copy(source, from, to);
+        && plan.copy(source, from, to, heat.heavy());
   }
 }

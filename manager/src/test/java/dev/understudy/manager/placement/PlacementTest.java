@@ -148,7 +148,9 @@ class PlacementTest {
             .filter(partition -> fleet.members[partition][0] == 0)
             .limit(2)
             .toArray();
-    Arrays.stream(hot).forEach(partition -> fleet.placement.setLoad(partition, 5000));
+    Arrays.stream(hot).forEach(partition -> fleet.placement.blendPartitionLoad(partition, 5000, 1));
+    fleet.placement.blendNodeLoad(0, 10_000, 1);
+    fleet.placement.markHot(node -> true, node -> {});
     fleet.settle();
     assertNotEquals(fleet.members[hot[0]][0], fleet.members[hot[1]][0]);
     assertEquals(0, fleet.copies);
