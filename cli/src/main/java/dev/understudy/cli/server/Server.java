@@ -163,6 +163,11 @@ public final class Server {
     hosted.forEach(each -> each.loop().execute(() -> each.role().leave(left::countDown)));
     try {
       boolean inTime = left.await(HANDOVER_SECONDS, TimeUnit.SECONDS);
+      if (inTime) {
+        // The JVM takes up to 300 ms to halt. A client with an old route would wait on the open
+        // connection, where a closed one sends it to the successor at once.
+        hosted.forEach(each -> each.loop().close());
+      }
       System.err.println(name + (inTime ? " has stopped" : " has stopped without a full handover"));
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
