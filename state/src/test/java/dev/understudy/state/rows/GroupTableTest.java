@@ -6,7 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Rows;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -43,6 +46,51 @@ class GroupTableTest {
         table.thaw();
       }
     }
+  }
+
+  @Test
+  void keysOfAnyLengthKeepTheirOrderInQueuesAndAtRandom() {
+    for (int seed = 0; seed < 40; seed++) {
+      Random random = new Random(seed);
+      Rows rows = new GroupTable(seed).rows(NAME);
+      TreeMap<byte[], String> model = new TreeMap<>(Arrays::compareUnsigned);
+      int limit = 1 + random.nextInt(400);
+      for (int step = 0; step < 4000; step++) {
+        byte[] key = seed % 2 == 0 || step % 50 == 0 ? similarKey(random) : Rows.key(step);
+        byte[] value = new byte[seed % 4 == 1 ? 100 : random.nextInt(200)];
+        random.nextBytes(value);
+        assertEquals(model.get(key), hexOrNull(rows.get(key)), "seed " + seed);
+        rows.put(key, value);
+        model.put(key, hex(value));
+        if (model.size() > limit) {
+          byte[] near = seed % 3 == 0 ? model.lastKey() : model.ceilingKey(similarKey(random));
+          byte[] gone = near == null || seed % 3 == 1 ? model.firstKey() : near;
+          rows.delete(gone);
+          model.remove(gone);
+        }
+      }
+      byte[] from = similarKey(random);
+      byte[] to = new byte[20];
+      Arrays.fill(to, (byte) -1);
+      List<String> expected = new ArrayList<>();
+      model.tailMap(from).forEach((key, value) -> expected.add(hex(key) + " " + value));
+      List<String> visited = new ArrayList<>();
+      rows.ascend(from, to, (key, value) -> visited.add(hex(key) + " " + hex(value)));
+      assertEquals(expected, visited, "seed " + seed);
+    }
+  }
+
+  /** Such keys often differ only in their length, in trailing zeros or after eight bytes. */
+  private static byte[] similarKey(Random random) {
+    byte[] key = new byte[random.nextInt(12)];
+    for (int at = 0; at < key.length; at++) {
+      key[at] = (byte) (random.nextInt(4) == 0 ? random.nextInt(-1, 2) : 0);
+    }
+    return key;
+  }
+
+  private static String hexOrNull(byte[] bytes) {
+    return bytes == null ? null : hex(bytes);
   }
 
   @Test
