@@ -35,13 +35,15 @@ import javax.management.openmbean.CompositeData;
  * prints what they cost every five seconds. Arguments: memory or disk, an empty directory, seconds,
  * and appends a second (0 for as many as it takes). System properties: {@code partitions}; {@code
  * users}; {@code round}, the appends in which every partition is checkpointed once, as a log would
- * ask; and {@code appends}, which reports after every so many in place of every five seconds.
+ * ask; {@code grouped}, which orders each so many appends by partition, as a backup that applied
+ * late would; and {@code appends}, which reports after every so many in place of every five seconds.
  */
 public final class StoreBench implements Host.Events {
   private static final int USERS = Integer.getInteger("users", 45_000);
   private static final int PARTITIONS = Integer.getInteger("partitions", 225);
   private static final long ROUND = Long.getLong("round", Long.MAX_VALUE);
   private static final long STEP = Long.getLong("appends", 0);
+  private static final int GROUPED = Integer.getInteger("grouped", 0);
   private static final int IN_FLIGHT = 4096;
   private static final int TURN = 500;
   private static final int DRAWS = 1 << 23;
@@ -85,6 +87,16 @@ public final class StoreBench implements Host.Events {
     for (int at = 0; at < DRAWS; at++) {
       int found = Arrays.binarySearch(below, random.nextDouble(below[USERS - 1]));
       draws[at] = (char) (found < 0 ? ~found : found);
+    }
+    for (int start = 0; GROUPED > 0 && start + GROUPED <= DRAWS; start += GROUPED) {
+      int from = start;
+      int[] order = new int[GROUPED];
+      Arrays.setAll(order, at -> draws[from + at] % PARTITIONS * GROUPED + at);
+      Arrays.sort(order);
+      char[] drawn = Arrays.copyOfRange(draws, from, from + GROUPED);
+      for (int at = 0; at < GROUPED; at++) {
+        draws[from + at] = drawn[order[at] % GROUPED];
+      }
     }
     return draws;
   }
