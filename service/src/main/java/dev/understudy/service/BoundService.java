@@ -8,6 +8,7 @@ import dev.understudy.protocol.wire.MalformedException;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** A class and its annotated interface, as a byte-level service. See {@link Services#bind}. */
 public final class BoundService implements Service {
@@ -53,8 +54,9 @@ public final class BoundService implements Service {
   }
 
   @Override
-  public byte[] likelyGroup(byte[] command) {
+  public byte[] likelyGroup(byte[] bytes, int offset, int length) {
     try {
+      Decoder command = new Decoder(bytes, offset, length);
       return contract.methodOf(command).signature().keyBytes(command);
     } catch (MalformedException unknown) {
       // Applying the command reports it.
@@ -73,27 +75,43 @@ public final class BoundService implements Service {
   }
 
   private final class Machine implements StateMachine {
-    private final WriteContext context = new WriteContext();
+    private final @Nullable WriteContext context;
     private final Object instance;
 
     Machine(Store store) {
-      instance = factory.create(store, context);
+      WriteContext offered = new WriteContext();
+      instance = factory.create(store, offered);
+      context = factory.usesContext() ? offered : null;
     }
 
     @Override
     public byte[] write(byte[] command, long wallMillis, long seed) {
-      context.begin(wallMillis, seed);
-      byte[] result = run(command);
-      context.end();
+      return write(command, 0, command.length, wallMillis, seed);
+    }
+
+    @Override
+    public byte[] write(byte[] bytes, int offset, int length, long wallMillis, long seed) {
+      if (context != null) {
+        context.begin(wallMillis, seed);
+      }
+      byte[] result = run(new Decoder(bytes, offset, length));
+      if (context != null) {
+        context.end();
+      }
       return result;
     }
 
     @Override
-    public byte[] read(byte[] command) {
-      return run(command);
+    public int warm() {
+      return instance.getClass() == implementation ? 1 : 0;
     }
 
-    private byte[] run(byte[] command) {
+    @Override
+    public byte[] read(byte[] command) {
+      return run(new Decoder(command));
+    }
+
+    private byte[] run(Decoder command) {
       TypedMethod method;
       try {
         method = contract.methodOf(command);

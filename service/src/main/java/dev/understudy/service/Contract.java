@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import dev.understudy.protocol.wire.Decoder;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -82,6 +83,11 @@ public final class Contract {
 
   /** The method that a command calls. */
   public TypedMethod methodOf(byte[] command) {
-    return methods.get(schema.positionOf(command));
+    return methodOf(new Decoder(command));
+  }
+
+  /** Reads a command up to its arguments. */
+  TypedMethod methodOf(Decoder command) {
+    return methods.get(schema.positionOf(command.getInt()));
   }
 }

@@ -27,6 +27,7 @@ final class Factory {
   private final List<BiFunction<Store, WriteContext, @Nullable Object>> sources = new ArrayList<>();
   private final Map<String, Schema.Choice> choices = new TreeMap<>();
   private boolean usesStore;
+  private boolean usesContext;
 
   Factory(Class<?> type, Map<String, String> settings) {
     this.type = type;
@@ -66,8 +67,10 @@ final class Factory {
       usesStore = true;
       return (store, context) -> store;
     } else if (wanted == Clock.class || wanted == InstantSource.class) {
+      usesContext = true;
       return (store, context) -> context.clock();
     } else if (wanted == RandomGenerator.class) {
+      usesContext = true;
       return (store, context) -> context;
     }
     throw mistake(
@@ -104,6 +107,11 @@ final class Factory {
 
   boolean usesStore() {
     return usesStore;
+  }
+
+  /** Whether the service asks for a clock or for random numbers. */
+  boolean usesContext() {
+    return usesContext;
   }
 
   List<Schema.Choice> choices() {

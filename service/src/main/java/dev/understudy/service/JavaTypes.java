@@ -1,6 +1,5 @@
 package dev.understudy.service;
 
-import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Shape.Kind;
 import java.lang.reflect.AnnotatedParameterizedType;
@@ -57,8 +56,10 @@ final class JavaTypes {
     if (annotated.getType() instanceof Class<?> type) {
       Kind kind = Scalars.kindOf(type);
       if (kind != null) {
-        Codec<Object> codec = Scalars.codec(kind);
-        return JavaType.of(Shape.of(kind), codec::encode, codec::decode);
+        return JavaType.of(
+            Shape.of(kind),
+            (value, out) -> Scalars.write(kind, value, out),
+            in -> Scalars.read(kind, in));
       } else if (type.isEnum()) {
         return enumeration(type);
       } else if (type.isRecord()) {

@@ -42,7 +42,7 @@ final class Plain {
       throw new IllegalArgumentException("a value of type " + shape + " is missing");
     }
     switch (shape.kind()) {
-      case STRING -> Scalars.codec(Kind.STRING).encode(as(String.class, shape, value), out);
+      case STRING -> Scalars.write(Kind.STRING, as(String.class, shape, value), out);
       case ENUM -> {
         if (!shape.hasPart(value.toString())) {
           throw mismatch(shape, value);
@@ -67,7 +67,7 @@ final class Plain {
       default -> {
         boolean raw = shape.kind() == Kind.BYTES && value instanceof byte[];
         Object scalar = raw ? value : Scalars.parse(shape.kind(), value.toString());
-        Scalars.codec(shape.kind()).encode(scalar, out);
+        Scalars.write(shape.kind(), scalar, out);
       }
     }
   }
@@ -139,7 +139,7 @@ final class Plain {
         }
         yield entries;
       }
-      default -> Scalars.plain(shape.kind(), Scalars.codec(shape.kind()).decode(in));
+      default -> Scalars.plain(shape.kind(), Scalars.read(shape.kind(), in));
     };
   }
 

@@ -1,24 +1,19 @@
 package dev.understudy.service;
 
-import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Shape.Kind;
 import java.lang.invoke.MethodType;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.Base64;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The values that have no parts: their Java types, their bytes and their text. */
 final class Scalars {
-  private static final List<Codec<Object>> CODECS =
-      Arrays.stream(Kind.values()).map(Scalars::newCodec).toList();
-
   private static final Map<Class<?>, Kind> KINDS =
       Map.ofEntries(
           Map.entry(Boolean.class, Kind.BOOLEAN),
@@ -41,31 +36,37 @@ final class Scalars {
     return KINDS.get(MethodType.methodType(type).wrap().returnType());
   }
 
-  static Codec<Object> codec(Kind kind) {
-    return CODECS.get(kind.ordinal());
+  static void write(Kind kind, Object value, Encoder out) {
+    switch (kind) {
+      case BOOLEAN -> out.putBoolean((boolean) value);
+      case BYTE -> out.putByte((byte) value);
+      case SHORT -> out.putSigned((short) value);
+      case INT -> out.putSigned((int) value);
+      case LONG -> out.putSigned((long) value);
+      case CHAR -> out.putVar((char) value);
+      case FLOAT -> out.putInt(Float.floatToIntBits((float) value));
+      case DOUBLE -> out.putLong(Double.doubleToLongBits((double) value));
+      case STRING -> out.putString(whole((String) value));
+      case BYTES -> out.putBytes((byte[]) value);
+      case DECIMAL, UUID, INSTANT -> out.putString(value.toString());
+      default -> {}
+    }
   }
 
-  private static Codec<Object> newCodec(Kind kind) {
+  static Object read(Kind kind, Decoder in) {
     return switch (kind) {
-      case BOOLEAN -> Codec.of((v, out) -> out.putBoolean((boolean) v), Decoder::getBoolean);
-      case BYTE -> Codec.of((v, out) -> out.putByte((byte) v), in -> (byte) in.getByte());
-      case SHORT -> Codec.of((v, out) -> out.putSigned((short) v), in -> (short) in.getSigned());
-      case INT -> Codec.of((v, out) -> out.putSigned((int) v), in -> (int) in.getSigned());
-      case LONG -> Codec.of((v, out) -> out.putSigned((long) v), Decoder::getSigned);
-      case CHAR -> Codec.of((v, out) -> out.putVar((char) v), in -> (char) in.getVar());
-      case FLOAT ->
-          Codec.of(
-              (v, out) -> out.putInt(Float.floatToIntBits((float) v)),
-              in -> Float.intBitsToFloat(in.getInt()));
-      case DOUBLE ->
-          Codec.of(
-              (v, out) -> out.putLong(Double.doubleToLongBits((double) v)),
-              in -> Double.longBitsToDouble(in.getLong()));
-      case STRING -> Codec.of((v, out) -> out.putString(whole((String) v)), Decoder::getString);
-      case BYTES -> Codec.of((v, out) -> out.putBytes((byte[]) v), Decoder::getBytes);
-      case DECIMAL, UUID, INSTANT ->
-          Codec.of((v, out) -> out.putString(v.toString()), in -> parse(kind, in.getString()));
-      default -> Codec.of((v, out) -> {}, in -> kind);
+      case BOOLEAN -> in.getBoolean();
+      case BYTE -> (byte) in.getByte();
+      case SHORT -> (short) in.getSigned();
+      case INT -> (int) in.getSigned();
+      case LONG -> in.getSigned();
+      case CHAR -> (char) in.getVar();
+      case FLOAT -> Float.intBitsToFloat(in.getInt());
+      case DOUBLE -> Double.longBitsToDouble(in.getLong());
+      case STRING -> in.getString();
+      case BYTES -> in.getBytes();
+      case DECIMAL, UUID, INSTANT -> parse(kind, in.getString());
+      default -> kind;
     };
   }
 

@@ -40,11 +40,10 @@ public record Schema(String name, List<Signature> methods, Shape state, List<Cho
 
   /** The method that a command calls. */
   public Signature methodOf(byte[] command) {
-    return methods.get(positionOf(command));
+    return methods.get(positionOf(new Decoder(command).getInt()));
   }
 
-  int positionOf(byte[] command) {
-    int id = new Decoder(command).getInt();
+  int positionOf(int id) {
     for (int i = 0; i < methods.size(); i++) {
       if (methods.get(i).id() == id) {
         return i;

@@ -10,12 +10,19 @@ import org.jspecify.annotations.Nullable;
 record SchemaGate(Schema enabled, int partitions) implements Service.Gate {
   @Override
   public @Nullable String objection(byte[] command, boolean write, int partition) {
+    return objection(command, 0, command.length, write, partition);
+  }
+
+  @Override
+  public @Nullable String objection(
+      byte[] bytes, int offset, int length, boolean write, int partition) {
     try {
-      Signature method = enabled.methodOf(command);
+      Decoder in = new Decoder(bytes, offset, length);
+      Signature method = enabled.methods().get(enabled.positionOf(in.getInt()));
       if (method.write() != write) {
         return method.name() + " is a " + (method.write() ? "write" : "read");
       }
-      int home = checkArguments(method, command);
+      int home = checkArguments(method, in, bytes);
       return home == partition
           ? null
           : "the key belongs to partition " + home + ", not to " + partition;
@@ -26,25 +33,25 @@ record SchemaGate(Schema enabled, int partitions) implements Service.Gate {
   }
 
   /** Returns the partition of the key. */
-  private int checkArguments(Signature method, byte[] command) {
-    Decoder in = Signature.arguments(command);
+  private int checkArguments(Signature method, Decoder in, byte[] bytes) {
+    int end = in.position() + in.remaining();
     List<Field> parameters = method.parameters();
     int home = -1;
     for (int i = 0; i < parameters.size(); i++) {
       Shape shape = parameters.get(i).shape();
-      if (!Tuples.has(shape, in, command.length)) {
+      if (!Tuples.has(shape, in, end)) {
         continue;
       }
       if (i != method.keyPosition()) {
         shape.check(in);
       } else if (shape.kind() == Shape.Kind.STRING) {
         int length = in.getCount();
-        home = Partitioning.partitionOf(command, in.skip(length), length, partitions);
+        home = Partitioning.partitionOf(bytes, in.skip(length), length, partitions);
       } else {
         home = Partitioning.partitionOf(String.valueOf(Plain.read(shape, in)), partitions);
       }
     }
-    Tuples.checkEnd(in, command.length);
+    Tuples.checkEnd(in, end);
     return home;
   }
 }

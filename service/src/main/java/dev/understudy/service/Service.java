@@ -1,6 +1,7 @@
 package dev.understudy.service;
 
 import dev.understudy.api.Store;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A hosted service, in bytes. It is immutable, so loops can share it. */
@@ -12,7 +13,7 @@ public interface Service {
   StateMachine open(Store store);
 
   /** A guess at the name of the group that a command will use, to fetch it early; or empty. */
-  default byte[] likelyGroup(byte[] command) {
+  default byte[] likelyGroup(byte[] bytes, int offset, int length) {
     return new byte[0];
   }
 
@@ -27,5 +28,11 @@ public interface Service {
   interface Gate {
     /** Why the command is not acceptable, or null if it is. */
     @Nullable String objection(byte[] command, boolean write, int partition);
+
+    /** The same for a command that is part of an array. */
+    default @Nullable String objection(
+        byte[] bytes, int offset, int length, boolean write, int partition) {
+      return objection(Arrays.copyOfRange(bytes, offset, offset + length), write, partition);
+    }
   }
 }

@@ -150,7 +150,7 @@ public record Shape(Kind kind, List<Field> parts) {
           parts.forEach(part -> part.shape().check(in));
         }
       }
-      default -> Scalars.codec(kind).decode(in);
+      default -> Scalars.read(kind, in);
     }
   }
 

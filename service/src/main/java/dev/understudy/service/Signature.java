@@ -82,18 +82,19 @@ public record Signature(
 
   /** A command's key, which chooses its partition. */
   public String key(byte[] command) {
-    return String.valueOf(Plain.read(parameters.get(keyPosition).shape(), atKey(command)));
+    return String.valueOf(
+        Plain.read(parameters.get(keyPosition).shape(), atKey(arguments(command))));
   }
 
-  /** The same in UTF-8. */
-  byte[] keyBytes(byte[] command) {
-    return parameters.get(keyPosition).shape().kind() == Shape.Kind.STRING
-        ? atKey(command).getBytes()
-        : key(command).getBytes(StandardCharsets.UTF_8);
+  /** The key among a command's arguments, in UTF-8. */
+  byte[] keyBytes(Decoder arguments) {
+    Shape key = parameters.get(keyPosition).shape();
+    return key.kind() == Shape.Kind.STRING
+        ? atKey(arguments).getBytes()
+        : String.valueOf(Plain.read(key, atKey(arguments))).getBytes(StandardCharsets.UTF_8);
   }
 
-  private Decoder atKey(byte[] command) {
-    Decoder in = arguments(command);
+  private Decoder atKey(Decoder in) {
     for (int i = 0; i < keyPosition; i++) {
       parameters.get(i).shape().check(in);
     }
@@ -105,7 +106,7 @@ public record Signature(
     return Plain.read(result, Results.open(encoded));
   }
 
-  static Decoder arguments(byte[] command) {
+  private static Decoder arguments(byte[] command) {
     return new Decoder(command, Integer.BYTES, command.length - Integer.BYTES);
   }
 

@@ -3,6 +3,7 @@ package dev.understudy.service;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 
 /**
  * One partition of a service, in bytes. Calls never overlap. An exception from the service is
@@ -11,6 +12,16 @@ import java.io.IOException;
 public interface StateMachine {
   /** Applies a write, with the time and random seed that the primary fixed for it. */
   byte[] write(byte[] command, long wallMillis, long seed);
+
+  /** The same for a command that is part of an array. */
+  default byte[] write(byte[] bytes, int offset, int length, long wallMillis, long seed) {
+    return write(Arrays.copyOfRange(bytes, offset, offset + length), wallMillis, seed);
+  }
+
+  /** Reads what every call touches into the processor's cache. The caller must keep the sum. */
+  default int warm() {
+    return 0;
+  }
 
   byte[] read(byte[] command);
 

@@ -110,11 +110,13 @@ public final class TypedMethod {
     return result.reader().read(Results.open(encoded));
   }
 
-  /** Runs a command on an instance. Only an {@link Error} escapes. */
-  byte[] run(Object instance, byte[] command) {
+  /**
+   * Calls the method with the arguments that follow on an instance. Only an {@link Error} escapes.
+   */
+  byte[] run(Object instance, Decoder in) {
     try {
-      Decoder in = Signature.arguments(command);
-      Object value = invoker.invoke(instance, JavaType.readFields(parameters, in, command.length));
+      int end = in.position() + in.remaining();
+      Object value = invoker.invoke(instance, JavaType.readFields(parameters, in, end));
       Encoder out = Results.returned();
       result.writer().write(value, out);
       if (out.length() > dev.understudy.protocol.Write.MAX_COMMAND_BYTES) {

@@ -83,7 +83,8 @@ final class ApplyBatch {
     }
     byte[][] names = new byte[count][];
     for (int i = 0; i < count; i++) {
-      names[i] = host.service().likelyGroup(writes[i].command());
+      byte[] command = writes[i].command();
+      names[i] = host.service().likelyGroup(command, 0, command.length);
     }
     warmth += sum + GroupTable.warm(tables, names);
   }
