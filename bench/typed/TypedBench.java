@@ -16,7 +16,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -30,6 +32,10 @@ public final class TypedBench {
   private static final int BODY_BYTES = 200;
   private static final int PROBES = 5_000;
   private static final long SECOND = 1_000_000_000;
+  private static final long PACING_NANOS = 500_000;
+
+  /** Beyond this, due calls wait unsent. Their waits still count from when they were due. */
+  private static final int MAX_OPEN = 200_000;
 
   private final String[] users = new String[USERS];
   private final BitSet[] ids = new BitSet[USERS];
@@ -38,6 +44,7 @@ public final class TypedBench {
   private final Recorder waits = new Recorder(3600 * SECOND, 3);
   private final List<Remote<Inbox>> clients = new ArrayList<>();
   private volatile boolean running;
+  private double lastRate;
 
   private TypedBench(String managers, int connections) {
     Arrays.setAll(users, user -> "u" + user);
@@ -49,11 +56,13 @@ public final class TypedBench {
 
   /** Takes the managers, a scratch file, and phases such as async:2560:15 or blocking:64:10. */
   public static void main(String[] arguments) throws Exception {
-    TypedBench bench = new TypedBench(arguments[0], 4);
+    TypedBench bench = new TypedBench(arguments[0], Integer.getInteger("connections", 4));
     for (String phase : Arrays.asList(arguments).subList(2, arguments.length)) {
       String[] parts = phase.split(":", -1);
       if (parts[0].equals("floor")) {
         printFloor(Path.of(arguments[1]));
+      } else if (parts[0].equals("paced")) {
+        bench.pace(Integer.parseInt(parts[1]), Integer.parseInt(parts[2]));
       } else {
         bench.run(parts[0], Integer.parseInt(parts[1]), Integer.parseInt(parts[2]));
       }
@@ -79,13 +88,59 @@ public final class TypedBench {
     long start = System.nanoTime();
     Thread.sleep(1000L * seconds);
     Histogram measured = waits.getIntervalHistogram();
-    double rate = measured.getTotalCount() * 1e9 / (System.nanoTime() - start);
+    lastRate = measured.getTotalCount() * 1e9 / (System.nanoTime() - start);
     running = false;
     callers.forEach(CompletableFuture::join);
+    print(kind + ", " + inFlight + " in flight", lastRate, measured);
+  }
+
+  /** Calls at a share of the last phase's rate, whatever the answers do. */
+  private void pace(int percent, int seconds) {
+    double gapNanos = SECOND / (lastRate * percent / 100);
+    Semaphore room = new Semaphore(MAX_OPEN);
+    Histogram all = new Histogram(3600 * SECOND, 3);
+    waits.reset();
+    long start = System.nanoTime();
+    long calls = 0;
+    for (int from = 0; from < seconds; from += 60) {
+      int until = Math.min(seconds, from + 60);
+      long before = System.nanoTime();
+      while (calls * gapNanos < until * SECOND) {
+        LockSupport.parkNanos(PACING_NANOS);
+        long elapsed = Math.min(System.nanoTime() - start, until * SECOND);
+        for (; calls * gapNanos <= elapsed; calls++) {
+          room.acquireUninterruptibly();
+          Remote<Inbox> inbox = clients.get((int) (calls / 256 % clients.size()));
+          callDueAt(inbox, start + (long) (calls * gapNanos), room);
+        }
+      }
+      Histogram part = waits.getIntervalHistogram();
+      all.add(part);
+      print("  to " + until + " s", part.getTotalCount() * 1e9 / (System.nanoTime() - before), part);
+    }
+    room.acquireUninterruptibly(MAX_OPEN);
+    all.add(waits.getIntervalHistogram());
+    print("paced at " + percent + "%", calls * 1e9 / (System.nanoTime() - start), all);
+  }
+
+  private void callDueAt(Remote<Inbox> inbox, long dueNanos, Semaphore room) {
+    int user = drawUser();
+    inbox
+        .async(each -> each.append(users[user], body))
+        .whenComplete(
+            (id, failure) -> {
+              if (failure != null || !record(user, id, dueNanos)) {
+                (failure != null ? failure : givenTwice(user, id)).printStackTrace();
+                System.exit(1);
+              }
+              room.release();
+            });
+  }
+
+  private static void print(String phase, double rate, Histogram measured) {
     System.out.printf(
-        "%s, %d in flight: %.0f writes/s, p50 %.2f, p99 %.1f, longest %.0f ms%n",
-        kind,
-        inFlight,
+        "%s: %.0f writes/s, p50 %.2f, p99 %.1f, longest %.0f ms%n",
+        phase,
         rate,
         measured.getValueAtPercentile(50) / 1e6,
         measured.getValueAtPercentile(99) / 1e6,
