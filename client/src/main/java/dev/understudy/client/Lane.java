@@ -17,6 +17,9 @@ final class Lane {
   /** Where the calls that have been sent are waiting: at the primary, or at a relay. */
   @Nullable Link target;
 
+  /** The node that they are meant for. */
+  int primary;
+
   boolean relayed;
   int relayChoice;
 

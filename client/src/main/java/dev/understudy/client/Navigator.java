@@ -39,7 +39,8 @@ final class Navigator {
    * it takes calls now.
    */
   @Nullable Link aim(Lane lane, long now) {
-    Link primary = links.to(routes.primary(lane.partition));
+    int node = routes.primary(lane.partition);
+    Link primary = links.to(node);
     long unreachable = primary == null ? 0 : primary.unreachableNanos(now);
     Link chosen = primary;
     if (primary == null || !primary.connect(now) || unreachable > 0) {
@@ -48,16 +49,18 @@ final class Navigator {
     if (unreachable >= RELAY_AFTER_NANOS) {
       chosen = relay(lane, now);
       // Looking at the backups may have evicted the primary's link.
-      chosen = chosen == null ? links.to(routes.primary(lane.partition)) : chosen;
+      chosen = chosen == null ? links.to(node) : chosen;
     }
-    boolean relayed = chosen != null && chosen.node != routes.primary(lane.partition);
-    if (chosen != lane.target) {
+    boolean relayed = chosen != null && chosen.node != node;
+    // A relay that has become the primary still holds what it passed to the old one.
+    if (chosen != lane.target || node != lane.primary) {
       lane.recall(false);
       // Another relay leads to the same primary, so the pause that it earned still stands.
-      if (!relayed || !lane.relayed) {
+      if (!relayed || !lane.relayed || node != lane.primary) {
         lane.resume();
       }
       lane.target = chosen;
+      lane.primary = node;
     }
     lane.relayed = relayed;
     return chosen != null && chosen.takesCalls(now) ? chosen : null;

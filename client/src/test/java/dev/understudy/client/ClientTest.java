@@ -136,6 +136,17 @@ class ClientTest {
   }
 
   @Test
+  void aRelayedCallIsSentAgainWhenItsRelayBecomesThePrimary() {
+    Client client = warmClient();
+    cluster.afterLostRelay = null;
+    primary.machine.powerLoss();
+    client.write("k", COMMAND, record);
+    world.await(() -> cluster.nodes.get(1).relayed > 0, ofSeconds(2));
+    cluster.appoint(SUCCESSOR);
+    expect(ofMillis(60), Outcome.OK);
+  }
+
+  @Test
   void aWriteThatEveryAttemptRefusedIsRefusedAndTheAttemptsAreFew() {
     Client client = warmClient();
     primary.script = request -> Status.OVERLOADED;

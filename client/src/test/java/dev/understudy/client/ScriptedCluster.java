@@ -36,6 +36,9 @@ final class ScriptedCluster {
   int lookups;
   long managerClockErrorMillis;
 
+  /** What a relay answers when the primary is down; null is nothing. */
+  @Nullable Status afterLostRelay = Status.UNCERTAIN;
+
   private final int partitions;
 
   ScriptedCluster(int partitions) {
@@ -160,7 +163,7 @@ final class ScriptedCluster {
         status = script.apply(request);
       } else if (request.relay()) {
         relayed++;
-        status = primary.machine.isRunning() ? primary.script.apply(request) : Status.UNCERTAIN;
+        status = primary.machine.isRunning() ? primary.script.apply(request) : afterLostRelay;
       } else if (knowsRoutes) {
         channel.send(located(request.partition()));
       }
