@@ -19,6 +19,7 @@ final class Proposer {
   private final Primary primary;
   private final Replica replica;
   private @Nullable Kind outstanding;
+  private @Nullable Proposal latest;
   private long pausedUntilNanos;
 
   Proposer(Primary primary) {
@@ -28,6 +29,10 @@ final class Proposer {
 
   void onConfigured() {
     outstanding = null;
+    // As a copy would that had been held up on its way to another manager.
+    if (latest != null && replica.node.parts.env().rarely("an outdated proposal arrives again")) {
+      replica.node.parts.managers().propose(latest);
+    }
   }
 
   /** Asks for something that this version cannot do without. */
@@ -35,11 +40,8 @@ final class Proposer {
     if (outstanding != kind) {
       outstanding = kind;
       Config config = replica.config();
-      replica
-          .node
-          .parts
-          .managers()
-          .propose(new Proposal(config.partition(), config.version(), kind, subjects));
+      latest = new Proposal(config.partition(), config.version(), kind, subjects);
+      replica.node.parts.managers().propose(latest);
     }
   }
 

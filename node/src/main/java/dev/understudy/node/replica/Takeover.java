@@ -15,16 +15,25 @@ final class Takeover {
   private final Primary primary;
   private final Replica replica;
   private final PartitionLog log;
+  private final boolean yields;
   private @Nullable Follower source;
 
   Takeover(Primary primary) {
     this.primary = primary;
     this.replica = primary.replica;
     this.log = replica.log;
+    yields =
+        replica.config().members().size() > 1
+            && replica.config().members().contains(replica.node.self)
+            && replica.node.parts.env().rarely("a new primary yields for no reason");
   }
 
   /** Takes the next step. Returns whether the log is complete. */
   boolean advance() {
+    if (yields) {
+      primary.giveUp(null);
+      return false;
+    }
     if (source != null) {
       return false;
     }
