@@ -20,46 +20,69 @@ final class Clients {
   private final Cluster cluster;
   private int busy;
 
+  /** The phase that a client joins when it starts late. */
+  private @Nullable BiConsumer<LoadDriver, Runnable> current;
+
   Clients(Cluster cluster) {
     this.cluster = cluster;
   }
 
-  /** Starts them all at once, knowing no route. */
+  /** Starts them all at once, knowing no route, but for those that join later. */
   void start(int count, Load load) {
-    busy = count;
     drivers.addAll(Collections.nCopies(count, null));
     environments.addAll(Collections.nCopies(count, null));
     ClientSettings settings = ClientSettings.DEFAULTS.withTimeoutNanos(Long.MAX_VALUE);
     for (int each = 0; each < count; each++) {
       int index = each;
-      cluster.startClient(
-          (loop, machine, env) -> {
-            environments.set(index, env);
-            Client[] client = new Client[1];
-            Runnable ready =
-                () -> {
-                  drivers.set(index, load.driver(index, env, client[0], machine::trueNanos));
-                  machine.tell(() -> busy--);
-                };
-            client[0] = Client.start(env, cluster.managerAddresses, settings, ready);
-            return Runnable::run;
-          });
+      boolean started =
+          cluster.startClient(
+              (loop, machine, env) -> {
+                environments.set(index, env);
+                Client[] client = new Client[1];
+                Runnable ready =
+                    () -> {
+                      LoadDriver driver = load.driver(index, env, client[0], machine::trueNanos);
+                      machine.tell(() -> onReady(index, driver));
+                    };
+                client[0] = Client.start(env, cluster.managerAddresses, settings, ready);
+                return Runnable::run;
+              });
+      busy += started ? 1 : 0;
+    }
+  }
+
+  private void onReady(int index, LoadDriver driver) {
+    drivers.set(index, driver);
+    if (current == null) {
+      busy--;
+    } else {
+      begin(index, current);
     }
   }
 
   /** Has each client begin a phase, which calls back at its end. */
   void begin(BiConsumer<LoadDriver, Runnable> phase) {
-    busy = drivers.size();
+    current = phase;
     for (int index = 0; index < drivers.size(); index++) {
-      LoadDriver driver = Objects.requireNonNull(drivers.get(index));
+      begin(index, phase);
+    }
+  }
+
+  private void begin(int index, BiConsumer<LoadDriver, Runnable> phase) {
+    LoadDriver driver = drivers.get(index);
+    if (driver != null) {
+      busy++;
       Machine machine = cluster.clients.get(index).loops.get(0);
-      environments
-          .get(index)
+      Objects.requireNonNull(environments.get(index))
           .schedule(0, () -> phase.accept(driver, () -> machine.tell(() -> busy--)));
     }
   }
 
   boolean areDone() {
     return busy == 0;
+  }
+
+  boolean areAllReady() {
+    return !drivers.contains(null);
   }
 }

@@ -22,12 +22,16 @@ import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fleet;
 import dev.understudy.workload.scenario.Machine.Role;
 import dev.understudy.workload.scenario.Scenario;
+import dev.understudy.workload.scenario.Settings;
 import dev.understudy.workload.scenario.Targets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +51,7 @@ final class Cluster implements Targets.View, Conditions {
   private final @Nullable Manager[] running;
   private final Map<String, Host> byMachine = new HashMap<>();
   private final List<Host> joiners = new ArrayList<>();
+  private final Set<dev.understudy.workload.scenario.Machine> joining = new TreeSet<>();
   private final ClusterPlan plan;
   private int lastLeader = -1;
 
@@ -66,11 +71,12 @@ final class Cluster implements Targets.View, Conditions {
               (loop, machine, env) -> startManager(manager, machine, env)));
     }
     managerAddresses = managers.stream().map(host -> host.loops.get(0).address()).toList();
-    Timing timing = Tuning.timing(scenario.settings());
     LogSettings log = Tuning.log(scenario.settings());
-    StateSettings state = Tuning.state(scenario.settings()).withBallastBytes(fleet.ballastBytes());
     for (int index = 0; index < fleet.nodes(); index++) {
       int node = index;
+      Settings own = ownSettings(scenario.settings(), node);
+      Timing timing = Tuning.timing(own);
+      StateSettings state = Tuning.state(own).withBallastBytes(fleet.ballastBytes());
       Host.Program program =
           (loop, machine, env) ->
               startNode(
@@ -89,17 +95,23 @@ final class Cluster implements Targets.View, Conditions {
     Targets targets = new Targets(scenario, this, new SeededRandom(0));
     for (Fault fault : scenario.faults()) {
       if (fault.kind() == Fault.Kind.JOIN) {
-        targets.resolve(fault.target()).stream()
-            .map(this::host)
-            .filter(nodes::contains)
-            .filter(host -> !joiners.contains(host))
-            .forEach(joiners::add);
+        targets.resolve(fault.target()).stream().forEach(joining::add);
       }
     }
+    joining.stream().filter(each -> each.role() == Role.NODE).map(this::host).forEach(joiners::add);
     int firstNodes = fleet.nodes() - joiners.size();
     plan =
         Tuning.plan(
             scenario.settings(), fleet.partitions(), fleet.replicas(), firstNodes * fleet.loops());
+  }
+
+  private static Settings ownSettings(Settings settings, int node) {
+    if (node % 2 == 0 || !settings.flag("mixed_settings", false)) {
+      return settings;
+    }
+    Map<String, Object> values = new TreeMap<>(settings.values());
+    List.of("heartbeat", "lease", "grace", "suspicion", "id_window").forEach(values::remove);
+    return new Settings(values);
   }
 
   void start() {
@@ -107,16 +119,24 @@ final class Cluster implements Targets.View, Conditions {
     nodes.stream().filter(node -> !joiners.contains(node)).forEach(Host::release);
   }
 
-  void join(Host node) {
-    if (joiners.remove(node)) {
-      node.release();
+  void join(Host host) {
+    if (joiners.remove(host)) {
+      host.release();
     }
   }
 
-  void startClient(Host.Program program) {
+  /** Says whether it starts now. One that a fault lets join later does not. */
+  boolean startClient(Host.Program program) {
+    boolean joins =
+        joining.contains(new dev.understudy.workload.scenario.Machine(Role.CLIENT, clients.size()));
     Host client = host("client:" + clients.size(), Machine.NO_RACK, 1, program);
     clients.add(client);
-    client.release();
+    if (joins) {
+      joiners.add(client);
+    } else {
+      client.release();
+    }
+    return !joins;
   }
 
   private Host host(String name, int rack, int loops, Host.Program program) {
@@ -194,7 +214,7 @@ final class Cluster implements Targets.View, Conditions {
     for (int id = 0; id < running.length; id++) {
       Manager manager = running[id];
       if (manager != null
-          && !managers.get(id).isOut()
+          && !managers.get(id).isOut(managers.get(id).loops.get(0))
           && managers.get(id).isRunning()
           && manager.isLeader()) {
         lastLeader = id;
@@ -210,25 +230,23 @@ final class Cluster implements Targets.View, Conditions {
   }
 
   @Override
-  public boolean isHealthy(int node) {
-    return node(node).isHealthy();
+  public boolean isIntact(int node) {
+    return node(node).isIntact();
   }
 
   @Override
-  public boolean wasDamaged(int node) {
-    return node(node).damaged;
+  public boolean areAllIntactBut(int node) {
+    return nodes.stream().allMatch(host -> host.equals(node(node)) || host.isIntact());
   }
 
   @Override
   public boolean isOut(int node) {
-    return node(node).isOut();
+    return node(node).isOut(machine(node));
   }
 
   @Override
   public boolean hasManagerQuorum() {
-    return managers.stream()
-            .filter(host -> host.isHealthy() && !host.damaged && !host.unseated)
-            .count()
+    return managers.stream().filter(host -> host.isIntact() && !host.unseated).count()
         > managers.size() / 2;
   }
 

@@ -131,6 +131,10 @@ final class Host {
             .allMatch(fault -> fault.kind() == Kind.CLOCK_JUMP || fault.kind() == Kind.CLOCK_DRIFT);
   }
 
+  boolean isIntact() {
+    return isHealthy() && !damaged;
+  }
+
   /** Since when no fault has begun or ended on it, or the end of time if it is not healthy. */
   long healthySince() {
     return isHealthy() ? changedAt : Long.MAX_VALUE;
@@ -141,12 +145,12 @@ final class Host {
     return life;
   }
 
-  boolean isOut() {
+  /** A stalled disk takes out only the loops that have had something to write. */
+  boolean isOut(Machine loop) {
     return (!isRunning() && halts == 0)
         || has(Kind.PAUSE)
         || has(Kind.ISOLATE)
-        || loops.stream()
-            .allMatch(loop -> loop.drive().hangsSince(world.nanos() - NOTICED_HANG_NANOS));
+        || loop.drive().hangsSince(world.nanos() - NOTICED_HANG_NANOS);
   }
 
   private boolean has(Kind kind) {

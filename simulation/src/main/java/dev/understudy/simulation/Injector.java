@@ -125,7 +125,7 @@ final class Injector {
           thaw.run();
         };
       }
-      case DRAIN, JOIN, REPLACE_MANAGER -> () -> {};
+      case DRAIN, REPLACE_MANAGER -> () -> {};
       default -> hit(fault, host);
     };
   }

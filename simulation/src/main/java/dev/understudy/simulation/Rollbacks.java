@@ -124,7 +124,7 @@ final class Rollbacks {
             .noneMatch(witness -> witness.remembers() && isReachable(witness.host()))
         && holders(config)
             .map(Member::node)
-            .filter(node -> !cluster.wasDamaged(node))
+            .filter(node -> !cluster.node(node).damaged)
             .filter(node -> watch.checkers.hasSyncedAllCommits(node, config.partition()))
             .noneMatch(node -> isReachable(cluster.node(node)));
   }

@@ -95,6 +95,12 @@ final class Run implements Injector.Listener {
     if (finished && !Objects.equals(report.number("unanswered"), 0.0) && owesEveryAnswer()) {
       load.history().forEach(this::blameIfNeverAnswered);
     }
+    if (finished
+        && !clients.areAllReady()
+        && isOverdue(world.nanos(), disturbedAt)
+        && owesEveryAnswer()) {
+      watch.verdicts.broken("P4", -1, "a client that started late never got ready");
+    }
     List<Violation> violations = watch.verdicts.violations();
     report =
         meter.addTo(report.withViolations(violations.stream().map(Violation::toString).toList()));
@@ -192,10 +198,14 @@ final class Run implements Injector.Listener {
     long owedFrom = Math.max(disturbedAt, zero + scenario.workload().durationNanos());
     if (request.outcome() == Outcome.UNKNOWN
         && request.startNanos() < drainedAt
-        && request.endNanos() - owedFrom > BackInTime.LIMIT.toNanos()) {
+        && isOverdue(request.endNanos(), owedFrom)) {
       watch.verdicts.broken(
           "P4", partitionOf(request.key()), "a request was never answered: " + request);
     }
+  }
+
+  private static boolean isOverdue(long nanos, long owedFrom) {
+    return nanos - owedFrom > BackInTime.LIMIT.toNanos();
   }
 
   private int partitionOf(String key) {

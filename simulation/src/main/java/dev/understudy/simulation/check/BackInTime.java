@@ -17,9 +17,15 @@ public final class BackInTime {
 
   private final Configurations configurations;
   private final OnePrimary primaries;
+  private final SavedEverywhere saved;
   private final Verdicts verdicts;
 
-  BackInTime(Configurations configurations, OnePrimary primaries, Verdicts verdicts) {
+  BackInTime(
+      Configurations configurations,
+      OnePrimary primaries,
+      SavedEverywhere saved,
+      Verdicts verdicts) {
+    this.saved = saved;
     this.configurations = configurations;
     this.primaries = primaries;
     this.verdicts = verdicts;
@@ -64,9 +70,9 @@ public final class BackInTime {
     return conditions.hasManagerQuorum() && conditions.hasEnoughNodes();
   }
 
-  private static boolean hasIntactReplica(Config config, Conditions conditions) {
+  private boolean hasIntactReplica(Config config, Conditions conditions) {
     for (Member member : config.members()) {
-      if (conditions.isHealthy(member.node()) && !conditions.wasDamaged(member.node())) {
+      if (conditions.isIntact(member.node())) {
         return true;
       }
     }

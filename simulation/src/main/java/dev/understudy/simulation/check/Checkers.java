@@ -42,7 +42,7 @@ public final class Checkers {
     once = new AppliedOnce(partitions, describe, verdicts);
     forgivenAt = new long[partitions];
     losses = new AllowedLosses(partitions, primaries, replicas);
-    back = new BackInTime(configurations, primaries, verdicts);
+    back = new BackInTime(configurations, primaries, saved, verdicts);
   }
 
   public Configurations configurations() {

@@ -2,11 +2,11 @@ package dev.understudy.simulation.check;
 
 /** What the faults have done to the machines, which decides where a promise applies. */
 public interface Conditions {
-  /** Whether the node runs, and no fault is on it now. */
-  boolean isHealthy(int node);
+  /** Whether the node runs with no fault on it, on a disk that has never been damaged. */
+  boolean isIntact(int node);
 
-  /** Whether the node's disk has ever been wiped, rolled back or corrupted. */
-  boolean wasDamaged(int node);
+  /** Whether that holds for every machine but this node's. */
+  boolean areAllIntactBut(int node);
 
   /** Whether the node is stopped, frozen, cut off from all, or cannot write. */
   boolean isOut(int node);

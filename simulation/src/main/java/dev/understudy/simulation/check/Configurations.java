@@ -14,6 +14,7 @@ public final class Configurations {
   private final LongSupplier clock;
   private final Verdicts verdicts;
   private final BitSet changed = new BitSet();
+  private final BitSet alone = new BitSet();
   private Consumer<Config> listener = config -> {};
   private long changes;
   private int underReplicated;
@@ -37,6 +38,9 @@ public final class Configurations {
       return false;
     }
     newest[config.partition()] = config;
+    alone.set(
+        config.partition(),
+        config.alone() || (config.members().size() == 1 && hasBeenAlone(config.partition())));
     listener.accept(config);
     if (known != null) {
       changes++;
@@ -67,6 +71,11 @@ public final class Configurations {
 
   public boolean hasChanged(int partition) {
     return changed.get(partition);
+  }
+
+  /** Whether its last member has had leave to commit alone since it last had company. */
+  boolean hasBeenAlone(int partition) {
+    return alone.get(partition);
   }
 
   /** Tells of each new configuration once. */

@@ -26,11 +26,13 @@ final class Ambushes {
 
   static List<Fault> draw(Dice dice, Fleet fleet, long startMillis, boolean mayDamageDisk) {
     Ambushes ambush = new Ambushes(dice, fleet, startMillis);
-    switch (dice.below(mayDamageDisk ? 5 : 4)) {
+    switch (dice.below(mayDamageDisk ? 7 : 5)) {
       case 0 -> ambush.deafAfterHandover();
       case 1 -> ambush.delayedProposal();
       case 2 -> ambush.backupsForgetTheirGrants();
       case 3 -> ambush.repeatedBlackouts();
+      case 4 -> ambush.rollingPowerLoss(false);
+      case 5 -> ambush.rollingPowerLoss(true);
       default -> ambush.slightlyOldDiskAfterBlackout();
     }
     return ambush.faults;
@@ -61,13 +63,34 @@ final class Ambushes {
   /** A primary that only clients can reach holds leases from backups that have restarted. */
   private void backupsForgetTheirGrants() {
     faults.add(fault(0, Kind.CUT, "primary:u0", 2500).withCut(FaultDraw.targets("all"), false));
-    faults.add(fault(1 + dice.below(300), Kind.KILL, "backups:u0", 1));
+    faults.add(fault(1 + dice.below(300), Kind.KILL, dice.pick("backups:u0", "backup:u0"), 1));
   }
 
   /** Each is a chance to catch some file between two syncs. */
   private void repeatedBlackouts() {
     for (int at = 0; at < LONGEST_MILLIS - 100; at += 20 + dice.below(dice.pick(50, 600))) {
       faults.add(fault(at, Kind.POWER_LOSS, dice.pick("nodes", "backups:u0"), 5));
+    }
+  }
+
+  /**
+   * The managers stay up and shrink each partition as its nodes go, so the last to go may be all
+   * that they still count on.
+   */
+  private void rollingPowerLoss(boolean losesDisk) {
+    long allDown = 2400;
+    int widestGap = (int) Math.min(dice.pick(100, 500, 1200), 2 * allDown / fleet.nodes());
+    List<Integer> order = new ArrayList<>();
+    for (int node = 0; node < fleet.nodes(); node++) {
+      order.add(dice.below(node + 1), node);
+    }
+    long at = 0;
+    for (int node : order) {
+      faults.add(fault(at, Kind.POWER_LOSS, "node:" + node, allDown - at + 1 + dice.below(500)));
+      at = Math.min(allDown, at + dice.below(widestGap));
+    }
+    if (losesDisk) {
+      faults.add(fault(allDown, Kind.WIPE, dice.pick("primary:u0", "primary:u0", "any:1"), 500));
     }
   }
 

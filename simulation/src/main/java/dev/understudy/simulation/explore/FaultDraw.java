@@ -25,6 +25,7 @@ final class FaultDraw {
 
   private final Dice dice;
   private final Fleet fleet;
+  private final int clients;
   private final long stormMillis;
   private final List<Kind> kinds = new ArrayList<>();
   private final List<Fault> faults = new ArrayList<>();
@@ -39,6 +40,7 @@ final class FaultDraw {
     this.dice = dice;
     this.stormMillis = stormMillis;
     fleet = scenario.fleet();
+    clients = scenario.workload().clients();
     boolean ownFaults = !scenario.faults().isEmpty();
     nodeDisksLeft = ownFaults ? 0 : fleet.replicas() - 1;
     managerDisksLeft = ownFaults || fleet.managers() < 3 ? 0 : 1;
@@ -58,6 +60,9 @@ final class FaultDraw {
     if (dice.oneIn(10)) {
       crashLoop();
     }
+    if (clients > 1 && dice.oneIn(4)) {
+      lateClient();
+    }
     Kind forGood = dice.pick(Kind.POWER_LOSS, Kind.KILL, Kind.ISOLATE, Kind.PAUSE, Kind.STALL_DISK);
     if (fleet.replicas() > 1 && !dice.oneIn(4)) {
       faults.add(Fault.of(stormMillis * MILLIS, forGood, targets(oneNode()), Fault.NEVER));
@@ -65,7 +70,7 @@ final class FaultDraw {
     if (fleet.managers() >= 3 && dice.oneIn(2)) {
       faults.add(Fault.of(stormMillis * MILLIS, forGood, targets(oneManager()), Fault.NEVER));
     }
-    if (dice.oneIn(3)) {
+    if (dice.oneIn(2)) {
       long start = dice.below((int) Math.max(1, stormMillis - Ambushes.LONGEST_MILLIS));
       if (dice.oneIn(2)) {
         // A storm would often have moved the roles that an ambush aims at.
@@ -185,6 +190,16 @@ final class FaultDraw {
       faults.add(Fault.of(at * MILLIS, kind, target, 10 * MILLIS));
       at += 11 + dice.below(dice.pick(10, 100, 1000));
     }
+  }
+
+  /** A new client has only the cluster to tell it the time, and some of its clocks may be wrong. */
+  private void lateClient() {
+    long at = moment();
+    if (dice.oneIn(2)) {
+      List<Target> wrong = targets(dice.pick(oneManager(), "managers", oneNode()));
+      faults.add(detail(Fault.of(0, Kind.CLOCK_JUMP, wrong, stormMillis * MILLIS)));
+    }
+    faults.add(Fault.of(at * MILLIS, Kind.JOIN, targets("client:" + (clients - 1)), Fault.NEVER));
   }
 
   private String oneNode() {

@@ -53,7 +53,7 @@ final class ScenarioDraw {
     set("fleet.managers", dice.pick(3, 3, 3, 3, 5, 1));
     set("fleet.partitions", dice.pick(1, 2, 3, 6, 12));
     set("fleet.replicas", Math.min(nodes, dice.pick(3, 3, 3, 3, 3, 2, 4)));
-    set("fleet.loops", nodes <= 4 && dice.oneIn(8) ? 2 : 1);
+    set("fleet.loops", nodes <= 5 && dice.oneIn(6) ? 2 : 1);
     set("fleet.latency", dice.pick("50us", "250us", "250us", "2ms", "10ms"));
     set("fleet.disk_sync", dice.pick("100us", "1ms", "1ms", "5ms", "25ms"));
     set("fleet.ballast", dice.pick("0B", "0B", "1MB", "30MB"));
@@ -74,6 +74,9 @@ final class ScenarioDraw {
     }
     if (dice.oneIn(3)) {
       set("settings.id_window", dice.pick("1s", "5s"));
+    }
+    if (dice.oneIn(4)) {
+      set("settings.mixed_settings", true);
     }
     switch (dice.below(6)) {
       case 0 -> set("settings.lease", "0s");

@@ -143,13 +143,13 @@ class CheckersTest {
 
   private record NodeTwoDown(boolean hasManagerQuorum) implements Conditions {
     @Override
-    public boolean isHealthy(int node) {
+    public boolean isIntact(int node) {
       return node != 2;
     }
 
     @Override
-    public boolean wasDamaged(int node) {
-      return false;
+    public boolean areAllIntactBut(int node) {
+      return node == 2;
     }
 
     @Override

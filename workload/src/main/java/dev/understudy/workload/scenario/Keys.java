@@ -111,6 +111,7 @@ final class Keys {
                   Map.entry("copy_delay", TIME),
                   Map.entry("turn_gap", TIME),
                   Map.entry("pacing", FLAG),
+                  Map.entry("mixed_settings", FLAG),
                   Map.entry("rare_branches", real(0, 1)),
                   Map.entry("message_cpu", TIME))));
 
