@@ -4,6 +4,7 @@ import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
 import dev.understudy.state.memory.CheckpointName;
+import dev.understudy.state.memory.Pack;
 import java.util.Set;
 
 /**
@@ -27,7 +28,8 @@ public final class StoreChoice {
       then.run();
     } else if (!disk) {
       refuse(env, "in the disk store", "disk");
-    } else if (files.stream().anyMatch(file -> CheckpointName.parse(file) != null)) {
+    } else if (files.stream()
+        .anyMatch(file -> Pack.numberOf(file) >= 0 || CheckpointName.parse(file) != null)) {
       refuse(env, "as checkpoints of the memory store", "memory");
     } else {
       // If this fails, the next start tries again.

@@ -4,9 +4,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.World;
+import dev.understudy.protocol.Write;
 import dev.understudy.state.StateRig.Kind;
+import dev.understudy.state.memory.Pack;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -47,6 +54,73 @@ class ManyCheckpointsTest {
         }
       }
     }
+  }
+
+  @Test
+  void smallOnesShareFilesWhichAreUsedAgain() {
+    StateRig rig = new StateRig(new World(1), Kind.MEMORY);
+    checkpointAll(rig, 0, 300);
+    checkpointAll(rig, 0, 300);
+    Set<String> files = packs(rig).keySet();
+    assertTrue(files.size() <= 6, files.toString());
+    checkpointAll(rig, 0, 300);
+    assertEquals(files, packs(rig).keySet());
+  }
+
+  @Test
+  void idlePartitionsDoNotHoldOnToWholeFiles() {
+    StateRig rig = new StateRig(new World(1), Kind.MEMORY);
+    byte[] large = rig.increment("x".repeat(20_000));
+    for (int partition = 0; partition < 100; partition++) {
+      rig.commit(partition, new Write(9, 1, 0, 0, large), 0);
+    }
+    // Each round leaves one more partition behind, alone in its file.
+    for (int idle = 0; idle < 60; idle++) {
+      checkpointAll(rig, idle, 100);
+    }
+    long bytes = packs(rig).values().stream().mapToLong(Long::longValue).sum();
+    assertTrue(bytes < 32 << 20, "the files take " + bytes);
+    rig.restart();
+    for (int partition = 0; partition < 100; partition++) {
+      PartitionState state = rig.states.partition(partition);
+      assertEquals(Math.min(partition, 59) + 2, state.appliedIndex());
+      rig.world.await(() -> !state.isBusy(), StateRig.LIMIT);
+    }
+    assertEquals(List.of(), rig.damaged);
+  }
+
+  @Test
+  void aFlippedBitAnywhereInASharedFileCostsAtMostOnePartition() {
+    int lost = 0;
+    for (int place = 0; place < Pack.HEAD_BYTES + 400; place += place < 200 ? 7 : 97) {
+      StateRig rig = new StateRig(new World(1), Kind.MEMORY);
+      checkpointAll(rig, 0, 5);
+      rig.machine.drive().flipBit("checkpoints-v2-0", place);
+      rig.restart();
+      for (int partition = 0; partition < 5; partition++) {
+        assertEquals(1, rig.states.partition(partition).appliedIndex());
+        assertTrue(rig.states.partition(partition).isBusy());
+      }
+      rig.world.runFor(Duration.ofSeconds(1));
+      assertEquals(place < Pack.HEAD_BYTES ? 0 : 1, rig.damaged.size(), "at " + place);
+      for (int partition : rig.damaged) {
+        assertTrue(rig.machine.drive().list().containsKey("damaged-checkpoint-" + partition));
+        lost++;
+      }
+    }
+    assertTrue(lost > 0);
+  }
+
+  private static void checkpointAll(StateRig rig, int from, int to) {
+    IntStream.range(from, to).forEach(partition -> rig.add(partition, 1));
+    IntStream.range(from, to).forEach(partition -> rig.states.partition(partition).checkpoint());
+    rig.world.runFor(Duration.ofSeconds(1));
+  }
+
+  private static Map<String, Long> packs(StateRig rig) {
+    Map<String, Long> files = rig.machine.drive().list();
+    files.keySet().removeIf(name -> Pack.numberOf(name) < 0);
+    return files;
   }
 
   private static void churn(StateRig rig, Random random) {

@@ -10,6 +10,7 @@ import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.StateRig.Kind;
 import dev.understudy.state.StateRig.Outcome;
+import dev.understudy.state.memory.Pack;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -153,7 +154,7 @@ class NodeStatesTest {
       world.runFor(Duration.ofMillis(20));
     }
     rig.machine.kill();
-    rig.machine.drive().delete(kind == Kind.DISK ? "store-journal" : "checkpoint-0-20-1");
+    rig.machine.drive().delete(kind == Kind.DISK ? "store-journal" : "checkpoints-v2-0");
     rig.start();
     for (int turn = 0; turn < 300; turn++) {
       rig.add(1, 20);
@@ -169,7 +170,7 @@ class NodeStatesTest {
     StateRig rig = new StateRig(world, Kind.MEMORY);
     rig.add(0, 100);
     rig.checkpoint(0);
-    rig.machine.drive().flipBit("checkpoint-0-100-1", 300);
+    rig.machine.drive().flipBit("checkpoints-v2-0", Pack.HEAD_BYTES + 300);
     rig.restart();
 
     assertTrue(rig.states.partition(0).isBusy());

@@ -79,8 +79,12 @@ final class StateRig implements NodeState.Listener, NodeLog.Listener {
 
   /** The entry at an index increments the counter of that index modulo {@link #NAMES}. */
   Entry entry(long index) {
-    byte[] command = service.contract().method("increment").encode("c" + index % NAMES);
+    byte[] command = increment("c" + index % NAMES);
     return new Entry(1, index, 0, 0, new Write(index % 3, index, 0, index - 10, command));
+  }
+
+  byte[] increment(String name) {
+    return service.contract().method("increment").encode(name);
   }
 
   /** Logs and applies the next entries, without waiting. */

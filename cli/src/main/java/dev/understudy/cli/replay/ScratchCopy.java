@@ -3,7 +3,9 @@ package dev.understudy.cli.replay;
 import dev.understudy.cli.cluster.Linux;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.state.memory.CheckpointName;
+import dev.understudy.state.memory.Pack;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,14 +55,23 @@ public record ScratchCopy(Path directory, int node) implements AutoCloseable {
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.skip(1).toList()) {
         String top = source.relativize(file).getName(0).toString();
-        CheckpointName checkpoint = CheckpointName.parse(top);
-        if (checkpoint != null
-            ? checkpoint.partition() == partition
-            : !top.matches("lock|copy-.*|.*damaged-.*")) {
+        if (isNeeded(file, top, partition)) {
           Files.copy(file, directory.resolve(source.relativize(file)));
         }
       }
     }
+  }
+
+  private static boolean isNeeded(Path file, String top, int partition) throws IOException {
+    if (Pack.numberOf(top) >= 0) {
+      try (InputStream in = Files.newInputStream(file)) {
+        return Pack.lists(in.readNBytes(Pack.HEAD_BYTES), partition);
+      }
+    }
+    CheckpointName checkpoint = CheckpointName.parse(top);
+    return checkpoint != null
+        ? checkpoint.partition() == partition
+        : !top.matches("lock|copy-.*|.*damaged-.*");
   }
 
   @Override

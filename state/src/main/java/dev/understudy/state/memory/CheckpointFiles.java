@@ -2,91 +2,231 @@ package dev.understudy.state.memory;
 
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk.Lane;
+import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.memory.CheckpointSave.Job;
+import dev.understudy.state.memory.CheckpointSave.Source;
+import dev.understudy.state.snapshot.Frames;
 import dev.understudy.state.snapshot.SnapshotWriter;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The checkpoints in a node's directory: one a partition, and two while it is replaced. */
+/** The checkpoints in a node's directory. Of a partition's several, the highest index counts. */
 final class CheckpointFiles {
-  private final Environment env;
+  final Packs packs;
 
-  /** For each partition, the files that may exist. */
-  private final Map<Integer, List<CheckpointName>> files = new HashMap<>();
+  private final Environment env;
+  private final SaveQueue queue;
+
+  /** For each partition, the checkpoints that a start would find, and those being written. */
+  private final Map<Integer, List<Checkpoint>> known = new HashMap<>();
 
   /** Large buffers are reused, as the collector would copy each a few times during a save. */
   private final ArrayDeque<Encoder> idleBuffers = new ArrayDeque<>(0);
 
   private int running;
-  private long saves;
+  private int moving;
 
   CheckpointFiles(Environment env) {
     this.env = env;
+    packs = new Packs(env, this::forget);
+    queue = new SaveQueue(env, this::write);
   }
 
-  /** Finds each partition's newest checkpoint, and deletes unfinished ones. */
-  TreeMap<Integer, Position> scan() {
-    TreeMap<Integer, Position> newest = new TreeMap<>();
-    for (String file : env.disk().filesAtStart().keySet()) {
-      CheckpointName name = CheckpointName.parse(file);
-      if (name != null) {
-        note(name);
-        newest.merge(name.partition(), name.position(), (a, b) -> a.index() > b.index() ? a : b);
-      } else if (file.startsWith(CheckpointName.UNFINISHED)) {
-        env.disk().delete(file, Lane.BULK, unused -> {});
+  /** Finds each partition's newest checkpoint. */
+  void open(Consumer<TreeMap<Integer, Position>> then) {
+    new PackScan(env, packs)
+        .start(
+            found -> {
+              TreeMap<Integer, Position> newest = new TreeMap<>();
+              found.forEach(pack -> pack.users++);
+              for (Pack pack : found) {
+                pack.listed.forEach(checkpoint -> onDurable(note(checkpoint)));
+              }
+              found.forEach(packs::release);
+              known
+                  .keySet()
+                  .forEach(partition -> newest.put(partition, current(partition).position));
+              then.accept(newest);
+            });
+  }
+
+  /** The checkpoint to load, of a partition that has one. */
+  Checkpoint current(int partition) {
+    return Objects.requireNonNull(currentIfAny(partition));
+  }
+
+  private @Nullable Checkpoint currentIfAny(int partition) {
+    for (Checkpoint checkpoint : known.getOrDefault(partition, List.of())) {
+      if (checkpoint.current) {
+        return checkpoint;
       }
     }
-    return newest;
+    return null;
   }
 
-  /** Saves a snapshot. Once it is durable, the caller may {@link #deleteAllBut} it. */
-  CheckpointSave save(int partition, SnapshotWriter snapshot, Completion done) {
-    CheckpointName name = new CheckpointName(partition, snapshot.position());
-    note(name);
+  /**
+   * Saves a frozen state and releases it. If that succeeds, it is the {@link #current} checkpoint.
+   *
+   * @param onRoom runs when another state may be frozen
+   */
+  void save(int partition, Frozen frozen, Runnable onRoom, Completion done) {
+    SnapshotWriter snapshot = frozen.snapshot();
+    Source blocks =
+        (buffer, place) -> {
+          Frames.append(buffer, place, snapshot::appendNext);
+          return snapshot.hasNext();
+        };
+    Completion ended =
+        failure -> {
+          frozen.release().run();
+          done.onComplete(failure);
+        };
+    Checkpoint checkpoint = note(new Checkpoint(partition, snapshot.position()));
+    queue.add(new Job(checkpoint, frozen.estimatedBytes(), blocks, ended), onRoom);
+  }
+
+  private void write(List<Job> jobs, Runnable then) {
+    Pack pack = packs.take(jobs.stream().mapToLong(Job::estimatedBytes).sum());
     Encoder buffer = idleBuffers.isEmpty() ? new Encoder(1024) : idleBuffers.pop();
     running++;
     Completion ended =
         failure -> {
           idleBuffers.push(buffer);
-          done.onComplete(failure);
+          if (failure != null) {
+            packs.delete(pack);
+          }
+          jobs.forEach(job -> onEnded(job, failure));
+          packs.release(pack);
+          then.run();
+          if (failure == null) {
+            moveSparsest();
+          }
           if (--running == 0) {
             idleBuffers.clear();
           }
         };
-    CheckpointSave save = new CheckpointSave(env, name, saves++, snapshot, buffer, ended);
-    save.start();
-    return save;
+    new CheckpointSave(env, pack, jobs, buffer, ended).start();
   }
 
-  /** Deletes a partition's checkpoints, except the one at that position. */
-  void deleteAllBut(int partition, Position kept) {
-    List<CheckpointName> names = files.remove(partition);
-    for (CheckpointName name : names == null ? List.<CheckpointName>of() : names) {
-      if (name.position().equals(kept)) {
-        note(name);
-      } else {
-        // A file that stays behind is only waste, and is found again at the next start.
-        env.disk().delete(name.toString(), Lane.BULK, unused -> {});
+  private void onEnded(Job job, @Nullable IOException failure) {
+    Checkpoint checkpoint = job.checkpoint();
+    if (failure == null && !checkpoint.erased) {
+      onDurable(checkpoint);
+      job.done().onComplete(null);
+    } else {
+      forget(checkpoint);
+      job.done().onComplete(failure == null ? new IOException("the state was dropped") : failure);
+    }
+  }
+
+  private void onDurable(Checkpoint checkpoint) {
+    Checkpoint before = currentIfAny(checkpoint.partition);
+    if (before == null || before.position.index() <= checkpoint.position.index()) {
+      checkpoint.current = true;
+      if (before != null) {
+        before.current = false;
+        packs.review(Objects.requireNonNull(before.pack));
+      }
+    }
+  }
+
+  /** Copies what is current in a nearly dead pack, byte for byte, which needs no state loaded. */
+  private void moveSparsest() {
+    Pack pack = moving > 0 ? null : packs.sparsest(SaveQueue.PACK_BYTES);
+    if (pack != null) {
+      env.reached("checkpoints are moved out of a sparse file");
+      pack.listed.stream().filter(each -> each.current).forEach(each -> move(pack, each));
+    }
+  }
+
+  private void move(Pack pack, Checkpoint old) {
+    Checkpoint moved = note(new Checkpoint(old.partition, old.position));
+    moving++;
+    read(
+        old,
+        bytes -> {
+          Source copy =
+              (buffer, place) -> {
+                buffer.putRaw(bytes, 0, bytes.length);
+                return false;
+              };
+          queue.add(new Job(moved, bytes.length, copy, unused -> moving--), () -> {});
+        },
+        failure -> {
+          pack.unreadable = true;
+          forget(moved);
+          moving--;
+        });
+  }
+
+  private void read(Checkpoint small, Consumer<byte[]> then, Consumer<IOException> failed) {
+    // The lane runs this read before anything that is later done to the file.
+    DiskFile file = env.disk().open(Objects.requireNonNull(small.pack).name, Lane.BULK);
+    Consumer<byte[]> whole =
+        bytes -> {
+          if (bytes.length == small.bytes) {
+            then.accept(bytes);
+          } else {
+            failed.accept(new IOException("the file ends early"));
+          }
+        };
+    file.read(small.offset, Math.toIntExact(small.bytes), whole, failed);
+    file.close();
+  }
+
+  /** Removes a partition's checkpoints, and stops those that are being written. */
+  void erase(int partition) {
+    List<Checkpoint> all = known.remove(partition);
+    for (Checkpoint checkpoint : all == null ? List.<Checkpoint>of() : all) {
+      checkpoint.erased = true;
+      checkpoint.current = false;
+      if (checkpoint.pack != null && checkpoint.pack.listed.contains(checkpoint)) {
+        packs.unlist(checkpoint.pack, checkpoint);
       }
     }
   }
 
   /** Keeps a damaged checkpoint for the operator. It may be all that is left of the partition. */
-  void setAside(CheckpointName name) {
-    env.disk()
-        .rename(name.toString(), "damaged-checkpoint-" + name.partition(), Lane.BULK, unused -> {});
+  void setAside(int partition) {
+    Checkpoint damaged = current(partition);
+    Pack pack = Objects.requireNonNull(damaged.pack);
+    String name = "damaged-checkpoint-" + partition;
+    if (pack.listed.size() == 1) {
+      packs.setAside(pack, name);
+      return;
+    }
+    read(
+        damaged,
+        bytes -> {
+          env.disk().delete(name, Lane.BULK, unused -> {});
+          DiskFile file = env.disk().open(name, Lane.BULK);
+          file.writeAndSync(0, bytes, bytes.length, unused -> {});
+          file.close();
+          env.disk().syncDirectory(Lane.BULK, unused -> {});
+        },
+        failure -> pack.unreadable = true);
   }
 
-  private void note(CheckpointName name) {
-    List<CheckpointName> names = files.computeIfAbsent(name.partition(), p -> new ArrayList<>(2));
-    if (!names.contains(name)) {
-      names.add(name);
+  private Checkpoint note(Checkpoint checkpoint) {
+    known.computeIfAbsent(checkpoint.partition, p -> new ArrayList<>(2)).add(checkpoint);
+    return checkpoint;
+  }
+
+  private void forget(Checkpoint checkpoint) {
+    List<Checkpoint> all = known.get(checkpoint.partition);
+    if (all != null && all.remove(checkpoint) && all.isEmpty()) {
+      known.remove(checkpoint.partition);
     }
   }
 }

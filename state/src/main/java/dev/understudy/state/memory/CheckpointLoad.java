@@ -8,6 +8,7 @@ import dev.understudy.state.engine.Attempt;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.snapshot.Frames;
 import java.io.IOException;
+import java.util.Objects;
 
 /** Reads one checkpoint into memory. The worker checks and decodes it, a piece at a time. */
 final class CheckpointLoad {
@@ -16,7 +17,10 @@ final class CheckpointLoad {
   private static final long RETRY_NANOS = 500_000_000;
 
   private final Environment env;
-  private final CheckpointName name;
+  private final Packs packs;
+  private final Pack pack;
+  private final Checkpoint checkpoint;
+  private final String name;
   private final ContentsBuilder builder;
   private final DiskFile file;
   private final Outcome outcome;
@@ -30,12 +34,16 @@ final class CheckpointLoad {
     void onDamaged(String reason);
   }
 
-  CheckpointLoad(Host host, CheckpointName name, Outcome outcome) {
-    this.name = name;
+  CheckpointLoad(Host host, Packs packs, Checkpoint checkpoint, Outcome outcome) {
+    this.packs = packs;
+    this.checkpoint = checkpoint;
+    pack = Objects.requireNonNull(checkpoint.pack);
+    pack.users++;
+    name = "its checkpoint in " + pack.name;
     this.outcome = outcome;
     env = host.env();
-    builder = new ContentsBuilder(host, name.partition(), name.position());
-    file = env.disk().open(name.toString(), Disk.Lane.BULK);
+    builder = new ContentsBuilder(host, checkpoint.partition, checkpoint.position);
+    file = env.disk().open(pack.name, Disk.Lane.BULK);
   }
 
   void start() {
@@ -43,14 +51,19 @@ final class CheckpointLoad {
   }
 
   private void read(int length) {
-    file.read(offset, length, bytes -> onRead(bytes, length), failure -> onFailed(failure, length));
+    int asked = (int) Math.min(length, checkpoint.bytes - offset);
+    file.read(
+        checkpoint.offset + offset,
+        asked,
+        bytes -> onRead(bytes, length),
+        failure -> onFailed(failure, length));
   }
 
   private void onFailed(IOException failure, int length) {
     if (++failedReads < READ_TRIES) {
       env.schedule(RETRY_NANOS, () -> read(length));
     } else {
-      file.close();
+      close();
       outcome.onDamaged(name + " cannot be read: " + failure.getMessage());
     }
   }
@@ -80,19 +93,30 @@ final class CheckpointLoad {
     return taken > 0 || atEnd ? PIECE_BYTES : Frames.frameLength(bytes, 0);
   }
 
-  private void onBuilt(Contents contents) {
+  private void close() {
     file.close();
+    packs.release(pack);
+  }
+
+  private void onBuilt(Contents contents) {
+    close();
     outcome.onLoaded(contents, offset);
   }
 
   private void onRefused(RuntimeException failure) {
-    file.close();
+    close();
     if (failure instanceof MalformedException) {
       outcome.onDamaged(name + ": " + failure.getMessage());
     } else {
       // Every replica would refuse it too, so treating it as damage would destroy the partition.
       env.halt(
-          name + " is intact, but " + failure.getMessage() + ". Start the build that wrote it.");
+          "Partition "
+              + checkpoint.partition
+              + ": "
+              + name
+              + " is intact, but "
+              + failure.getMessage()
+              + ". Start the build that wrote it.");
     }
   }
 }

@@ -5,9 +5,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A checkpoint's file name. It gives the position, so a node starts without reading any. */
+/**
+ * The name of a checkpoint file of the first format, which is still read. It gives the position.
+ */
 public record CheckpointName(int partition, Position position) {
-  /** Begins the name of a checkpoint that is still being written. */
+  /** Begins the name of a checkpoint whose writing did not end. */
   static final String UNFINISHED = "unfinished-";
 
   private static final Pattern NAME =
@@ -21,15 +23,5 @@ public record CheckpointName(int partition, Position position) {
     long index = Long.parseLong(parts.group(2));
     long term = Long.parseUnsignedLong(parts.group(3), 16);
     return new CheckpointName(Integer.parseInt(parts.group(1)), new Position(index, term));
-  }
-
-  @Override
-  public String toString() {
-    return "checkpoint-"
-        + partition
-        + "-"
-        + position.index()
-        + "-"
-        + Long.toHexString(position.term());
   }
 }

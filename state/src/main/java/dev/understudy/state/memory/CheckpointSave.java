@@ -1,54 +1,54 @@
 package dev.understudy.state.memory;
 
 import dev.understudy.env.Completion;
-import dev.understudy.env.Disk;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Encoder;
-import dev.understudy.state.snapshot.Frames;
-import dev.understudy.state.snapshot.SnapshotWriter;
 import java.io.IOException;
+import java.util.List;
 
 /**
- * Writes one frozen state to a new file, which gets a checkpoint's name only when it is whole and
- * synced. The worker encodes it, a piece at a time.
+ * Fills an empty pack with checkpoints, and lists them in its head once they are whole and synced.
+ * The worker encodes them, a piece at a time.
  */
 final class CheckpointSave {
   private static final int PIECE_BYTES = 640 << 10;
 
   /** A sync of the log would otherwise wait for all of a large checkpoint's unwritten pages. */
-  private static final int SYNC_EVERY_BYTES = 4 << 20;
+  private static final int SYNC_EVERY_BYTES = 1 << 20;
 
   private final Environment env;
-  private final CheckpointName name;
-  private final SnapshotWriter snapshot;
-  private final String unfinished;
+  private final Pack pack;
+  private final List<Job> jobs;
   private final DiskFile file;
   private final Encoder buffer;
   private final Completion done;
-  private long offset;
-  private long syncedOffset;
-  private boolean cancelled;
+  private int encodedJobs;
+  private long offset = Pack.HEAD_BYTES;
+  private long syncedOffset = offset;
 
-  /**
-   * The number keeps this file apart from those of other attempts. The completion runs once, also
-   * after {@link #cancel}.
-   */
-  CheckpointSave(
-      Environment env,
-      CheckpointName name,
-      long number,
-      SnapshotWriter snapshot,
-      Encoder buffer,
-      Completion done) {
+  /** A checkpoint to be written. Its completion runs once, also if it is erased meanwhile. */
+  record Job(Checkpoint checkpoint, long estimatedBytes, Source source, Completion done) {}
+
+  /** The bytes of a checkpoint. */
+  @FunctionalInterface
+  interface Source {
+    /**
+     * Appends some, and returns whether more follow.
+     *
+     * @param place where the buffer starts, counted from the checkpoint's first byte
+     */
+    boolean appendTo(Encoder buffer, long place);
+  }
+
+  CheckpointSave(Environment env, Pack pack, List<Job> jobs, Encoder buffer, Completion done) {
     this.env = env;
-    this.name = name;
-    this.snapshot = snapshot;
+    this.pack = pack;
+    this.jobs = jobs;
     this.buffer = buffer;
     this.done = done;
-    unfinished = CheckpointName.UNFINISHED + name.partition() + "-" + number;
-    file = env.disk().open(unfinished, Lane.BULK);
+    file = env.disk().open(pack.name, Lane.BULK);
   }
 
   void start() {
@@ -56,26 +56,26 @@ final class CheckpointSave {
     env.offload(() -> encode(pieceBytes), this::write);
   }
 
-  /** Makes sure that no file gets its name from now on. */
-  void cancel() {
-    cancelled = true;
-  }
-
-  long fileBytes() {
-    return offset;
-  }
-
   private boolean encode(int pieceBytes) {
     buffer.clear();
-    while (snapshot.hasNext() && buffer.length() < pieceBytes) {
-      Frames.append(buffer, offset, snapshot::appendNext);
+    while (encodedJobs < jobs.size() && buffer.length() < pieceBytes) {
+      Job job = jobs.get(encodedJobs);
+      Checkpoint checkpoint = job.checkpoint;
+      if (checkpoint.offset == 0) {
+        checkpoint.offset = offset + buffer.length();
+      }
+      if (!job.source.appendTo(buffer, offset - checkpoint.offset)) {
+        checkpoint.bytes = offset + buffer.length() - checkpoint.offset;
+        encodedJobs++;
+      }
     }
-    return snapshot.hasNext();
+    return encodedJobs < jobs.size();
   }
 
   private void write(boolean more) {
     long start = offset;
     offset += buffer.length();
+    pack.fileBytes = Math.max(pack.fileBytes, offset);
     Completion next = unlessStopped(more ? this::start : this::publish);
     if (more && offset - syncedOffset < SYNC_EVERY_BYTES) {
       file.write(start, buffer.array(), buffer.length(), next);
@@ -86,33 +86,30 @@ final class CheckpointSave {
   }
 
   private void publish() {
-    file.close();
-    Disk disk = env.disk();
-    disk.rename(
-        unfinished,
-        name.toString(),
-        Lane.BULK,
+    jobs.stream().map(Job::checkpoint).filter(each -> !each.erased).forEach(pack::list);
+    file.writeAndSync(
+        0,
+        pack.encodeHead(),
+        Pack.HEAD_BYTES,
         failure -> {
-          if (failure == null) {
-            disk.syncDirectory(Lane.BULK, done);
+          if (failure == null && pack.isNew) {
+            pack.isNew = false;
+            env.disk().syncDirectory(Lane.BULK, done);
           } else {
-            giveUp(failure);
+            done.onComplete(failure);
           }
         });
+    file.close();
   }
 
   private Completion unlessStopped(Runnable next) {
     return failure -> {
-      if (failure == null && !cancelled) {
+      if (failure == null && jobs.stream().anyMatch(job -> !job.checkpoint.erased)) {
         next.run();
       } else {
         file.close();
-        giveUp(failure == null ? new IOException("the state was dropped") : failure);
+        done.onComplete(failure == null ? new IOException("the state was dropped") : failure);
       }
     };
-  }
-
-  private void giveUp(IOException failure) {
-    env.disk().delete(unfinished, Lane.BULK, unused -> done.onComplete(failure));
   }
 }

@@ -1,6 +1,5 @@
 package dev.understudy.state.memory;
 
-import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.Environment;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * durable as a checkpoint file. It serves the memory store, and heap services.
  */
 public final class MemoryEngine implements Engine {
-  private static final int SAVES_AT_ONCE = 3;
+  private static final int SAVES_AT_ONCE = 2;
   private static final int LOADS_AT_ONCE = 4;
 
   final Host host;
@@ -37,24 +36,7 @@ public final class MemoryEngine implements Engine {
 
   @Override
   public void open(Consumer<TreeMap<Integer, Position>> then) {
-    TreeMap<Integer, Position> found = files.scan();
-    if (found.isEmpty()) {
-      then.accept(found);
-      return;
-    }
-    // A killed process may have renamed a checkpoint without syncing the directory.
-    Environment env = host.env();
-    env.disk()
-        .syncDirectory(
-            Lane.BULK,
-            failure -> {
-              if (failure == null) {
-                found.forEach(files::deleteAllBut);
-                then.accept(found);
-              } else {
-                env.halt("The data directory cannot be synced: " + failure.getMessage());
-              }
-            });
+    files.open(then);
   }
 
   @Override
@@ -69,7 +51,7 @@ public final class MemoryEngine implements Engine {
 
   @Override
   public void erase(int partition) {
-    files.deleteAllBut(partition, Position.EMPTY);
+    files.erase(partition);
   }
 
   /** Entries are applied within their turn, so none pile up here. */

@@ -6,7 +6,6 @@ import dev.understudy.state.engine.Attempt;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,7 @@ final class MemoryImport implements Snapshots.Import {
   private final Position position;
   private final ContentsBuilder builder;
   private final Consumer<LiveState> built;
-  private @Nullable CheckpointSave save;
+  private boolean saving;
   private boolean ended;
 
   MemoryImport(MemoryEngine engine, int partition, Position position, Consumer<LiveState> built) {
@@ -56,8 +55,7 @@ final class MemoryImport implements Snapshots.Import {
 
   @Override
   public void abandon() {
-    if (!ended && save != null) {
-      save.cancel();
+    if (!ended && saving) {
       engine.erase(partition);
     }
     ended = true;
@@ -69,17 +67,17 @@ final class MemoryImport implements Snapshots.Import {
     }
     Completion saved =
         failure -> {
-          frozen.release().run();
           if (failure == null && !ended) {
             ended = true;
-            long bytes = Objects.requireNonNull(save).fileBytes();
+            long bytes = engine.files.current(partition).bytes;
             built.accept(new MemoryState(engine, partition, position, contents, bytes));
             done.onComplete(null);
           } else {
             complete(done, failure);
           }
         };
-    save = engine.files.save(partition, frozen.snapshot(), saved);
+    saving = true;
+    engine.files.save(partition, frozen, () -> {}, saved);
   }
 
   private <T> void onWorker(Supplier<T> work, Consumer<T> then, Completion done) {

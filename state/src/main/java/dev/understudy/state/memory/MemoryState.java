@@ -9,7 +9,6 @@ import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,6 @@ final class MemoryState implements LiveState {
   private boolean lent;
 
   private boolean checkpointing;
-  private @Nullable CheckpointSave save;
   private boolean closed;
 
   /** The empty state, or that of a checkpoint, which starts to load. */
@@ -118,33 +116,33 @@ final class MemoryState implements LiveState {
       engine.host.events().onDurable(partition, durable, checkpointBytes);
     } else if (!checkpointing) {
       checkpointing = true;
-      engine.saves.take(() -> freeze(this::save, this::onSaveEnded));
+      engine.saves.take(() -> freeze(this::save, this::onNotFrozen));
     }
   }
 
   private void save(Frozen frozen) {
-    Position position = frozen.snapshot().position();
     Completion saved =
         failure -> {
-          frozen.release().run();
           if (failure == null && !closed) {
-            durable = position;
-            checkpointBytes = Objects.requireNonNull(save).fileBytes();
-            engine.files.deleteAllBut(partition, position);
-            engine.host.events().onDurable(partition, position, checkpointBytes);
+            durable = frozen.snapshot().position();
+            checkpointBytes = engine.files.current(partition).bytes;
+            engine.host.events().onDurable(partition, durable, checkpointBytes);
           }
           onSaveEnded(failure);
         };
-    save = engine.files.save(partition, frozen.snapshot(), saved);
+    engine.files.save(partition, frozen, engine.saves::release, saved);
+  }
+
+  private void onNotFrozen(IOException failure) {
+    onSaveEnded(failure);
+    engine.saves.release();
   }
 
   private void onSaveEnded(@Nullable IOException failure) {
-    save = null;
     checkpointing = false;
     if (!closed) {
       engine.onSaveEnded(partition, failure);
     }
-    engine.saves.release();
   }
 
   @Override
@@ -159,9 +157,6 @@ final class MemoryState implements LiveState {
     engine.applies.finish();
     closed = true;
     contents = null;
-    if (save != null) {
-      save.cancel();
-    }
     resume();
   }
 
@@ -224,7 +219,6 @@ final class MemoryState implements LiveState {
       engine.loads.release();
       return;
     }
-    CheckpointName name = new CheckpointName(partition, durable);
     CheckpointLoad.Outcome outcome =
         new CheckpointLoad.Outcome() {
           @Override
@@ -242,11 +236,12 @@ final class MemoryState implements LiveState {
           public void onDamaged(String reason) {
             engine.loads.release();
             if (!closed) {
-              engine.files.setAside(name);
+              engine.files.setAside(partition);
               engine.host.events().onDamaged(partition, reason);
             }
           }
         };
-    new CheckpointLoad(engine.host, name, outcome).start();
+    new CheckpointLoad(engine.host, engine.files.packs, engine.files.current(partition), outcome)
+        .start();
   }
 }

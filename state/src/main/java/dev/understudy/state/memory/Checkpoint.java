@@ -1,0 +1,27 @@
+package dev.understudy.state.memory;
+
+import dev.understudy.state.machine.Position;
+import org.jspecify.annotations.Nullable;
+
+/** One snapshot of one partition, which is on the disk or on its way there. */
+final class Checkpoint {
+  final int partition;
+  final Position position;
+
+  /** Null until a pack's head lists it. Until then, its place belongs to whoever writes it. */
+  @Nullable Pack pack;
+
+  long offset;
+  long bytes;
+
+  /** Whether it is durable, and its partition's newest. */
+  boolean current;
+
+  /** Whether the state has ended, so that no head may list it any more. */
+  boolean erased;
+
+  Checkpoint(int partition, Position position) {
+    this.partition = partition;
+    this.position = position;
+  }
+}

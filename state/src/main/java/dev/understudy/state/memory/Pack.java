@@ -1,0 +1,117 @@
+package dev.understudy.state.memory;
+
+import dev.understudy.protocol.wire.Checksums;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.state.machine.Position;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A file of checkpoints: one large one, or many small ones. A head lists them, and is written only
+ * when they are durable. It is stored twice, so that a damaged bit costs at most one partition.
+ */
+public final class Pack {
+  public static final int HEAD_BYTES = 8 << 10;
+
+  static final int SLOTS = 100;
+
+  private static final String PREFIX = "checkpoints-v2-";
+  private static final int SLOT_BYTES = 40;
+  private static final int CHECKED_BYTES = SLOT_BYTES - Integer.BYTES;
+
+  final String name;
+
+  /** What the head lists, or will once the writes given to the disk have run. */
+  final List<Checkpoint> listed = new ArrayList<>(1);
+
+  long fileBytes;
+
+  /** Reads and writes in progress, which keep the file from being used for something else. */
+  int users;
+
+  /** Whether the file's name may not survive a power loss yet. */
+  boolean isNew;
+
+  boolean unreadable;
+
+  Pack(String name, long fileBytes) {
+    this.name = name;
+    this.fileBytes = fileBytes;
+  }
+
+  static String nameOf(long number) {
+    return PREFIX + number;
+  }
+
+  /** The number in a pack's name, or -1 for any other file. */
+  public static long numberOf(String file) {
+    boolean isPack =
+        file.startsWith(PREFIX) && file.substring(PREFIX.length()).matches("[0-9]{1,18}");
+    return isPack ? Long.parseLong(file.substring(PREFIX.length())) : -1;
+  }
+
+  /** Whether the first bytes of a pack list a checkpoint of that partition. */
+  public static boolean lists(byte[] head, int partition) {
+    return decodeHead(head).stream().anyMatch(checkpoint -> checkpoint.partition == partition);
+  }
+
+  /** A file of the first format holds one checkpoint, which its name describes. */
+  boolean hasHead() {
+    return name.startsWith(PREFIX);
+  }
+
+  void list(Checkpoint checkpoint) {
+    listed.add(checkpoint);
+    checkpoint.pack = this;
+  }
+
+  long currentBytes() {
+    long bytes = 0;
+    for (Checkpoint checkpoint : listed) {
+      bytes += checkpoint.current ? checkpoint.bytes : 0;
+    }
+    return bytes;
+  }
+
+  boolean isNeeded() {
+    return users > 0 || listed.stream().anyMatch(checkpoint -> checkpoint.current);
+  }
+
+  byte[] encodeHead() {
+    Encoder out = new Encoder(listed.size() * SLOT_BYTES);
+    for (Checkpoint checkpoint : listed) {
+      int start = out.length();
+      out.putInt(checkpoint.partition);
+      out.putLong(checkpoint.position.index()).putLong(checkpoint.position.term());
+      out.putLong(checkpoint.offset).putLong(checkpoint.bytes);
+      out.putInt(Checksums.placed(out.array(), start, CHECKED_BYTES, start));
+    }
+    byte[] head = Arrays.copyOf(out.array(), HEAD_BYTES);
+    System.arraycopy(head, 0, head, HEAD_BYTES / 2, out.length());
+    return head;
+  }
+
+  /**
+   * The checkpoints that either half lists. The halves differ only after damage or a torn write.
+   */
+  static List<Checkpoint> decodeHead(byte[] bytes) {
+    byte[] head = Arrays.copyOf(bytes, HEAD_BYTES);
+    List<Checkpoint> found = new ArrayList<>();
+    for (int slot = 0; slot < 2 * SLOTS; slot++) {
+      int place = slot % SLOTS * SLOT_BYTES;
+      int start = slot / SLOTS * (HEAD_BYTES / 2) + place;
+      Decoder in = new Decoder(head, start, SLOT_BYTES);
+      Checkpoint checkpoint = new Checkpoint(in.getInt(), new Position(in.getLong(), in.getLong()));
+      checkpoint.offset = in.getLong();
+      checkpoint.bytes = in.getLong();
+      if (checkpoint.offset >= HEAD_BYTES
+          && in.getInt() == Checksums.placed(head, start, CHECKED_BYTES, place)
+          && found.stream().noneMatch(other -> other.offset == checkpoint.offset)) {
+        found.add(checkpoint);
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.understudy.state.memory;
+
+import dev.understudy.env.Disk.Lane;
+import dev.understudy.env.DiskFile;
+import dev.understudy.env.Environment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the heads of a directory's packs at start-up. It also syncs them and the directory, as a
+ * killed process may have left a head or a name that a power loss would still undo.
+ */
+final class PackScan {
+  private final Environment env;
+  private final Packs packs;
+  private final List<Pack> found = new ArrayList<>();
+
+  PackScan(Environment env, Packs packs) {
+    this.env = env;
+    this.packs = packs;
+  }
+
+  void start(Consumer<List<Pack>> then) {
+    env.disk().filesAtStart().forEach(this::visit);
+    if (found.isEmpty()) {
+      then.accept(found);
+      return;
+    }
+    // The lane completes this after all the reads.
+    env.disk()
+        .syncDirectory(
+            Lane.BULK,
+            failure -> {
+              haltOn(failure);
+              if (failure == null) {
+                then.accept(found);
+              }
+            });
+  }
+
+  private void visit(String name, long bytes) {
+    CheckpointName single = CheckpointName.parse(name);
+    if (Pack.numberOf(name) >= 0) {
+      readHead(add(name, bytes));
+    } else if (single != null) {
+      Checkpoint checkpoint = new Checkpoint(single.partition(), single.position());
+      checkpoint.bytes = bytes;
+      add(name, bytes).list(checkpoint);
+    } else if (name.startsWith(CheckpointName.UNFINISHED)) {
+      env.disk().delete(name, Lane.BULK, unused -> {});
+    }
+  }
+
+  private Pack add(String name, long bytes) {
+    Pack pack = packs.found(name, bytes);
+    found.add(pack);
+    return pack;
+  }
+
+  private void readHead(Pack pack) {
+    DiskFile file = env.disk().open(pack.name, Lane.BULK);
+    file.sync(this::haltOn);
+    file.read(
+        0,
+        Pack.HEAD_BYTES,
+        head -> Pack.decodeHead(head).forEach(pack::list),
+        failure -> {
+          env.log(
+              Environment.Level.ALARM,
+              pack.name + " cannot be read, and is set aside: " + failure.getMessage());
+          packs.setAside(pack, "damaged-" + pack.name);
+        });
+    file.close();
+  }
+
+  private void haltOn(@Nullable IOException failure) {
+    if (failure != null) {
+      env.halt("The checkpoints cannot be synced: " + failure.getMessage());
+    }
+  }
+}

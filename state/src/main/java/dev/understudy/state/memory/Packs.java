@@ -1,0 +1,192 @@
+package dev.understudy.state.memory;
+
+import dev.understudy.env.Completion;
+import dev.understudy.env.Disk.Lane;
+import dev.understudy.env.DiskFile;
+import dev.understudy.env.Environment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life of checkpoint files. One that is no longer needed is overwritten in place by a later
+ * save: new, renamed and deleted files cost the file system commits, for which the log's syncs
+ * wait.
+ *
+ * <p>Everything here runs in the bulk lane, so whatever removes a checkpoint is durable before any
+ * that is saved afterwards.
+ */
+final class Packs {
+  private static final int MAX_SPARES = 8;
+  private static final long MAX_SPARE_BYTES = 256 << 20;
+  private static final long SLACK_BYTES = 64 << 10;
+  private static final long RETRY_NANOS = 1_000_000_000;
+
+  /** Sparse packs may waste this much before their checkpoints are moved. */
+  private static final long WASTE_BYTES = 16 << 20;
+
+  private final Environment env;
+  private final Consumer<Checkpoint> forget;
+  private final Set<Pack> inUse = new LinkedHashSet<>();
+  private final List<Pack> spares = new ArrayList<>(0);
+  private long nextNumber;
+
+  /** The consumer hears of each superseded checkpoint that leaves the disk. */
+  Packs(Environment env, Consumer<Checkpoint> forget) {
+    this.env = env;
+    this.forget = forget;
+  }
+
+  Pack found(String name, long fileBytes) {
+    Pack pack = new Pack(name, fileBytes);
+    inUse.add(pack);
+    nextNumber = Math.max(nextNumber, Pack.numberOf(name) + 1);
+    return pack;
+  }
+
+  /** An empty pack for about that many bytes. The caller must {@link #release} it. */
+  Pack take(long bytes) {
+    Pack pack =
+        spares.stream()
+            .filter(spare -> spare.fileBytes <= 2 * bytes + SLACK_BYTES)
+            .min(Comparator.comparingLong(spare -> Math.abs(spare.fileBytes - bytes)))
+            .orElse(null);
+    if (pack == null) {
+      pack = new Pack(Pack.nameOf(nextNumber++), 0);
+      pack.isNew = true;
+    } else {
+      env.reached("checkpoint overwrites an old file");
+      spares.remove(pack);
+    }
+    inUse.add(pack);
+    pack.users++;
+    return pack;
+  }
+
+  void release(Pack pack) {
+    pack.users--;
+    review(pack);
+  }
+
+  /** Makes a pack a spare if nothing in it is needed. */
+  void review(Pack pack) {
+    if (!inUse.contains(pack) || pack.isNeeded()) {
+      return;
+    }
+    if (!pack.hasHead() || pack.unreadable) {
+      delete(pack);
+      return;
+    }
+    retire(pack);
+    writeHead(
+        pack,
+        failure -> {
+          if (failure == null) {
+            keepAsSpare(pack);
+          } else {
+            deleteFile(pack);
+          }
+        });
+  }
+
+  private void keepAsSpare(Pack pack) {
+    spares.add(pack);
+    while (spares.size() > MAX_SPARES
+        || spares.stream().mapToLong(spare -> spare.fileBytes).sum() > MAX_SPARE_BYTES) {
+      deleteFile(spares.remove(0));
+    }
+  }
+
+  /** Makes sure that no later start finds a checkpoint. */
+  void unlist(Pack pack, Checkpoint checkpoint) {
+    pack.listed.remove(checkpoint);
+    if (pack.listed.isEmpty() || !pack.isNeeded()) {
+      delete(pack);
+    } else {
+      rewriteHead(pack);
+    }
+  }
+
+  private void rewriteHead(Pack pack) {
+    if (inUse.contains(pack)) {
+      pack.users++;
+      writeHead(
+          pack,
+          failure -> {
+            if (failure == null) {
+              release(pack);
+            } else {
+              env.schedule(
+                  RETRY_NANOS,
+                  () -> {
+                    rewriteHead(pack);
+                    release(pack);
+                  });
+            }
+          });
+    }
+  }
+
+  private void writeHead(Pack pack, Completion done) {
+    DiskFile file = env.disk().open(pack.name, Lane.BULK);
+    file.writeAndSync(0, pack.encodeHead(), Pack.HEAD_BYTES, done);
+    file.close();
+  }
+
+  void delete(Pack pack) {
+    if (retire(pack)) {
+      deleteFile(pack);
+    }
+  }
+
+  /** Gives the file to the operator, under another name. */
+  void setAside(Pack pack, String name) {
+    if (retire(pack)) {
+      env.disk().rename(pack.name, name, Lane.BULK, unused -> {});
+      env.disk().syncDirectory(Lane.BULK, unused -> {});
+    }
+  }
+
+  private boolean retire(Pack pack) {
+    pack.listed.forEach(forget);
+    pack.listed.clear();
+    return inUse.remove(pack);
+  }
+
+  /** A file that stays behind is only waste, and is found again at the next start. */
+  private void deleteFile(Pack pack) {
+    env.disk().delete(pack.name, Lane.BULK, unused -> {});
+    env.disk().syncDirectory(Lane.BULK, unused -> {});
+  }
+
+  /**
+   * The pack whose few current checkpoints should move, if any. Otherwise each idle partition could
+   * hold on to a whole file.
+   */
+  @Nullable Pack sparsest(long maxCurrentBytes) {
+    boolean early = env.rarely("checkpoints are moved early");
+    Pack sparsest = null;
+    long most = 0;
+    long total = 0;
+    for (Pack pack : inUse) {
+      long current = pack.currentBytes();
+      boolean sparse =
+          early
+              ? pack.listed.stream().anyMatch(checkpoint -> !checkpoint.current)
+              : pack.fileBytes > 4 * current + SLACK_BYTES;
+      if (sparse && current <= maxCurrentBytes && pack.users == 0 && !pack.unreadable) {
+        long waste = pack.fileBytes - current;
+        total += waste;
+        if (waste > most) {
+          most = waste;
+          sparsest = pack;
+        }
+      }
+    }
+    return early || total > WASTE_BYTES ? sparsest : null;
+  }
+}
