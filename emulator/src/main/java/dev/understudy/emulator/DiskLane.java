@@ -2,6 +2,7 @@ package dev.understudy.emulator;
 
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
+import dev.understudy.env.Work;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ final class DiskLane extends Event {
 
   void submit(Operation operation) {
     if (process.alive) {
+      process.did(Work.DISK_CALL);
       queue.add(operation);
       if (queue.size() == 1) {
         begin(operation);
@@ -67,6 +69,8 @@ final class DiskLane extends Event {
       operation.bytes = 0;
       operation.syncs = false;
     }
+    process.did(Work.SYNC, operation.syncs ? 1 : 0);
+    process.did(Work.DISK_BYTE, operation.bytes);
     machine.schedule(HANDOFF_NANOS + nextSliceNanos(operation), this);
   }
 

@@ -4,6 +4,7 @@ import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Network;
 import dev.understudy.env.Timer;
+import dev.understudy.env.Work;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -15,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * then keeps the loop busy for what it cost, so that whatever arrives meanwhile shares the next.
  */
 final class EmulatedProcess implements Environment {
+  /** Lets time pass for a task that does nothing but ask for another. */
   private static final long TASK_NANOS = 500;
+
   private static final int MAX_END_OF_TURN_TASKS = 10_000_000;
   private static final long OFFLOAD_NANOS = 50_000;
 
@@ -41,6 +44,7 @@ final class EmulatedProcess implements Environment {
   private boolean inTurn;
   private boolean paused;
   private long busyUntil;
+  private long gapEndsAt;
   private long workerFreeAt;
 
   EmulatedProcess(Machine machine) {
@@ -109,11 +113,16 @@ final class EmulatedProcess implements Environment {
     }
     inTurn = true;
     spentNanos = 0;
+    if (now > busyUntil) {
+      did(Work.WAKE_UP);
+    }
+    boolean batched = false;
     try {
       for (int left = ready.size(); left > 0 && alive; left--) {
         spentNanos += TASK_NANOS;
         ready.remove().run();
       }
+      batched = !endOfTurn.isEmpty();
       for (int done = 0; !endOfTurn.isEmpty(); done++) {
         if (done == MAX_END_OF_TURN_TASKS) {
           throw new IllegalStateException(
@@ -129,11 +138,38 @@ final class EmulatedProcess implements Environment {
       end();
       machine.tell(() -> machine.world.monitor.onCrash(now, machine, thrown));
     }
-    inTurn = false;
     busyUntil = now + spentNanos;
+    if (batched && machine.turnGapNanos > 0) {
+      sleepOutGap();
+    }
+    inTurn = false;
     machine.busyNanos += spentNanos;
+    machine.longestTurnNanos = Math.max(machine.longestTurnNanos, spentNanos);
     spentNanos = 0;
     requestTurn();
+  }
+
+  private void sleepOutGap() {
+    if (gapEndsAt > busyUntil) {
+      busyUntil = gapEndsAt;
+      did(Work.WAKE_UP);
+    }
+    gapEndsAt = busyUntil + machine.turnGapNanos;
+  }
+
+  @Override
+  public void did(Work work) {
+    did(work, 1);
+  }
+
+  void did(Work work, long count) {
+    long nanos = machine.world.hardware.prices().nanos(work, count);
+    machine.work[work.ordinal()] += count;
+    if (!work.isOnLoop()) {
+      machine.busyNanos += nanos;
+    } else if (inTurn) {
+      spentNanos += nanos;
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.understudy.env.Connection;
 import dev.understudy.env.Network;
 import dev.understudy.env.Receiver;
 import dev.understudy.env.Rights;
+import dev.understudy.env.Work;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class Endpoint extends Transmitter implements Connection, Runnable {
   /** One read takes about this much, so that a flooded connection cannot starve the others. */
   private static final int READ_BYTES = 64 << 10;
-
-  /** Frames that arrive together share a system call, so all but the first cost this fraction. */
-  private static final int BATCH_DISCOUNT = 10;
 
   @Nullable Receiver receiver;
 
@@ -54,8 +52,8 @@ final class Endpoint extends Transmitter implements Connection, Runnable {
   @Override
   public void send(byte[] frame, int length) {
     if (process != null && !streamEnded) {
-      Hardware hardware = machine.world.hardware;
-      process.spentNanos += hardware.frameNanos() + length * hardware.kilobyteNanos() / 1000;
+      process.did(Work.FRAME);
+      process.did(Work.BYTE, length);
       byte[] copy = Arrays.copyOf(frame, length);
       machine.framesSent++;
       machine.record(machine.shard.checksum(copy) << 20 ^ remote.index());
@@ -66,6 +64,7 @@ final class Endpoint extends Transmitter implements Connection, Runnable {
   @Override
   public void sendBallast(long bytes) {
     if (process != null && !streamEnded && bytes > 0) {
+      process.did(Work.BYTE, bytes);
       enqueue(packet(Packet.Kind.DATA, bytes));
     }
   }
@@ -160,8 +159,9 @@ final class Endpoint extends Transmitter implements Connection, Runnable {
   /** Reads, in a turn of the process. */
   @Override
   public void run() {
-    Hardware hardware = machine.world.hardware;
-    long frameNanos = hardware.frameNanos();
+    if (process != null && reading) {
+      process.did(Work.FRAME);
+    }
     long bytes = 0;
     while (process != null && reading && firstArrived != null && bytes < READ_BYTES) {
       Packet packet = firstArrived;
@@ -170,6 +170,7 @@ final class Endpoint extends Transmitter implements Connection, Runnable {
         lastArrived = null;
       }
       bytes += packet.bytes;
+      process.did(Work.BYTE, packet.bytes);
       byte[] frame = packet.frame;
       if (packet.kind == Packet.Kind.REFUSE) {
         end(true, "connection refused");
@@ -178,8 +179,6 @@ final class Endpoint extends Transmitter implements Connection, Runnable {
       } else if (frame != null && frame.length > Network.MAX_FRAME_BYTES) {
         end(false, "a frame of " + frame.length + " bytes is too long");
       } else if (frame != null) {
-        process.spentNanos += frameNanos + frame.length * hardware.kilobyteNanos() / 1000;
-        frameNanos = hardware.frameNanos() / BATCH_DISCOUNT;
         machine.framesReceived++;
         Objects.requireNonNull(receiver).onFrame(frame, 0, frame.length);
       }

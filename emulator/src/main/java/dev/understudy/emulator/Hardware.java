@@ -5,8 +5,6 @@ package dev.understudy.emulator;
  *
  * @param latencyNanos the least one-way delay, and so how far machines may run apart in parallel
  * @param uplinkMbit each rack's link to the others, or 0 for no limit
- * @param frameNanos processor time for sending or receiving a frame
- * @param kilobyteNanos further processor time for each 1,000 bytes of it
  */
 public record Hardware(
     long latencyNanos,
@@ -14,10 +12,9 @@ public record Hardware(
     long uplinkMbit,
     long syncNanos,
     long diskMegabytesPerSecond,
-    long frameNanos,
-    long kilobyteNanos) {
+    Prices prices) {
   public static final Hardware DEFAULTS =
-      new Hardware(250_000, 1000, 0, 1_000_000, 200, 15_000, 2500);
+      new Hardware(250_000, 1000, 0, 1_000_000, 200, Prices.MEASURED);
 
   public Hardware {
     if (latencyNanos < 1 || networkMbit < 1 || diskMegabytesPerSecond < 1) {

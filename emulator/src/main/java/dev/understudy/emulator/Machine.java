@@ -2,6 +2,7 @@ package dev.understudy.emulator;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Work;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ public final class Machine {
   final Link in;
   final Fabric.@Nullable Uplink uplink;
 
+  final long[] work = new long[Work.values().length];
+
   /** Drives the hardware. Each process has a stream of its own. */
   final SeededRandom random;
 
@@ -32,6 +35,8 @@ public final class Machine {
   long framesSent;
   long framesReceived;
   long busyNanos;
+  long longestTurnNanos;
+  long turnGapNanos;
 
   private final int index;
   private final int rack;
@@ -196,8 +201,25 @@ public final class Machine {
     return new Usage(framesSent, framesReceived, busyNanos);
   }
 
-  /** Running totals. Processor time is the model's. */
+  /** Running totals. Processor time is the model's, and includes that of the disk's threads. */
   public record Usage(long framesSent, long framesReceived, long busyNanos) {}
+
+  /** How much of that work the machine's processes have done so far. */
+  public long count(Work kind) {
+    return work[kind.ordinal()];
+  }
+
+  /** The longest turn since this was last asked. */
+  public long takeLongestTurnNanos() {
+    long longest = longestTurnNanos;
+    longestTurnNanos = 0;
+    return longest;
+  }
+
+  /** Makes the loop sleep after a turn that batched work, as a real one with that gap does. */
+  public void setTurnGap(long nanos) {
+    turnGapNanos = nanos;
+  }
 
   @Override
   public String toString() {

@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Network;
 import dev.understudy.env.Receiver;
+import dev.understudy.env.Work;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -37,6 +38,7 @@ final class Sockets implements Network {
     if (host == null || !process.alive) {
       endpoint.giveUp("unknown host " + address.host());
     } else {
+      process.did(Work.CONNECTION);
       keep(endpoint);
       endpoint.dial();
     }
@@ -54,7 +56,11 @@ final class Sockets implements Network {
     Endpoint endpoint = new Endpoint(machine, caller.machine, process);
     process.sockets.keep(endpoint);
     endpoint.answer(caller, Packet.Kind.ACCEPT);
-    process.wake(() -> endpoint.receiver = acceptor.apply(endpoint));
+    process.wake(
+        () -> {
+          process.did(Work.CONNECTION);
+          endpoint.receiver = acceptor.apply(endpoint);
+        });
   }
 
   void resetAll() {

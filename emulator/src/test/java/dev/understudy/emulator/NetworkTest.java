@@ -110,7 +110,8 @@ class NetworkTest {
 
   @Test
   void aRackSharesItsUplink() {
-    World racks = new World(1, new Hardware(250_000, 1000, 1000, 1_000_000, 200, 0, 0), 1);
+    World racks =
+        new World(1, new Hardware(250_000, 1000, 1000, 1_000_000, 200, new Prices(work -> 0)), 1);
     List<Peer> receivers =
         IntStream.range(0, 4).mapToObj(i -> new Peer(racks.add("r" + i, 9))).toList();
     for (int i = 0; i < 4; i++) {

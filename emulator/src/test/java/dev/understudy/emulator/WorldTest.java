@@ -67,7 +67,8 @@ class WorldTest {
 
   private static List<Long> chatter(long seed, int threads) {
     try (World busy =
-        new World(seed, new Hardware(250_000, 100, 200, 1_000_000, 200, 15_000, 2500), threads)) {
+        new World(
+            seed, new Hardware(250_000, 100, 200, 1_000_000, 200, Prices.MEASURED), threads)) {
       List<Peer> peers = new ArrayList<>();
       List<Long> told = new ArrayList<>();
       for (int i = 0; i < 30; i++) {

@@ -20,8 +20,6 @@ public enum Work {
   WRITE,
   /** A node takes another role in a partition. */
   ROLE,
-  /** A manager exchanges a message with a node or a client, beyond what any message costs. */
-  REPORT,
   /** The leading manager reviews a partition. */
   DECISION,
   /** A manager applies a partition's configuration. */

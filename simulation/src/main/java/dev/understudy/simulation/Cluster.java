@@ -161,6 +161,7 @@ final class Cluster implements Targets.View, Conditions {
   }
 
   private Consumer<Runnable> startNode(NodeOptions options, Machine machine, Environment env) {
+    machine.setTurnGap(scenario.settings().number("turn_gap", 0));
     boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
     Node node =
         Node.start(

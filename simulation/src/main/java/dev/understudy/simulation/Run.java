@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -104,16 +103,10 @@ final class Run implements Injector.Listener {
     List<Violation> violations = watch.verdicts.violations();
     report =
         meter.addTo(report.withViolations(violations.stream().map(Violation::toString).toList()));
+    long end = zero + scenario.workload().durationNanos();
     report =
-        report
-            .with(
-                "untouched_write_p99_ms",
-                Bystanders.writeP99(
-                    load.history(),
-                    service.description(),
-                    watch.checkers.configurations(),
-                    zero,
-                    zero + scenario.workload().durationNanos()))
+        new Reach(service.description(), watch.checkers.configurations(), zero, end)
+            .addTo(report, load.history(), disturbedAt)
             .with("seed", options.seed)
             .with("trace_hash", HexFormat.of().toHexDigits(world.traceHash()))
             .with("events", world.events())
@@ -137,7 +130,7 @@ final class Run implements Injector.Listener {
       coverage.count(Result.ENDED_EARLY, 1);
     }
     if (options.weighs) {
-      report = Scales.weigh(world, cluster, report);
+      report = Scales.weigh(world, cluster, meter.addWorkTo(report));
     }
     if (violations.isEmpty()) {
       return new Result(
@@ -227,9 +220,7 @@ final class Run implements Injector.Listener {
   private boolean mustStop() {
     if (options.progress != null && System.nanoTime() - reportedAt > PROGRESS_NANOS) {
       reportedAt = System.nanoTime();
-      tell(
-          String.format(
-              Locale.ROOT, "%.2f s emulated, %,d events", world.nanos() / 1e9, world.events()));
+      tell(meter.progress());
     }
     return watch.checkers.hasLostWritesUndetectably()
         || !watch.verdicts.isClean()

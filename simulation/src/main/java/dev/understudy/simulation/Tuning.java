@@ -1,6 +1,8 @@
 package dev.understudy.simulation;
 
 import dev.understudy.emulator.Hardware;
+import dev.understudy.emulator.Prices;
+import dev.understudy.env.Work;
 import dev.understudy.log.LogSettings;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.Policy;
@@ -75,14 +77,18 @@ public final class Tuning {
 
   static Hardware hardware(Scenario scenario) {
     Fleet fleet = scenario.fleet();
-    Hardware usual = Hardware.DEFAULTS;
     return new Hardware(
         fleet.latencyNanos(),
         fleet.networkMbit(),
         fleet.rackUplinkMbit(),
         fleet.diskSyncNanos(),
         fleet.diskMbPerSecond(),
-        scenario.settings().number("message_cpu", usual.frameNanos()),
-        usual.kilobyteNanos());
+        new Prices(work -> price(scenario.settings(), work)));
+  }
+
+  private static long price(Settings settings, Work work) {
+    long measured = Prices.MEASURED.nanos(work, work.lot());
+    long usual = work == Work.FRAME ? settings.number("message_cpu", measured) : measured;
+    return settings.number(work.setting(), usual) * settings.number("cpu_percent", 100) / 100;
   }
 }

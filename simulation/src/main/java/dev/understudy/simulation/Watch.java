@@ -4,6 +4,7 @@ import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Work;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
@@ -149,6 +150,7 @@ final class Watch {
 
     @Override
     public void onConfigured(Config config) {
+      env.did(Work.CONFIGURATION);
       checks.onConfigured(config);
       if (env.tracing()) {
         env.trace(config.partition(), "configured " + Timeline.describe(config));
@@ -190,12 +192,14 @@ final class Watch {
       if (env.tracing()) {
         env.trace(partition, "applied " + entry.index() + ", " + describe(entry) + ": " + status);
       }
+      env.did(Work.WRITE);
       checks.onApplied(partition, entry, status, result);
     }
 
     @Override
     public void onRole(int partition, long term, String role) {
       activity.registeredBootNanos = activity.bootNanos;
+      env.did(Work.ROLE);
       if (env.tracing()) {
         env.trace(partition, "is " + role + " in term " + term);
       }

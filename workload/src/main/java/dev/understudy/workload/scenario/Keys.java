@@ -13,6 +13,7 @@ import static dev.understudy.workload.scenario.Form.time;
 import static dev.understudy.workload.scenario.Form.weights;
 import static dev.understudy.workload.scenario.Form.whole;
 
+import dev.understudy.env.Work;
 import dev.understudy.protocol.NodeIds;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -93,29 +94,37 @@ final class Keys {
 
   /** The keys of {@code [settings]}. Their defaults stay with the code that they configure. */
   static final Map<String, Form<?>> SETTINGS =
-      Collections.unmodifiableMap(
-          new TreeMap<>(
-              Map.ofEntries(
-                  Map.entry("heartbeat", time(MILLISECOND)),
-                  Map.entry("lease", TIME),
-                  Map.entry("grace", TIME),
-                  Map.entry("suspicion", time(MILLISECOND)),
-                  Map.entry("disk_stall", time(MILLISECOND)),
-                  Map.entry("store", choice("store", new String[] {"memory", "disk"})),
-                  Map.entry("min_copies", whole(1, 2)),
-                  Map.entry("copysets", whole(0, 1000)),
-                  Map.entry("id_window", time(MILLISECOND)),
-                  Map.entry("segment_bytes", size(1, 1L << 30)),
-                  Map.entry("log_bytes", SIZE),
-                  Map.entry("checkpoint_bytes", SIZE),
-                  Map.entry("copy_delay", TIME),
-                  Map.entry("turn_gap", TIME),
-                  Map.entry("pacing", FLAG),
-                  Map.entry("mixed_settings", FLAG),
-                  Map.entry("rare_branches", real(0, 1)),
-                  Map.entry("message_cpu", TIME))));
+      withPrices(
+          Map.ofEntries(
+              Map.entry("heartbeat", time(MILLISECOND)),
+              Map.entry("lease", TIME),
+              Map.entry("grace", TIME),
+              Map.entry("suspicion", time(MILLISECOND)),
+              Map.entry("disk_stall", time(MILLISECOND)),
+              Map.entry("store", choice("store", new String[] {"memory", "disk"})),
+              Map.entry("min_copies", whole(1, 2)),
+              Map.entry("copysets", whole(0, 1000)),
+              Map.entry("id_window", time(MILLISECOND)),
+              Map.entry("segment_bytes", size(1, 1L << 30)),
+              Map.entry("log_bytes", SIZE),
+              Map.entry("checkpoint_bytes", SIZE),
+              Map.entry("copy_delay", TIME),
+              Map.entry("turn_gap", TIME),
+              Map.entry("pacing", FLAG),
+              Map.entry("mixed_settings", FLAG),
+              Map.entry("rare_branches", real(0, 1)),
+              Map.entry("cpu_percent", whole(0, 100_000)),
+              Map.entry("message_cpu", TIME)));
 
   private Keys() {}
+
+  private static Map<String, Form<?>> withPrices(Map<String, Form<?>> others) {
+    Map<String, Form<?>> all = new TreeMap<>(others);
+    for (Work work : Work.values()) {
+      all.put(work.setting(), TIME);
+    }
+    return Collections.unmodifiableMap(all);
+  }
 
   /** The header of the table in which a key is valid, or null. */
   static @Nullable String tableOf(String name) {

@@ -1,0 +1,69 @@
+package dev.understudy.simulation;
+
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.service.Schema;
+import dev.understudy.simulation.check.Configurations;
+import dev.understudy.workload.history.History;
+import dev.understudy.workload.history.Request;
+import dev.understudy.workload.report.Report;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+
+/** Measures how far the faults reached: into other partitions, and beyond their own end. */
+final class Reach {
+  private static final int DIGITS = 3;
+  private static final long SLOW_NANOS = 100_000_000;
+
+  private final Schema schema;
+  private final Configurations configurations;
+  private final long from;
+  private final long to;
+  private final Histogram untouchedMicros = new Histogram(DIGITS);
+  private long lastSlowEnd;
+
+  /** Looks at the writes first sent in that time, and counts their waits from then. */
+  Reach(Schema schema, Configurations configurations, long from, long to) {
+    this.schema = schema;
+    this.configurations = configurations;
+    this.from = from;
+    this.to = to;
+  }
+
+  Report addTo(Report report, History history, long disturbedAt) {
+    history.shards().parallel().forEach(shard -> measure(history, shard));
+    Double p99 =
+        untouchedMicros.getTotalCount() == 0
+            ? null
+            : untouchedMicros.getValueAtPercentile(99) / 1e3;
+    return report
+        .with("untouched_write_p99_ms", p99)
+        .with("settled_s", Math.max(0, lastSlowEnd - Math.max(from, disturbedAt)) / 1e9);
+  }
+
+  private void measure(History history, int shard) {
+    Reach part = new Reach(schema, configurations, from, to);
+    history.forEachKey(shard, part::add);
+    synchronized (this) {
+      untouchedMicros.add(part.untouchedMicros);
+      lastSlowEnd = Math.max(lastSlowEnd, part.lastSlowEnd);
+    }
+  }
+
+  private void add(String key, List<Request> requests) {
+    boolean touched =
+        configurations.hasChanged(Partitioning.partitionOf(key, configurations.partitions()));
+    for (Request request : requests) {
+      if (request.startNanos() >= from
+          && request.startNanos() < to
+          && schema.method(request.op()).write()) {
+        long wait = request.endNanos() - request.startNanos();
+        if (!touched) {
+          untouchedMicros.recordValue(wait / 1000);
+        }
+        if (wait > SLOW_NANOS) {
+          lastSlowEnd = Math.max(lastSlowEnd, request.endNanos());
+        }
+      }
+    }
+  }
+}
