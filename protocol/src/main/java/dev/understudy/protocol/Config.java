@@ -41,11 +41,14 @@ public record Config(
   /** A node that logs every new write beside the last member, while it copies the older state. */
   public record StandIn(Member member, Cover cover) {}
 
-  /** What a stand-in's log is good for if the last member is lost. */
+  /**
+   * What a stand-in's log is good for if the last member is lost. A primary neither commits nor
+   * reads beside one that is not ready, so the managers know who else holds every write.
+   */
   public enum Cover {
     /** Named as the last backups were dropped: enough together with one of those. */
     FRESH,
-    /** Named later: it counts for nothing yet, and no write commits. */
+    /** Named later: it counts for nothing yet. */
     PENDING,
     /** It holds everything after its base: enough with any former member that has the base. */
     READY

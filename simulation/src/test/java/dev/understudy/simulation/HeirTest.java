@@ -1,6 +1,7 @@
 package dev.understudy.simulation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -9,6 +10,8 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,7 +28,7 @@ class HeirTest {
       heirs.forEach(heir -> story.stop(heir, Machine::kill));
       story.client.append("on two disks");
       story.client.append("after it");
-      int standIn = Objects.requireNonNull(story.config().standIn()).member().node();
+      int standIn = standIn(story);
       story.run(ofSeconds(1));
 
       story.cluster.nodes.get(standIn).mayHalt = true;
@@ -68,6 +71,60 @@ class HeirTest {
       assertEquals(
           List.of("in the image", "below the base", "on the stand-in"), story.client.bodies());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aPowerLossThatRollsThroughTheNodesNeedsNoOneDiskBack(long seed) {
+    try (Story story = new Story(seed, "fleet.nodes", 6, "fleet.ballast", "20GB")) {
+      story.client.append("on three disks");
+      int last = story.primary();
+      List<Integer> heirs = story.backups();
+      heirs.forEach(stopper(story));
+      story.run(ofMillis(400));
+      List<Integer> others = everyNodeBut(story, last);
+      others.stream().filter(node -> !heirs.contains(node)).forEach(stopper(story));
+      story.await(() -> story.config().standIn() != null);
+      story.stop(last, Machine::powerLoss);
+      story.run(ofSeconds(5));
+
+      others.forEach(story::start);
+      assertEquals(List.of("on three disks"), story.client.bodies());
+      story.client.append("without the last member");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aStandInThatWasReplacedStillCountsUntilItsReplacementIsReady(long seed) {
+    try (Story story = new Story(seed, "fleet.nodes", 6, "fleet.ballast", "20GB")) {
+      story.client.append("on three disks");
+      int last = story.primary();
+      List<Integer> heirs = story.backups();
+      heirs.forEach(stopper(story));
+      story.client.append("on the stand-in");
+      int first = standIn(story);
+      List<Integer> others = everyNodeBut(story, last);
+      others.stream().filter(node -> !heirs.contains(node)).forEach(stopper(story));
+      story.await(() -> standIn(story) != first);
+      story.stop(last, Machine::powerLoss);
+      story.run(ofSeconds(5));
+
+      others.forEach(story::start);
+      assertEquals(List.of("on three disks", "on the stand-in"), story.client.bodies());
+    }
+  }
+
+  private static int standIn(Story story) {
+    return Objects.requireNonNull(story.config().standIn()).member().node();
+  }
+
+  private static Consumer<Integer> stopper(Story story) {
+    return node -> story.stop(node, Machine::powerLoss);
+  }
+
+  private static List<Integer> everyNodeBut(Story story, int spared) {
+    return IntStream.range(0, story.nodes().size()).filter(node -> node != spared).boxed().toList();
   }
 
   private static void damage(Drive drive, String text) {

@@ -28,6 +28,9 @@ final class Draft {
   /** Restarted members that the primary gave up on in this batch. Their logs may be old images. */
   final List<Integer> disinherited = new ArrayList<>(0);
 
+  /** Whether no primary can have committed or read since the heirs left. */
+  boolean heirsAreCurrent;
+
   Config.@Nullable StandIn standIn;
   int successor;
   int outgoing;
@@ -55,6 +58,7 @@ final class Draft {
     successor = base.successor();
     alone = base.alone();
     heirs = new ArrayList<>(notes.heirs());
+    heirsAreCurrent = members.size() == 1 && heirs.remove((Integer) members.get(0).node());
     outgoing = notes.outgoing();
   }
 
@@ -125,12 +129,24 @@ final class Draft {
   /** Makes a member a former. */
   void drop(Member member) {
     members.remove(member);
-    formers.removeIf(former -> former.node() == member.node());
-    formers.add(member);
+    keepAsFormer(member);
+    outgoing = NodeIds.NONE;
+  }
+
+  /** A stand-in that was ready keeps its log, which may be the only other copy of recent writes. */
+  void dismissStandIn() {
+    if (standIn != null && standIn.cover() == Config.Cover.READY && !isLost(standIn.member())) {
+      keepAsFormer(standIn.member());
+    }
+    standIn = null;
+  }
+
+  private void keepAsFormer(Member life) {
+    formers.removeIf(former -> former.node() == life.node());
+    formers.add(life);
     if (formers.size() > MAX_FORMERS) {
       formers.remove(0);
     }
-    outgoing = NodeIds.NONE;
   }
 
   /** Makes a life a verified member, whatever its node was before. */
@@ -182,7 +198,11 @@ final class Draft {
   }
 
   Notes notes() {
-    return new Notes(partition, List.copyOf(heirs), outgoing);
+    List<Integer> listed = new ArrayList<>(heirs);
+    if (heirsAreCurrent) {
+      listed.add(members.get(0).node());
+    }
+    return new Notes(partition, List.copyOf(listed), outgoing);
   }
 
   Config config() {

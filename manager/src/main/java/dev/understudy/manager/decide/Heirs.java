@@ -32,6 +32,7 @@ final class Heirs {
       if (!lastIsBack
           && standing.isVerified(draft.primary())
           && isFit(draft.primary(), draft)
+          && (hasUsableStandIn(draft) || !draft.heirsAreCurrent)
           && standing.isTrusted(Objects.requireNonNull(draft.standIn).member(), draft)) {
         return true;
       }
@@ -42,11 +43,12 @@ final class Heirs {
   }
 
   void appoint(Draft draft) {
+    if (draft.heirsAreCurrent && !hasUsableStandIn(draft)) {
+      fallBackOnHeir(draft);
+    }
     Config.StandIn standIn = draft.standIn;
     if (standIn == null
-        || standIn.cover() == Config.Cover.PENDING
-        || Draft.isLost(standIn.member())
-        || !standing.view(standIn.member()).health().isAlive()
+        || !hasUsableStandIn(draft)
         || !standing.confirm(standIn.member(), draft)
         || !standing.isTrusted(standIn.member(), draft)) {
       return;
@@ -68,6 +70,33 @@ final class Heirs {
       Member heir = standing.choosePrimary(draft, able);
       draft.removeLearner(heir.node());
       draft.appoint(heir, false);
+    }
+  }
+
+  private boolean hasUsableStandIn(Draft draft) {
+    Config.StandIn standIn = draft.standIn;
+    return standIn != null
+        && standIn.cover() != Config.Cover.PENDING
+        && !Draft.isLost(standIn.member())
+        && standing.view(standIn.member()).health().isAlive();
+  }
+
+  /** Nothing has committed since the heirs left, so each one's log is as good as a stand-in's. */
+  private void fallBackOnHeir(Draft draft) {
+    for (Member former : draft.formers) {
+      if (draft.heirs.contains(former.node())
+          && !Draft.isLost(former)
+          && standing.view(former).health().isAlive()
+          && standing.confirm(former, draft)
+          && standing.isTrusted(former, draft)) {
+        standing.agenda.reached("manager: an heir replaces a stand-in that was never ready");
+        // The last member may still be running, and would serve beside a ready stand-in.
+        draft.vacate();
+        draft.dismissStandIn();
+        draft.standIn = new Config.StandIn(former, Config.Cover.READY);
+        draft.removeLearner(former.node());
+        return;
+      }
     }
   }
 

@@ -54,6 +54,7 @@ final class Overrides {
     draft.base.nodes().forEach(node -> draft.lose(node, life -> true));
     draft.learners.clear();
     draft.heirs.clear();
+    draft.heirsAreCurrent = false;
     draft.standIn = null;
     draft.admit(source);
     draft.appoint(source, false);

@@ -93,13 +93,14 @@ final class Proposals {
     Member member = Draft.on(node, draft.members);
     if (member != null) {
       draft.drop(member);
-      if (!standing.isVerified(member)) {
-        draft.disinherited.add(node);
-      }
     } else if (draft.isStandIn(node)) {
-      draft.standIn = null;
+      draft.dismissStandIn();
     } else {
       draft.removeLearner(node);
+    }
+    Member former = Draft.on(node, draft.formers);
+    if (former != null && !standing.isVerified(former)) {
+      draft.disinherited.add(node);
     }
   }
 

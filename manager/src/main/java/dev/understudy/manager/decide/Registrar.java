@@ -163,12 +163,13 @@ final class Registrar {
   /**
    * A stand-in may have been idle until a moment before it crashed, so that no mark tells an old
    * image from its real disk. One that has no log for the partition has nothing to offer either
-   * way.
+   * way. The same goes for an heir, which may be a dismissed stand-in.
    */
   private void doubtEmptyStandIns(NodeView view, List<Integer> held, Round round) {
     for (int partition : view.entry().partitions()) {
       Draft draft = round.draft(partition);
-      if (draft.isStandIn(view.node()) && Collections.binarySearch(held, partition) < 0) {
+      boolean countedOn = draft.isStandIn(view.node()) || draft.heirs.contains(view.node());
+      if (countedOn && Collections.binarySearch(held, partition) < 0) {
         draft.lose(view.node(), life -> true);
       }
     }

@@ -7,7 +7,9 @@ import dev.understudy.manager.state.Health;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,15 +38,35 @@ final class StandIns {
       draft.heirs.clear();
       draft.alone = draft.members.size() == 1;
     } else if (standIn == null && draft.base.members().size() > 1 && !draft.forced) {
-      draft.heirs.clear();
-      draft.base.members().stream()
-          .map(Member::node)
-          .filter(node -> draft.isIntactFormer(node) && !draft.disinherited.contains(node))
-          .forEach(draft.heirs::add);
       name(draft, Config.Cover.FRESH);
     } else if (standing.isLed(draft) && (standIn == null || mustGo(standIn.member(), draft))) {
       name(draft, Config.Cover.PENDING);
     }
+    noteHeirs(draft);
+  }
+
+  /** Keeps track of who holds every committed write for as long as no stand-in is ready. */
+  private static void noteHeirs(Draft draft) {
+    Config before = draft.base;
+    if (!isAwaited(draft.standIn)) {
+      // Only a member serves, so an heir's takeover alone changes nothing.
+      draft.heirsAreCurrent &= draft.standIn != null && !draft.isMember(draft.primary().node());
+    } else if (!draft.heirsAreCurrent && !isAwaited(before.standIn())) {
+      List<Member> holders = new ArrayList<>(before.members());
+      if (before.standIn() != null) {
+        holders.add(before.standIn().member());
+      }
+      draft.heirs.clear();
+      holders.stream()
+          .map(Member::node)
+          .filter(node -> draft.isIntactFormer(node) && !draft.disinherited.contains(node))
+          .forEach(draft.heirs::add);
+      draft.heirsAreCurrent = !draft.heirs.isEmpty();
+    }
+  }
+
+  private static boolean isAwaited(Config.@Nullable StandIn standIn) {
+    return standIn != null && standIn.cover() != Config.Cover.READY;
   }
 
   /** A stand-in may hold the only other copy of recent writes, so the member must be sound. */
@@ -72,13 +94,14 @@ final class StandIns {
     NodeView chosen = choose(draft, mayBeAlone);
     if (chosen == null) {
       standing.agenda.reached("manager: no node can stand in");
-      draft.standIn = null;
+      draft.dismissStandIn();
       draft.alone = mayBeAlone;
       fleet.starve(draft.partition);
     } else if (draft.standIn == null || !draft.standIn.member().equals(chosen.life())) {
       // One that was a member a moment ago has no more to offer than its own old log.
       boolean justDropped = draft.base.member(chosen.node()) != null;
       standing.agenda.reached("manager: a stand-in is named " + cover);
+      draft.dismissStandIn();
       draft.standIn = new Config.StandIn(chosen.life(), justDropped ? Config.Cover.PENDING : cover);
       draft.alone = false;
       draft.removeLearner(chosen.node());

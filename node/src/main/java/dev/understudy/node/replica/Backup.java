@@ -12,6 +12,7 @@ import java.util.List;
 /** A replica's side of one attachment to a primary, as a member, stand-in or learner. */
 final class Backup {
   private static final int FETCH_BYTES = 512 << 10;
+  private static final long SLOW_FETCH_NANOS = 250_000_000L;
 
   /** A replica further behind with applying would be slow to take over. */
   private static final long FIT_LAG_ENTRIES = 2_000;
@@ -21,6 +22,7 @@ final class Backup {
   private final PartitionLog log;
   private final long ticket;
   private boolean aligned;
+  private boolean fetching;
   private long wholeAtIndex;
   private long ackedIndex = -1;
   private boolean ackedFit;
@@ -86,10 +88,28 @@ final class Backup {
       link.send(new PeerMessage.Fetched(replica.partition, ticket, List.of()));
       return;
     }
+    fetching = true;
     log.read(
         fromIndex,
         FETCH_BYTES,
-        entries -> link.send(new PeerMessage.Fetched(replica.partition, ticket, entries)));
+        entries -> {
+          fetching = false;
+          link.send(new PeerMessage.Fetched(replica.partition, ticket, entries));
+        });
+    probeWhileFetching();
+  }
+
+  /** A takeover waits for this read, and only a sync shows that the disk has hung (L5). */
+  private void probeWhileFetching() {
+    Environment env = replica.node.parts.env();
+    env.schedule(
+        SLOW_FETCH_NANOS,
+        () -> {
+          if (fetching && replica.backup() == this) {
+            replica.node.probeDisk(env.nanos());
+            probeWhileFetching();
+          }
+        });
   }
 
   /** Tells the primary what is durable, if that has changed. */
@@ -102,7 +122,7 @@ final class Backup {
       log.setDamaged(false);
     }
     boolean fit =
-        replica.isIntact()
+        replica.mayBeAdmitted()
             && (ackedFit || replica.commitIndex() - replica.state.appliedIndex() < FIT_LAG_ENTRIES);
     if (durableIndex > ackedIndex || fit != ackedFit) {
       ackedIndex = durableIndex;

@@ -99,9 +99,10 @@ final class Primary {
     return firstIndex;
   }
 
-  Config.@Nullable Cover cover() {
+  /** Until a stand-in is ready, the managers may hand the partition to an heir without it (R7). */
+  boolean awaitsStandIn() {
     Config.StandIn standIn = replica.config().standIn();
-    return standIn == null ? null : standIn.cover();
+    return standIn != null && standIn.cover() != Config.Cover.READY;
   }
 
   boolean canTakeWrites() {
@@ -232,7 +233,7 @@ final class Primary {
     if (index < firstIndex
         || index <= replica.commitIndex()
         || !hasSecondCopy()
-        || cover() == Config.Cover.PENDING
+        || awaitsStandIn()
         || !hasOutwaitedGrace()) {
       return;
     }

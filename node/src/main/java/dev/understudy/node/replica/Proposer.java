@@ -20,6 +20,7 @@ final class Proposer {
   private final Replica replica;
   private @Nullable Kind outstanding;
   private @Nullable Proposal latest;
+  private @Nullable Kind paused;
   private long pausedUntilNanos;
 
   Proposer(Primary primary) {
@@ -67,14 +68,15 @@ final class Proposer {
       }
       if (follower.role == Follower.Role.STAND_IN
           && hasEveryCommit(follower)
-          && !(verified && primary.cover() == Config.Cover.READY)) {
+          && (!verified || primary.awaitsStandIn())) {
         readyStandIn = life;
       }
     }
-    if (!admitted.isEmpty()) {
-      suggest(Kind.ADMIT, admitted);
-    } else if (readyStandIn != null) {
+    // Writes wait for the stand-in, so no other admission may hold it up.
+    if (readyStandIn != null && !admitted.contains(readyStandIn)) {
       suggest(Kind.STAND_IN_READY, List.of(readyStandIn));
+    } else if (!admitted.isEmpty()) {
+      suggest(Kind.ADMIT, admitted);
     }
   }
 
@@ -109,7 +111,8 @@ final class Proposer {
 
   private void suggest(Kind kind, List<Member> subjects) {
     long now = replica.node.parts.env().nanos();
-    if (now >= pausedUntilNanos) {
+    if (now >= pausedUntilNanos || kind != paused) {
+      paused = kind;
       pausedUntilNanos = now + PAUSE_NANOS;
       insist(kind, subjects);
     }

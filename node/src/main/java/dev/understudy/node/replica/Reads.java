@@ -59,6 +59,7 @@ final class Reads {
   private boolean tryServe(Taken read, long nowNanos) {
     PartitionState state = replica.state;
     if (!primary.isServing()
+        || primary.awaitsStandIn()
         || !state.exists()
         || state.isBusy()
         || state.appliedIndex() < Math.max(read.commitIndex, primary.firstIndex())) {

@@ -34,6 +34,7 @@ final class Replica {
   private boolean retaining;
   private long lastMemberSinceIndex = -1;
   private boolean copying;
+  private boolean damageUnheard;
   private boolean removed;
 
   Replica(Replicas node, Config config) {
@@ -94,7 +95,7 @@ final class Replica {
   private void onConfigured(boolean newTerm) {
     updateRetention();
     if (!isIntact() && isCountedOn()) {
-      node.parts.managers().reportDamage(partition);
+      reportDamage();
     }
     if (newTerm && config.primary().equals(node.self)) {
       boolean member = config.member(node.self.node()) != null;
@@ -119,7 +120,10 @@ final class Replica {
   /** Whether the managers believe in something that this replica has lost. */
   private boolean isCountedOn() {
     List<Member> trusted = new ArrayList<>(config.members());
-    trusted.addAll(config.formers());
+    // A stand-in, present or dismissed, is counted on for its log alone.
+    if (log.isDamaged() || config.learners().stream().anyMatch(l -> l.node() == node.self.node())) {
+      trusted.addAll(config.formers());
+    }
     if (config.standIn() != null && log.isDamaged()) {
       trusted.add(config.standIn().member());
     }
@@ -296,7 +300,24 @@ final class Replica {
     copying = false;
     commitIndex = Math.min(commitIndex, log.lastIndex());
     endRoles();
-    node.parts.managers().reportDamage(partition);
+    reportDamage();
+  }
+
+  private void reportDamage() {
+    damageUnheard = true;
+    node.parts.managers().reportDamage(partition, this::onDamageHeard);
+  }
+
+  private void onDamageHeard() {
+    damageUnheard = false;
+    if (backup != null) {
+      backup.acknowledge();
+    }
+  }
+
+  /** A report of damage that arrived after an admission would condemn the mended copy. */
+  boolean mayBeAdmitted() {
+    return isIntact() && !damageUnheard;
   }
 
   PartitionState.@Nullable Answer answerFor(long index) {

@@ -130,8 +130,8 @@ public final class ManagerSession implements Managers {
   }
 
   @Override
-  public void reportDamage(int partition) {
-    reporter.reportDamage(partition);
+  public void reportDamage(int partition, Runnable heard) {
+    reporter.reportDamage(partition, heard);
   }
 
   @Override

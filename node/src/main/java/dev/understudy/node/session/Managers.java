@@ -27,8 +27,12 @@ public interface Managers {
   /** Says where to find all of this node's marks of its peers, when the managers ask for them. */
   void testifyFrom(Supplier<List<Mark>> marks);
 
-  /** Reports that this node's copy of a partition has been found damaged while running. */
-  void reportDamage(int partition);
+  /**
+   * Reports that this node's copy of a partition has been found damaged while running.
+   *
+   * @param heard runs once no report of it is on its way any more. It replaces an earlier one.
+   */
+  void reportDamage(int partition, Runnable heard);
 
   /** Reports that the managers sent an older configuration than this one, which the node holds. */
   void reportNewer(Config held);

@@ -33,6 +33,8 @@ final class Reporter {
   private final Map<Mark, Long> testimony = new LinkedHashMap<>();
 
   private final Map<Integer, Long> damaged = new TreeMap<>();
+  private final Map<Integer, Runnable> afterDamageHeard = new TreeMap<>();
+  private long lastSequenceWithDamage;
   private Supplier<List<Mark>> allMarks = List::of;
   private boolean allMarksWanted;
   private @Nullable Timer timer;
@@ -75,7 +77,8 @@ final class Reporter {
     reportWithin(0);
   }
 
-  void reportDamage(int partition) {
+  void reportDamage(int partition, Runnable heard) {
+    afterDamageHeard.put(partition, heard);
     damaged.put(partition, sequence + 1);
     reportWithin(0);
   }
@@ -95,6 +98,11 @@ final class Reporter {
   void onReported(ReportMessage.Reported answer) {
     testimony.values().removeIf(first -> first <= answer.sequence());
     damaged.values().removeIf(first -> first <= answer.sequence());
+    if (damaged.isEmpty() && answer.sequence() >= lastSequenceWithDamage) {
+      List<Runnable> waiting = List.copyOf(afterDamageHeard.values());
+      afterDamageHeard.clear();
+      waiting.forEach(Runnable::run);
+    }
     unanswered = 0;
     if (answer.sequence() == sequence && dueNanos == Long.MAX_VALUE) {
       long interval = answer.intervalMillis() * 1_000_000;
@@ -146,6 +154,7 @@ final class Reporter {
             List.copyOf(damaged.keySet()));
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;
+    lastSequenceWithDamage = damaged.isEmpty() ? lastSequenceWithDamage : sequence;
     // The first retry finds a new leader. Later ones must not add up to a herd while there is none.
     reportAfter(
         PATIENCE_NANOS * Math.min(unanswered, 3) + (unanswered > 1 ? group.spreadNanos() : 0));
