@@ -20,7 +20,6 @@ final class EmulatedProcess implements Environment {
   private static final long TASK_NANOS = 500;
 
   private static final int MAX_END_OF_TURN_TASKS = 10_000_000;
-  private static final long OFFLOAD_NANOS = 50_000;
 
   /** Keeps far-off timers from overflowing the clock. */
   private static final long LONGEST_DELAY_NANOS = 1L << 60;
@@ -30,6 +29,7 @@ final class EmulatedProcess implements Environment {
 
   final Machine machine;
   final Sockets sockets;
+  final Worker worker = new Worker(this);
   boolean alive = true;
 
   /** What the turn in progress has cost so far. */
@@ -45,7 +45,6 @@ final class EmulatedProcess implements Environment {
   private boolean paused;
   private long busyUntil;
   private long gapEndsAt;
-  private long workerFreeAt;
 
   EmulatedProcess(Machine machine) {
     this.machine = machine;
@@ -205,10 +204,7 @@ final class EmulatedProcess implements Environment {
 
   @Override
   public <T> void offload(Supplier<T> work, Consumer<T> then) {
-    long now = machine.shard.now;
-    workerFreeAt =
-        Math.max(now, workerFreeAt) + machine.random.nextLong(OFFLOAD_NANOS, 2 * OFFLOAD_NANOS);
-    machine.schedule(workerFreeAt - now, Event.of(() -> wake(() -> then.accept(work.get()))));
+    worker.offload(work, then);
   }
 
   @Override

@@ -126,6 +126,20 @@ public final class Machine {
     }
   }
 
+  /** Called from offloaded work: its result, and all work behind it, comes this much later. */
+  public void blockWorker(long nanos) {
+    if (process != null) {
+      process.worker.block(nanos);
+    }
+  }
+
+  /** Ends such a wait early. */
+  public void unblockWorker() {
+    if (process != null) {
+      process.worker.unblock();
+    }
+  }
+
   /** Silently loses all traffic to and from this machine. */
   public void isolate() {
     isolated = true;

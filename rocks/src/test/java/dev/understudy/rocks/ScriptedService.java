@@ -4,6 +4,7 @@ import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
+import dev.understudy.state.DiskStore;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.nio.ByteBuffer;
@@ -65,7 +66,12 @@ final class ScriptedService implements Service {
     CRC32C seen = new CRC32C();
     if (command.length == 0) {
       for (String group : GROUPS) {
-        store.rows(group).ascend(LOWEST, HIGHEST, watcher(seen, Integer.MAX_VALUE));
+        try {
+          store.rows(group).ascend(LOWEST, HIGHEST, watcher(seen, Integer.MAX_VALUE));
+        } catch (DiskStore.Failure swallowed) {
+          // A careless service catches everything. It must not get to answer.
+          seen.update(2);
+        }
       }
       return Rows.key(seen.getValue());
     }

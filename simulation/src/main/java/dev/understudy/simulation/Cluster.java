@@ -18,6 +18,7 @@ import dev.understudy.protocol.Route;
 import dev.understudy.simulation.check.Conditions;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.disk.EmulatedStore;
+import dev.understudy.state.disk.StoreFaults;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fleet;
 import dev.understudy.workload.scenario.Machine.Role;
@@ -163,12 +164,14 @@ final class Cluster implements Targets.View, Conditions {
   private Consumer<Runnable> startNode(NodeOptions options, Machine machine, Environment env) {
     machine.setTurnGap(scenario.settings().number("turn_gap", 0));
     boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
+    StoreFaults faults =
+        nodes.get(NodeIds.machine(options.node())).stores.get(NodeIds.loop(options.node()));
     Node node =
         Node.start(
             env,
             options,
             watch.service(machine),
-            onDisk ? new EmulatedStore() : null,
+            onDisk ? new EmulatedStore(faults) : null,
             watch.observer(options.node(), machine, env));
     return node::leave;
   }

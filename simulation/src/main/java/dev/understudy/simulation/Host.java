@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
+import dev.understudy.state.disk.StoreFaults;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import java.time.Duration;
@@ -26,6 +27,7 @@ final class Host {
 
   final String name;
   final List<Machine> loops;
+  final List<StoreFaults> stores;
   final List<Fault> faults = new ArrayList<>();
   boolean damaged;
 
@@ -57,6 +59,7 @@ final class Host {
     this.world = world;
     this.name = name;
     this.loops = loops;
+    stores = loops.stream().map(loop -> new StoreFaults(loop::blockWorker)).toList();
     this.program = program;
     this.onRunning = onRunning;
     loops.forEach(loop -> farewells.add(Runnable::run));
@@ -172,8 +175,17 @@ final class Host {
       if (!has(Kind.PAUSE)) {
         machine.resume();
       }
+      if (!has(Kind.SLOW_STORE)) {
+        machine.unblockWorker();
+      }
       faults.forEach(fault -> apply(fault, machine));
     }
+    long storeNanos =
+        faults.stream()
+            .filter(fault -> fault.kind() == Kind.SLOW_STORE)
+            .mapToLong(Fault::delayNanos)
+            .reduce(0, (earlier, later) -> later);
+    stores.forEach(store -> store.slow(storeNanos));
   }
 
   private static void apply(Fault fault, Machine machine) {

@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.state.disk.StoreFaults;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import dev.understudy.workload.scenario.Target;
@@ -94,6 +95,10 @@ final class Injector {
         damage(host).loops.forEach(this::corrupt);
         yield host::revive;
       }
+      case CORRUPT_STORE -> {
+        damage(host).stores.forEach(StoreFaults::damageABlock);
+        yield () -> {};
+      }
       case CLOCK_JUMP -> {
         jump(host, fault.byNanos());
         yield () -> jump(host, -fault.byNanos());
@@ -107,7 +112,7 @@ final class Injector {
         queueReplacement(host);
         yield () -> {};
       }
-      case CUT, PAUSE, ISOLATE, BAD_NETWORK, SLOW_DISK, STALL_DISK, FULL_DISK, CLOCK_DRIFT ->
+      case CUT, PAUSE, ISOLATE, BAD_NETWORK, SLOW_DISK, STALL_DISK, FULL_DISK, SLOW_STORE, CLOCK_DRIFT ->
           mark(fault, host);
     };
   }

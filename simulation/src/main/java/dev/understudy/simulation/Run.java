@@ -244,6 +244,7 @@ final class Run implements Injector.Listener {
       }
     }
     if (fault.kind() == Fault.Kind.CORRUPT_DISK
+        || fault.kind() == Fault.Kind.CORRUPT_STORE
         || fault.kind() == Fault.Kind.JOIN
         || fault.kind() == Fault.Kind.REPLACE_MANAGER) {
       ends.forEach(end -> end.accept(world.nanos()));

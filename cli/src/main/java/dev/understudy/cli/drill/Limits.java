@@ -31,6 +31,10 @@ final class Limits {
 
   static void requireDrillable(Scenario scenario) {
     for (Fault fault : scenario.faults()) {
+      if (fault.kind() == Kind.SLOW_STORE || fault.kind() == Kind.CORRUPT_STORE) {
+        throw new IllegalArgumentException(
+            "a drill cannot inject " + fault.kind() + " into RocksDB; `sim` can, into its twin");
+      }
       if (namesClients(fault.target()) && !POSSIBLE_ON_CLIENTS.contains(fault.kind())) {
         throw new IllegalArgumentException(
             "a drill cannot inject "

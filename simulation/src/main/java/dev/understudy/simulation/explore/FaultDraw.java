@@ -46,8 +46,9 @@ final class FaultDraw {
     managerDisksLeft = ownFaults || fleet.managers() < 3 ? 0 : 1;
     joined = ownFaults;
     kinds.add(dice.pick(Kind.KILL, Kind.POWER_LOSS, Kind.ISOLATE, Kind.PAUSE));
+    boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
     for (Kind kind : Kind.values()) {
-      if (dice.oneIn(3)) {
+      if (kind == Kind.SLOW_STORE || kind == Kind.CORRUPT_STORE ? onDisk && dice.oneIn(2) : dice.oneIn(3)) {
         kinds.add(kind);
       }
     }
@@ -94,7 +95,7 @@ final class FaultDraw {
       return;
     }
     boolean instant =
-        kind == Kind.CORRUPT_DISK || kind == Kind.JOIN || kind == Kind.REPLACE_MANAGER;
+        kind == Kind.CORRUPT_DISK || kind == Kind.CORRUPT_STORE || kind == Kind.JOIN || kind == Kind.REPLACE_MANAGER;
     faults.add(
         detail(Fault.of(at * MILLIS, kind, target, instant ? Fault.NEVER : lasting * MILLIS)));
     if (kind == Kind.CORRUPT_DISK && !dice.oneIn(4)) {
@@ -121,6 +122,7 @@ final class FaultDraw {
   private List<Target> target(Kind kind) {
     return switch (kind) {
       case WIPE, ROLLBACK, CORRUPT_DISK -> diskToDamage();
+      case CORRUPT_STORE -> nodeDisksLeft-- > 0 ? targets(oneNode()) : List.of();
       case REPLACE_MANAGER -> managerDisksLeft-- > 0 ? targets(oneManager()) : List.of();
       case DRAIN -> fleet.nodes() > fleet.replicas() ? targets(oneNode()) : List.of();
       case JOIN -> {
@@ -171,6 +173,7 @@ final class FaultDraw {
       case BAD_NETWORK ->
           fault.withNetwork(dice.pick(0.0, 0.02, 0.1, 0.4), dice.pick(1, 20, 150, 400) * MILLIS);
       case SLOW_DISK -> fault.withSync(dice.pick(20, 200, 900, 3000) * MILLIS);
+      case SLOW_STORE -> fault.withDelay(dice.pick(2, 20, 300, 10_000) * MILLIS);
       case CLOCK_DRIFT -> fault.withDrift(dice.pick(500, -500, 30_000, -30_000));
       case CLOCK_JUMP ->
           fault.withJump(dice.pick(-1, 1) * dice.pick(300L, 5000L, 3_600_000L) * MILLIS);

@@ -23,6 +23,9 @@ final class CachedRows implements Groups {
   /** How often the store has been read. It wraps. */
   int storeReads;
 
+  /** A read that failed, which the service may have caught. */
+  DiskStore.@Nullable Failure failure;
+
   private final DiskStore store;
   private final int partition;
   private final long tableSeed;
@@ -59,6 +62,26 @@ final class CachedRows implements Groups {
     changes = new GroupTable(tableSeed);
     highestStored = new GroupTable(tableSeed);
     stored = true;
+  }
+
+  private byte @Nullable [] storedValue(byte[] key) {
+    storeReads++;
+    try {
+      return store.get(key);
+    } catch (DiskStore.Failure e) {
+      failure = e;
+      throw e;
+    }
+  }
+
+  private void scanStored(byte[] from, byte[] to, boolean descending, Rows.Visitor visitor) {
+    storeReads++;
+    try {
+      store.scan(from, to, descending, visitor);
+    } catch (DiskStore.Failure e) {
+      failure = e;
+      throw e;
+    }
   }
 
   private final class Writer implements RowSource.Taker {
@@ -126,8 +149,7 @@ final class CachedRows implements Groups {
       }
       byte[] value = null;
       if (stored) {
-        storeReads++;
-        value = store.get(Keys.row(Keys.group(partition, name), key));
+        value = storedValue(Keys.row(Keys.group(partition, name), key));
       }
       HotRows.keep(hotGroup, key, Slot.of(value));
       return value;
@@ -154,7 +176,7 @@ final class CachedRows implements Groups {
       if (slot == null) {
         byte[] group = Keys.group(partition, name);
         byte[][] highest = {Slot.of(null)};
-        store.scan(
+        scanStored(
             group,
             Keys.afterGroup(group),
             true,
@@ -185,9 +207,8 @@ final class CachedRows implements Groups {
       }
       Merge merge = new Merge(changed().cursor(descending ? to : from, descending), visitor);
       if (stored) {
-        storeReads++;
         byte[] group = Keys.group(partition, name);
-        store.scan(
+        scanStored(
             Keys.row(group, from),
             DiskStore.after(Keys.row(group, to)),
             descending,

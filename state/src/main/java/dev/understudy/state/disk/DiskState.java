@@ -125,13 +125,9 @@ final class DiskState implements LiveState {
 
     private void call(Machine machine) {
       int readsBefore = stored.storeReads();
-      if (entry == null) {
-        result = machine.read(command);
-        status = Status.OK;
-      } else {
-        result = machine.apply(entry);
-        status = machine.status();
-      }
+      result = entry == null ? machine.read(command) : machine.apply(entry);
+      stored.requireReadsSucceeded();
+      status = entry == null ? Status.OK : machine.status();
       engine.writeBack.onCalled(stored);
       if (entry != null) {
         engine.writeBack.onApplied(stored, entry.weightBytes(), stored.storeReads() - readsBefore);

@@ -19,14 +19,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The disk store's deterministic twin: a sorted map, with a journal of flushes on the emulated
  * disk. Like the real one it loses the batches since the last flush in a crash, and feels a slow,
- * full or damaged disk. It holds everything on the heap, so it is not for real processes.
+ * full or damaged disk. {@link StoreFaults} adds stalls, and damage that only a read or a compaction finds. It holds everything on the heap, so it is not for real processes.
  */
 public final class EmulatedStore implements DiskStore {
   private static final String JOURNAL = "store-journal";
@@ -37,6 +39,7 @@ public final class EmulatedStore implements DiskStore {
   private static final int DELETE_RANGE = 2;
 
   private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+  private final StoreFaults faults;
   private List<Change> unflushed = new ArrayList<>();
   private @Nullable Environment env;
 
@@ -48,11 +51,21 @@ public final class EmulatedStore implements DiskStore {
 
   private record Change(int kind, byte[] key, byte[] other) {}
 
+  /** A store that never stalls, and whose only damage is that of its journal. */
+  public EmulatedStore() {
+    this(new StoreFaults(nanos -> {}));
+  }
+
+  public EmulatedStore(StoreFaults faults) {
+    this.faults = faults;
+  }
+
   @Override
   public void open(Environment env, Runnable ready) {
     this.env = env;
     Long length = env.disk().filesAtStart().get(JOURNAL);
     if (length == null) {
+      faults.onReplaced();
       env.atEndOfTurn(ready);
       return;
     }
@@ -106,6 +119,11 @@ public final class EmulatedStore implements DiskStore {
   @Override
   public void flush(Completion done) {
     Environment env = Objects.requireNonNull(this.env);
+    if (faults.hasCompactionFailed()) {
+      env.atEndOfTurn(() -> done.onComplete(new IOException("a compaction has failed")));
+      return;
+    }
+    faults.onFlush();
     long at = journalEnd > 4 * rewrittenBytes + BLOCK_BYTES ? 0 : journalEnd;
     env.offload(
         () -> encodeFlush(at),
@@ -176,19 +194,34 @@ public final class EmulatedStore implements DiskStore {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
+    onAccess();
+    requireReadable(key, faults.unreadable);
     byte[] value = rows.get(key);
     return value == null ? null : value.clone();
   }
 
   @Override
   public void scan(byte[] from, byte[] to, boolean descending, Rows.Visitor visitor) {
+    onAccess();
     NavigableMap<byte[], byte[]> range = rows.subMap(from, true, to, false);
-    visit((descending ? range.descendingMap() : range).entrySet().iterator(), visitor);
+    visit((descending ? range.descendingMap() : range).entrySet().iterator(), faults.unreadable, visitor);
   }
 
-  private static boolean visit(Iterator<Map.Entry<byte[], byte[]>> rows, Rows.Visitor visitor) {
+  private void onAccess() {
+    faults.onAccess(rows.navigableKeySet(), Objects.requireNonNull(env).random());
+  }
+
+  private void requireReadable(byte[] key, Set<byte[]> unreadable) {
+    if (unreadable.contains(key)) {
+      Objects.requireNonNull(env).reached("a read of the store finds damage");
+      throw StoreFaults.badChecksum();
+    }
+  }
+
+  private boolean visit(Iterator<Map.Entry<byte[], byte[]>> rows, Set<byte[]> unreadable, Rows.Visitor visitor) {
     while (rows.hasNext()) {
       Map.Entry<byte[], byte[]> row = rows.next();
+      requireReadable(row.getKey(), unreadable);
       if (!visitor.visit(row.getKey().clone(), row.getValue().clone())) {
         return true;
       }
@@ -198,6 +231,11 @@ public final class EmulatedStore implements DiskStore {
 
   @Override
   public void write(Consumer<Batch> changes) {
+    onAccess();
+    if (faults.hasCompactionFailed()) {
+      Objects.requireNonNull(env).reached("a compaction of the store finds damage");
+      throw StoreFaults.badChecksum();
+    }
     if (flushFailed) {
       throw new Failure(false, new IOException("the last flush failed"));
     }
@@ -221,6 +259,13 @@ public final class EmulatedStore implements DiskStore {
         });
     batch.forEach(this::apply);
     unflushed.addAll(batch);
+    for (Change change : batch) {
+      if (change.kind == DELETE_RANGE) {
+        faults.unreadable.subSet(change.key, change.other).clear();
+      } else {
+        faults.unreadable.remove(change.key);
+      }
+    }
   }
 
   private void apply(Change change) {
@@ -236,6 +281,7 @@ public final class EmulatedStore implements DiskStore {
   public View view(byte[] from, byte[] to) {
     TreeMap<byte[], byte[]> frozen = new TreeMap<>(rows.subMap(from, to));
     Iterator<Map.Entry<byte[], byte[]>> rest = frozen.entrySet().iterator();
+    Set<byte[]> unreadable = new TreeSet<>(faults.unreadable);
     return new View() {
       @Override
       public long estimatedBytes() {
@@ -246,7 +292,8 @@ public final class EmulatedStore implements DiskStore {
 
       @Override
       public boolean resume(Rows.Visitor visitor) {
-        return visit(rest, visitor);
+        onAccess();
+        return visit(rest, unreadable, visitor);
       }
 
       @Override
@@ -256,8 +303,8 @@ public final class EmulatedStore implements DiskStore {
 
   @Override
   public void startOver() {
+    faults.onReplaced();
     if (!rows.isEmpty()) {
-
       unflushed.add(new Change(DELETE_RANGE, rows.firstKey(), DiskStore.after(rows.lastKey())));
       rows.clear();
     }

@@ -69,6 +69,13 @@ final class StoredPartition {
     return rows == null ? 0 : rows.storeReads;
   }
 
+  /** A service that catches everything would go on without a row, and differ from its peers. */
+  void requireReadsSucceeded() {
+    if (rows != null && rows.failure != null) {
+      throw rows.failure;
+    }
+  }
+
   long hotBytes() {
     return rows == null ? 0 : rows.hot.memoryBytes();
   }

@@ -79,6 +79,10 @@ public record Fault(
     return new Fault(atNanos, kind, target, forNanos, from, false, 0, 0, 0, sync, 0, 0);
   }
 
+  public Fault withDelay(long delay) {
+    return withNetwork(0, delay);
+  }
+
   public Fault withDrift(long partsPerMillion) {
     return new Fault(atNanos, kind, target, forNanos, from, false, 0, 0, 0, 0, partsPerMillion, 0);
   }
@@ -102,6 +106,10 @@ public record Fault(
     STALL_DISK,
     FULL_DISK,
     CORRUPT_DISK,
+    /** Each read and write of the disk store blocks, while the log goes on. */
+    SLOW_STORE,
+    /** A block of the disk store is damaged, which shows only when it is read. */
+    CORRUPT_STORE,
     CLOCK_DRIFT,
     CLOCK_JUMP,
     /** An operator moves everything off the nodes. The undo takes them into use again. */

@@ -85,12 +85,13 @@ final class Keys {
   static final Key<Boolean> ONE_WAY = new Key<>("one_way", FLAG, false);
   static final Key<Long> TO = new Key<>("to", TIME, 0L);
   static final Key<Double> LOSS = new Key<>("loss", real(0, 1), 0.0);
+  static final Key<Long> EACH = new Key<>("each", TIME, 50_000_000L);
   static final Key<Long> DELAY = new Key<>("delay", TIME, 0L);
   static final Key<Long> SYNC = new Key<>("sync", TIME, 200 * MILLISECOND);
   static final Key<Long> PPM = new Key<>("ppm", whole(-900_000, 900_000), 500L);
   static final Key<Long> BY = new Key<>("by", time(-LONGEST_NANOS), -3600 * SECOND);
   static final List<Key<?>> FAULT =
-      List.of(AT, DO, TARGET, FOR, FROM, ONE_WAY, TO, LOSS, DELAY, SYNC, PPM, BY);
+      List.of(AT, DO, TARGET, FOR, FROM, ONE_WAY, TO, LOSS, DELAY, SYNC, EACH, PPM, BY);
 
   /** The keys of {@code [settings]}. Their defaults stay with the code that they configure. */
   static final Map<String, Form<?>> SETTINGS =
@@ -145,6 +146,7 @@ final class Keys {
           case ROLLBACK -> List.of(TO);
           case BAD_NETWORK -> List.of(LOSS, DELAY);
           case SLOW_DISK -> List.of(SYNC);
+          case SLOW_STORE -> List.of(EACH);
           case CLOCK_DRIFT -> List.of(PPM);
           case CLOCK_JUMP -> List.of(BY);
           default -> List.<Key<?>>of();

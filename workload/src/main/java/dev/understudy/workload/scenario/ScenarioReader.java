@@ -218,6 +218,7 @@ final class ScenarioReader {
       case ROLLBACK -> fault.withRollback(table.get(Keys.TO));
       case BAD_NETWORK -> fault.withNetwork(table.get(Keys.LOSS), table.get(Keys.DELAY));
       case SLOW_DISK -> fault.withSync(table.get(Keys.SYNC));
+      case SLOW_STORE -> fault.withDelay(table.get(Keys.EACH));
       case CLOCK_DRIFT -> fault.withDrift(table.get(Keys.PPM));
       case CLOCK_JUMP -> fault.withJump(table.get(Keys.BY));
       default -> fault;

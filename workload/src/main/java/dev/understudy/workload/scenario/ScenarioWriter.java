@@ -82,6 +82,7 @@ final class ScenarioWriter {
         put(Keys.DELAY, fault.delayNanos());
       }
       case SLOW_DISK -> always(Keys.SYNC, fault.syncNanos());
+      case SLOW_STORE -> always(Keys.EACH, fault.delayNanos());
       case CLOCK_DRIFT -> always(Keys.PPM, fault.ppm());
       case CLOCK_JUMP -> always(Keys.BY, fault.byNanos());
       default -> {}

@@ -1,0 +1,118 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.state.disk.StoreFaults;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A disk store that stalls or is damaged costs only its own node's roles, and no right answer. */
+class StoreFaultsTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aShortStallStopsNeitherHeartbeatsNorPartitionsThatOthersLead(long seed) {
+    try (Story story = storyWithStoredMessages(seed)) {
+      int stalled = story.primary();
+      long version = story.config().version();
+      String other = userLedByAnother(story);
+      store(story, stalled).slow(ofMillis(2500).toNanos());
+      StoryClient.Pending waiting = story.client.send("list", Story.USER, 5);
+      long heartbeats = story.count("node:" + stalled + " send Heartbeat");
+      for (long id = 1; id <= 20; id++) {
+        long start = story.world.nanos();
+        assertEquals(id, story.client.send("append", other, "hi").result());
+        assertEquals((int) id, story.client.send("unread", other).result());
+        assertTrue(story.world.nanos() - start < ofMillis(20).toNanos());
+        story.run(ofMillis(100));
+      }
+      assertNull(waiting.outcome);
+      assertTrue(story.count("node:" + stalled + " send Heartbeat") >= heartbeats + 2 * 15);
+      store(story, stalled).slow(0);
+      assertEquals(5, ((List<?>) waiting.result()).size());
+      assertEquals(version, story.config().version());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aPrimaryWhoseStoreHangsIsReplacedAndComesBackWithoutACopy(long seed) {
+    try (Story story = storyWithStoredMessages(seed)) {
+      int stalled = story.primary();
+      store(story, stalled).slow(Duration.ofDays(1).toNanos());
+      assertEquals(messages(40), story.client.bodies());
+      assertNotEquals(stalled, story.primary());
+      story.client.append(message(40));
+      store(story, stalled).slow(0);
+      story.node(stalled).unblockWorker();
+      story.awaitWhole(3);
+      assertEquals(0, story.count("received a full copy"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void aDamagedBlockGivesNoWrongAnswerAndIsRepairedFromAPeer(long seed) {
+    try (Story story = storyWithStoredMessages(seed)) {
+      int damaged = story.primary();
+      story.cluster.nodes.get(damaged).mayHalt = true;
+      IntStream.range(0, 8).forEach(block -> store(story, damaged).damageABlock());
+      assertEquals(messages(40), story.client.bodies());
+      assertNotEquals(damaged, story.primary());
+      story.awaitWhole(3);
+      assertTrue(story.count("node:" + damaged + " .*received a full copy") > 0);
+      List<Integer> others = new ArrayList<>(List.of(0, 1, 2));
+      others.remove(Integer.valueOf(damaged));
+      story.run(ofSeconds(3));
+      others.forEach(node -> story.stop(node, Machine::kill));
+      assertEquals(messages(40), story.client.bodies());
+    }
+  }
+
+  /** The write-back limit is so small that the messages are in the store, not on the heap. */
+  private static Story storyWithStoredMessages(long seed) {
+    Story story =
+        new Story(
+            seed,
+            "fleet.partitions",
+            6,
+            "settings.store",
+            "disk",
+            "settings.segment_bytes",
+            "2KB",
+            "settings.checkpoint_bytes",
+            "2KB");
+    messages(40).forEach(story.client::append);
+    story.run(ofSeconds(2));
+    return story;
+  }
+
+  private static String userLedByAnother(Story story) {
+    return IntStream.range(0, 100)
+        .mapToObj(number -> "u" + number)
+        .filter(user -> story.config(user).primary().node() != story.primary())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static StoreFaults store(Story story, int node) {
+    return story.cluster.nodes.get(node).stores.get(0);
+  }
+
+  private static List<String> messages(int count) {
+    return IntStream.range(0, count).mapToObj(StoreFaultsTest::message).toList();
+  }
+
+  private static String message(int number) {
+    return number + "x".repeat(500);
+  }
+}
