@@ -2,8 +2,11 @@ package dev.understudy.rocks;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** What RocksDB leaves to its caller about its own directory. */
 final class Directories {
@@ -13,6 +16,22 @@ final class Directories {
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
     }
+  }
+
+  /**
+   * Whether the file that lists the tables cannot be found. RocksDB reports that as a failing disk,
+   * or takes the store for a new one and deletes its tables.
+   */
+  static boolean hasLostManifest(Path directory) throws IOException {
+    List<String> names;
+    try (Stream<Path> files = Files.list(directory)) {
+      names = files.map(file -> file.getFileName().toString()).toList();
+    }
+    if (!names.contains("CURRENT")) {
+      return names.stream().anyMatch(name -> name.endsWith(".sst"));
+    }
+    String manifest = Files.readString(directory.resolve("CURRENT"), StandardCharsets.ISO_8859_1);
+    return !names.contains(manifest.strip());
   }
 
   /** Renames a directory to the first free name beside it. It may hold a partition's last copy. */

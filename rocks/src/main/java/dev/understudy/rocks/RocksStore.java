@@ -95,6 +95,9 @@ public final class RocksStore implements DiskStore {
   private void openDatabase() {
     try {
       Files.createDirectories(directory);
+      if (Directories.hasLostManifest(directory)) {
+        throw new Failure(true, new IOException("its file CURRENT names no manifest"));
+      }
       db = RocksDB.open(tuning().options, directory.toString());
       Directories.sync(directory.resolve(".."));
     } catch (RocksDBException e) {

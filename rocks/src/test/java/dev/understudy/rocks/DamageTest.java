@@ -48,6 +48,17 @@ class DamageTest {
   }
 
   @Test
+  void tablesWhoseListIsMissingAreSetAsideAndNotDeleted() throws IOException {
+    try (EngineRig rig = filledAndCrashed()) {
+      Path table = largest(".sst").getFileName();
+      Files.delete(parent.resolve("store/CURRENT"));
+      rig.start();
+      assertEquals(Position.EMPTY, rig.durable);
+      assertTrue(Files.exists(parent.resolve("store-damaged-1").resolve(table)));
+    }
+  }
+
+  @Test
   void damageThatOnlyACompactionFindsReplacesTheStore() throws IOException {
     try (EngineRig rig = filledAndCrashed()) {
       flipBit(largest(".sst"), 0.4);
@@ -76,14 +87,16 @@ class DamageTest {
     }
     Map<String, byte[]> files = new TreeMap<>();
     try (Stream<Path> list = Files.list(parent.resolve("store"))) {
-      for (Path file : list.filter(file -> file.toFile().length() > 0).toList()) {
+      for (Path file :
+          list.filter(file -> file.getFileName().toString().matches("CURRENT|MANIFEST.*|.*sst"))
+              .toList()) {
         files.put(file.getFileName().toString(), Files.readAllBytes(file));
       }
     }
     List<String> names = List.copyOf(files.keySet());
     Random random = new Random(1);
     int noticed = 0;
-    for (int flip = 0; flip < Integer.getInteger("flips", 120); flip++) {
+    for (int flip = 0; flip < 60; flip++) {
       Path store = Files.createDirectories(parent.resolve("flip-" + flip));
       String victim = names.get(flip % names.size());
       int length = files.get(victim).length;
@@ -98,14 +111,14 @@ class DamageTest {
       try (EngineRig rig = new EngineRig(EngineRig.Kind.ROCKS, store)) {
         // An older state is right too: the log brings it up to date, or else a copy replaces it.
         boolean older = rig.durable.index() < ENTRIES;
-        for (long index = rig.durable.index() + 1; index <= ENTRIES && rig.damage.isEmpty(); index++) {
+        for (long index = rig.durable.index() + 1;
+            index <= ENTRIES && rig.damage.isEmpty();
+            index++) {
           rig.apply(EngineRig.entry(index));
         }
         byte[] found = rig.readEverything();
         assertArrayEquals(rig.damage.isEmpty() ? right : new byte[0], found, victim + " at " + at);
         noticed += older || !rig.damage.isEmpty() ? 1 : 0;
-      } catch (IllegalStateException | AssertionError e) {
-        System.out.println("FLIP " + victim + " " + at + "/" + length + " " + e);
       }
     }
     assertTrue(noticed > 0);

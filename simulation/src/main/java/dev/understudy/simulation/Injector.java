@@ -112,7 +112,15 @@ final class Injector {
         queueReplacement(host);
         yield () -> {};
       }
-      case CUT, PAUSE, ISOLATE, BAD_NETWORK, SLOW_DISK, STALL_DISK, FULL_DISK, SLOW_STORE, CLOCK_DRIFT ->
+      case CUT,
+          PAUSE,
+          ISOLATE,
+          BAD_NETWORK,
+          SLOW_DISK,
+          STALL_DISK,
+          FULL_DISK,
+          SLOW_STORE,
+          CLOCK_DRIFT ->
           mark(fault, host);
     };
   }

@@ -48,7 +48,9 @@ final class FaultDraw {
     kinds.add(dice.pick(Kind.KILL, Kind.POWER_LOSS, Kind.ISOLATE, Kind.PAUSE));
     boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
     for (Kind kind : Kind.values()) {
-      if (kind == Kind.SLOW_STORE || kind == Kind.CORRUPT_STORE ? onDisk && dice.oneIn(2) : dice.oneIn(3)) {
+      if (kind == Kind.SLOW_STORE || kind == Kind.CORRUPT_STORE
+          ? onDisk && dice.oneIn(2)
+          : dice.oneIn(3)) {
         kinds.add(kind);
       }
     }
@@ -95,7 +97,10 @@ final class FaultDraw {
       return;
     }
     boolean instant =
-        kind == Kind.CORRUPT_DISK || kind == Kind.CORRUPT_STORE || kind == Kind.JOIN || kind == Kind.REPLACE_MANAGER;
+        kind == Kind.CORRUPT_DISK
+            || kind == Kind.CORRUPT_STORE
+            || kind == Kind.JOIN
+            || kind == Kind.REPLACE_MANAGER;
     faults.add(
         detail(Fault.of(at * MILLIS, kind, target, instant ? Fault.NEVER : lasting * MILLIS)));
     if (kind == Kind.CORRUPT_DISK && !dice.oneIn(4)) {

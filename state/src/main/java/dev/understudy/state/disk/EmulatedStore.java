@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The disk store's deterministic twin: a sorted map, with a journal of flushes on the emulated
  * disk. Like the real one it loses the batches since the last flush in a crash, and feels a slow,
- * full or damaged disk. {@link StoreFaults} adds stalls, and damage that only a read or a compaction finds. It holds everything on the heap, so it is not for real processes.
+ * full or damaged disk. {@link StoreFaults} adds stalls, and damage that only a read or a
+ * compaction finds. It holds everything on the heap, so it is not for real processes.
  */
 public final class EmulatedStore implements DiskStore {
   private static final String JOURNAL = "store-journal";
@@ -204,7 +205,10 @@ public final class EmulatedStore implements DiskStore {
   public void scan(byte[] from, byte[] to, boolean descending, Rows.Visitor visitor) {
     onAccess();
     NavigableMap<byte[], byte[]> range = rows.subMap(from, true, to, false);
-    visit((descending ? range.descendingMap() : range).entrySet().iterator(), faults.unreadable, visitor);
+    visit(
+        (descending ? range.descendingMap() : range).entrySet().iterator(),
+        faults.unreadable,
+        visitor);
   }
 
   private void onAccess() {
@@ -218,7 +222,8 @@ public final class EmulatedStore implements DiskStore {
     }
   }
 
-  private boolean visit(Iterator<Map.Entry<byte[], byte[]>> rows, Set<byte[]> unreadable, Rows.Visitor visitor) {
+  private boolean visit(
+      Iterator<Map.Entry<byte[], byte[]>> rows, Set<byte[]> unreadable, Rows.Visitor visitor) {
     while (rows.hasNext()) {
       Map.Entry<byte[], byte[]> row = rows.next();
       requireReadable(row.getKey(), unreadable);
