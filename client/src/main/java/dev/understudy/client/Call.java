@@ -32,7 +32,6 @@ final class Call {
   int doubts;
 
   int reissues;
-  boolean finished;
   @Nullable Call older;
   @Nullable Call newer;
 

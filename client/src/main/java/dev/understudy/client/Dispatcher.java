@@ -8,10 +8,9 @@ import dev.understudy.protocol.wire.Switchboard;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +21,8 @@ final class Dispatcher implements Link.Listener {
   private static final long TICK_NANOS = 10_000_000;
   private static final long LONGEST_TICK_NANOS = 100_000_000;
 
+  private static final long STALLED_AFTER_NANOS = 40_000_000;
+
   /** Asking is cheap and moves no call, so it can start long before a failure is certain. */
   private static final long SEEK_AFTER_NANOS = 200_000_000;
 
@@ -29,6 +30,9 @@ final class Dispatcher implements Link.Listener {
   private static final long RESEND_AFTER_NANOS = 3_000_000_000L;
 
   private static final int MAX_REISSUES = 3;
+
+  /** Each tick scans the table of lanes, so it shrinks to this after a burst. */
+  private static final int KEPT_LANE_SLOTS = 4096;
 
   final TimeSurvey survey;
 
@@ -40,7 +44,7 @@ final class Dispatcher implements Link.Listener {
   private final Links links;
   private final Navigator navigator;
   private final OpenCalls calls = new OpenCalls();
-  private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
+  private final Int2ObjectHashMap<Lane> lanes = new Int2ObjectHashMap<>();
   private long openBytes;
   private boolean ticking;
   private boolean closed;
@@ -75,7 +79,7 @@ final class Dispatcher implements Link.Listener {
   }
 
   Lane lane(int partition) {
-    return lanes.computeIfAbsent(partition, Lane::new);
+    return lanes.computeIfAbsent(partition, (int absent) -> new Lane(absent));
   }
 
   void start(Call call) {
@@ -89,10 +93,10 @@ final class Dispatcher implements Link.Listener {
     if (link != null && clock.takeTurnToSample(now)) {
       link.send(new CallMessage.Ping());
     }
-    if (link != null && !lane.hasUnsent() && lane.maySend(now)) {
+    if (link != null && call.id == null && lane.letsReadsPass()) {
       lane.send(call, link, now);
-    } else {
-      lane.hold(call);
+    } else if (link != null) {
+      offer(lane, link, now);
     }
     if (lane.doubtsRoute && lane.nextLocateNanos == 0) {
       navigator.seek(lane, now);
@@ -107,12 +111,7 @@ final class Dispatcher implements Link.Listener {
     long now = env.nanos();
     links.recentNanos = now;
     long lateNanos = Math.min(links.pace.beyondUsual(SEEK_AFTER_NANOS), settings.timeoutNanos());
-    List<Lane> troubled = new ArrayList<>();
-    for (Lane lane : lanes.values()) {
-      if (lane.doubtsRoute || lane.hasUnsent() || now - lane.oldest().startedNanos >= lateNanos) {
-        troubled.add(lane);
-      }
-    }
+    List<Lane> troubled = sweep(now, now - lateNanos);
     links.pace.onTroubledLanes(troubled.size());
     for (Lane lane : troubled) {
       while (!lane.isEmpty() && now - lane.oldest().startedNanos >= settings.timeoutNanos()) {
@@ -132,6 +131,37 @@ final class Dispatcher implements Link.Listener {
     }
   }
 
+  /** Drops the empty lanes, notes the stalled ones, and returns those that need attention. */
+  private List<Lane> sweep(long now, long lateIfStartedNanos) {
+    long stalledIfQuietNanos = now - links.pace.beyondUsual(STALLED_AFTER_NANOS);
+    List<Lane> troubled = new ArrayList<>();
+    List<Lane> empty = new ArrayList<>();
+    for (Lane lane : lanes.values()) {
+      if (lane.isEmpty()) {
+        empty.add(lane);
+        continue;
+      }
+      if (lane.stallIfQuietSince(stalledIfQuietNanos)) {
+        links.sendSoon(Objects.requireNonNull(lane.target));
+      }
+      if (lane.doubtsRoute
+          || (lane.hasUnsent() && lane.turn == null)
+          || lane.oldest().startedNanos <= lateIfStartedNanos) {
+        troubled.add(lane);
+      }
+    }
+    empty.forEach(lane -> lanes.remove(lane.partition));
+    if (lanes.capacity() > Math.max(KEPT_LANE_SLOTS, 16 * lanes.size())) {
+      lanes.compact();
+    }
+    return troubled;
+  }
+
+  private void offer(Lane lane, Link link, long now) {
+    link.outbox.offer(lane, now);
+    links.sendSoon(link);
+  }
+
   private void resendIfForgotten(Lane lane, long now) {
     Call oldest = lane.oldest();
     Link link = oldest.link;
@@ -148,7 +178,7 @@ final class Dispatcher implements Link.Listener {
   private void advance(Lane lane, long now) {
     Link link = navigator.aim(lane, now);
     if (link != null) {
-      lane.sendUnsent(link, now);
+      offer(lane, link, now);
     }
     if (lane.doubtsRoute
         || now - lane.oldest().startedNanos >= links.pace.beyondUsual(SEEK_AFTER_NANOS)) {
@@ -173,12 +203,13 @@ final class Dispatcher implements Link.Listener {
     if (call == null) {
       return;
     }
+    links.sendSoon(link);
     Lane lane = call.lane;
     if (response.status() == CallMessage.Status.OK) {
-      lane.onSuccess();
+      lane.onSuccess(call, links.recentNanos);
       links.pace.onAnswered(links.recentNanos - call.sentNanos);
       finish(call, Outcome.OK, response.body());
-      if (lane.hasUnsent()) {
+      if (lane.hasUnsent() && lane.turn == null) {
         advance(lane, env.nanos());
       }
       return;
@@ -196,20 +227,20 @@ final class Dispatcher implements Link.Listener {
     switch (response.status()) {
       case INVALID -> giveUp(call, new String(response.body(), StandardCharsets.UTF_8));
       case EXPIRED -> onExpired(call, link, response.body());
-      case OVERLOADED -> retry(call, "it is overloaded");
+      case OVERLOADED -> retry(call, true, "it is overloaded");
       default -> {
         lane.doubtsRoute = true;
         lane.relayChoice++;
-        retry(call, "it has no serving primary");
+        retry(call, false, "it has no serving primary");
       }
     }
   }
 
-  private void retry(Call call, String trouble) {
+  private void retry(Call call, boolean overloaded, String trouble) {
     Lane lane = call.lane;
     long now = env.nanos();
     lane.trouble = trouble;
-    lane.backOff(now, links.pace, env.random());
+    lane.backOff(overloaded, now, links.pace, env.random());
     lane.hold(call);
     if (lane.doubtsRoute && now >= lane.nextLocateNanos) {
       navigator.seek(lane, now);
@@ -241,7 +272,7 @@ final class Dispatcher implements Link.Listener {
     }
     call.id = new RequestId(old.client(), old.sequence(), clock.millis(env.nanos()));
     link.send(new CallMessage.Ping());
-    retry(call, "the request id has expired");
+    retry(call, false, "the request id has expired");
   }
 
   /** Returns whether the answer was news. */
@@ -254,11 +285,14 @@ final class Dispatcher implements Link.Listener {
       survey.onRoute(answer.partition());
     }
     Lane lane = lanes.get(answer.partition());
-    if (lane != null && news) {
+    if (lane == null || lane.isEmpty()) {
+      return news;
+    }
+    if (news) {
       lane.doubtsRoute = false;
       lane.nextLocateNanos = 0;
       advance(lane, env.nanos());
-    } else if (lane != null && !fromManager) {
+    } else if (!fromManager) {
       navigator.onNoNews(lane, answer.route() == null);
     }
     return news;
@@ -266,10 +300,11 @@ final class Dispatcher implements Link.Listener {
 
   @Override
   public void onLost(Link link, boolean undelivered, String reason) {
-    if (link.openCalls == 0) {
+    if (link.isIdle()) {
       return;
     }
-    List<Lane> affected = lanes.values().stream().filter(lane -> lane.target == link).toList();
+    List<Lane> affected =
+        lanes.values().stream().filter(lane -> lane.target == link && !lane.isEmpty()).toList();
     for (Lane lane : affected) {
       lane.recall(undelivered);
       lane.trouble = reason;
@@ -284,6 +319,9 @@ final class Dispatcher implements Link.Listener {
   }
 
   private void giveUp(Call call, String reason) {
+    if (call.link != null) {
+      links.sendSoon(call.link);
+    }
     finish(call, call.outcomeWithoutAnswer(), reason.getBytes(StandardCharsets.UTF_8));
   }
 
@@ -291,7 +329,7 @@ final class Dispatcher implements Link.Listener {
     calls.remove(call.serial);
     openBytes -= call.command.length;
     call.lane.remove(call);
-    if (call.lane.isEmpty()) {
+    if (call.lane.isEmpty() && !call.lane.isCalm()) {
       lanes.remove(call.lane.partition);
     }
     call.callback.onDone(outcome, body);
@@ -301,8 +339,10 @@ final class Dispatcher implements Link.Listener {
     closed = true;
     survey.stop();
     links.close();
-    while (!lanes.isEmpty()) {
-      giveUp(lanes.values().iterator().next().oldest(), "the client was closed");
+    for (Lane lane : List.copyOf(lanes.values())) {
+      while (!lane.isEmpty()) {
+        giveUp(lane.oldest(), "the client was closed");
+      }
     }
   }
 }

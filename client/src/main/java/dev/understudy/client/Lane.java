@@ -1,16 +1,17 @@
 package dev.understudy.client;
 
-import java.util.Comparator;
 import java.util.Objects;
-import java.util.PriorityQueue;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The open calls to one partition, oldest first. A partition with none has no lane. */
+/** The open calls to one partition, oldest first. A partition with none soon has no lane. */
 final class Lane {
   private static final long FIRST_PAUSE_NANOS = 4_000_000;
   private static final long LONGEST_PAUSE_NANOS = 128_000_000;
   private static final int SMALLEST_WINDOW = 4;
+
+  /** More would only fill the node, and be worked off ahead of other partitions' older calls. */
+  private static final int STALLED_WINDOW = 16;
 
   final int partition;
 
@@ -20,6 +21,10 @@ final class Lane {
   /** The node that they are meant for. */
   int primary;
 
+  /** The routes' generation when the target was chosen. */
+  int aimedAtGeneration;
+
+  Outbox.@Nullable Turn turn;
   boolean relayed;
   int relayChoice;
 
@@ -38,8 +43,12 @@ final class Lane {
 
   private @Nullable Call oldest;
   private @Nullable Call newest;
-  private @Nullable PriorityQueue<Call> unsent;
+  private @Nullable Call firstUnsent;
+  private int unsent;
   private int inFlight;
+  private long progressNanos;
+  private boolean stalled;
+  private boolean overloaded;
   private int window = Integer.MAX_VALUE;
   private long pauseNanos;
   private long resumeNanos;
@@ -56,6 +65,7 @@ final class Lane {
     return Objects.requireNonNull(oldest);
   }
 
+  /** Takes a new call, which waits to be sent. */
   void add(Call call) {
     call.older = newest;
     if (newest == null) {
@@ -64,11 +74,17 @@ final class Lane {
       newest.newer = call;
     }
     newest = call;
+    if (unsent++ == 0) {
+      firstUnsent = call;
+    }
   }
 
   void remove(Call call) {
-    detach(call);
-    call.finished = true;
+    if (call.link == null) {
+      unqueue(call);
+    } else {
+      detach(call, call.link);
+    }
     if (call.older == null) {
       oldest = call.newer;
     } else {
@@ -81,35 +97,70 @@ final class Lane {
     }
     call.older = null;
     call.newer = null;
-    dropFinished();
   }
 
-  /** Makes an attempt. */
+  boolean hasUnsent() {
+    return unsent > 0;
+  }
+
+  long firstUnsentSerial() {
+    return Objects.requireNonNull(firstUnsent).serial;
+  }
+
+  boolean maySend(long now) {
+    return now >= resumeNanos && inFlight < (stalled ? Math.min(window, STALLED_WINDOW) : window);
+  }
+
+  /** Whether a read should pass the writes that wait, as it may not share their trouble. */
+  boolean letsReadsPass() {
+    return stalled && window == Integer.MAX_VALUE;
+  }
+
+  void sendFirstUnsent(Link link, long now) {
+    send(Objects.requireNonNull(firstUnsent), link, now);
+  }
+
+  /** Makes an attempt with a call that waits. */
   void send(Call call, Link link, long now) {
+    unqueue(call);
     call.attempts++;
     call.doubts++;
     call.sentNanos = now;
     call.link = link;
-    inFlight++;
+    progressNanos = inFlight++ == 0 ? now : progressNanos;
     link.openCalls++;
+    link.outbox.movingCalls += stalled ? 0 : 1;
     link.send(call.request(relayed));
   }
 
-  /** Lets a call wait to be sent, and stops waiting for any attempt that it has made. */
-  void hold(Call call) {
-    detach(call);
-    if (unsent == null) {
-      unsent = new PriorityQueue<>(Comparator.comparingLong(each -> each.serial));
+  private void unqueue(Call call) {
+    if (--unsent == 0) {
+      firstUnsent = null;
+    } else if (call == firstUnsent) {
+      Call next = Objects.requireNonNull(call.newer);
+      while (next.link != null) {
+        next = Objects.requireNonNull(next.newer);
+      }
+      firstUnsent = next;
     }
-    unsent.add(call);
+  }
+
+  /** Stops waiting for a call's attempt, and lets it wait to be sent again. */
+  void hold(Call call) {
+    detach(call, Objects.requireNonNull(call.link));
+    unsent++;
+    if (firstUnsent == null || call.serial < firstUnsent.serial) {
+      firstUnsent = call;
+    }
   }
 
   /**
-   * Takes back every call that awaits an answer.
+   * Takes back every call that awaits an answer, and gives up the lane's turn.
    *
    * @param undelivered whether their attempts are known not to have arrived
    */
   void recall(boolean undelivered) {
+    turn = null;
     for (Call call = oldest; call != null && inFlight > 0; call = call.newer) {
       if (call.link != null) {
         call.doubts -= undelivered ? 1 : 0;
@@ -118,41 +169,30 @@ final class Lane {
     }
   }
 
-  private void detach(Call call) {
-    if (call.link != null) {
-      call.link.openCalls--;
-      call.link = null;
-      inFlight--;
+  private void detach(Call call, Link link) {
+    call.link = null;
+    link.openCalls--;
+    link.outbox.movingCalls -= stalled ? 0 : 1;
+    inFlight--;
+    stalled &= inFlight > 0;
+  }
+
+  /** Notes that the lane has got nowhere since that time, if so. Returns whether that is news. */
+  boolean stallIfQuietSince(long nanos) {
+    if (stalled || inFlight == 0 || progressNanos > nanos) {
+      return false;
     }
-  }
-
-  boolean hasUnsent() {
-    return unsent != null && !unsent.isEmpty();
-  }
-
-  boolean maySend(long now) {
-    return now >= resumeNanos && inFlight < window;
-  }
-
-  /** Sends the calls that wait, oldest first, as far as the pause and the window allow. */
-  void sendUnsent(Link link, long now) {
-    while (unsent != null && !unsent.isEmpty() && maySend(now)) {
-      send(unsent.remove(), link, now);
-      dropFinished();
-    }
-  }
-
-  private void dropFinished() {
-    while (unsent != null && !unsent.isEmpty() && unsent.element().finished) {
-      unsent.remove();
-    }
+    stalled = true;
+    Objects.requireNonNull(target).outbox.movingCalls -= inFlight;
+    return true;
   }
 
   /**
    * Waits longer after a refusal, and shrinks the window to what the primary took. One pause covers
    * all the calls that were sent together.
    */
-  void backOff(long now, Pace pace, RandomGenerator random) {
+  void backOff(boolean forOverload, long now, Pace pace, RandomGenerator random) {
+    overloaded = forOverload;
     if (now >= resumeNanos) {
       pauseNanos =
           Math.min(pace.stretch(LONGEST_PAUSE_NANOS), Math.max(FIRST_PAUSE_NANOS, 2 * pauseNanos));
@@ -162,19 +202,38 @@ final class Lane {
     window = Math.max(SMALLEST_WINDOW, window - 1);
   }
 
-  /** Each success makes room for two calls, so the window doubles with each round trip. */
-  void onSuccess() {
+  /**
+   * After an overload each success makes room for two calls, so the window doubles with each round
+   * trip. Other refusals only meant that there was no primary, and now there is.
+   */
+  void onSuccess(Call call, long now) {
     doubtsRoute = false;
     pauseNanos = 0;
-    if (window < Integer.MAX_VALUE) {
+    if (!overloaded) {
+      resume();
+    } else if (window < Integer.MAX_VALUE) {
       window++;
+    }
+    // Reads can be answered while every write is stuck.
+    if (call.id != null || call.older == null) {
+      progressNanos = now;
+      if (stalled) {
+        stalled = false;
+        Objects.requireNonNull(target).outbox.movingCalls += inFlight;
+      }
     }
   }
 
   /** Forgets what an earlier primary's refusals taught. */
   void resume() {
+    overloaded = false;
     pauseNanos = 0;
     resumeNanos = 0;
     window = Integer.MAX_VALUE;
+  }
+
+  /** Whether it remembers no trouble, so that it can stand for a new lane. */
+  boolean isCalm() {
+    return !doubtsRoute && window == Integer.MAX_VALUE && nextLocateNanos + lastLookupNanos == 0;
   }
 }

@@ -26,6 +26,7 @@ final class Link implements Channel.Handler<CallMessage> {
   }
 
   final int node;
+  final Outbox outbox = new Outbox();
   int openCalls;
 
   private final Links links;
@@ -60,6 +61,15 @@ final class Link implements Channel.Handler<CallMessage> {
    */
   boolean takesCalls(long now) {
     return connect(now) && failedNanos == 0;
+  }
+
+  /** Whether it is connected, and owes no sign of life. */
+  boolean isWell() {
+    return channel != null && askedNanos == 0 && failedNanos == 0;
+  }
+
+  boolean isIdle() {
+    return openCalls == 0 && outbox.isEmpty();
   }
 
   void send(CallMessage message) {
@@ -123,6 +133,7 @@ final class Link implements Channel.Handler<CallMessage> {
     askedNanos = 0;
     nextDialNanos = now + Math.min(10 * REDIAL_NANOS, REDIAL_NANOS + (now - failedNanos) / 10);
     links.listener.onLost(this, undelivered, NodeIds.processName(node) + ": " + reason);
+    outbox.clear();
   }
 
   private void heard() {

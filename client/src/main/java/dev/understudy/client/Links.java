@@ -7,6 +7,7 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -25,6 +26,8 @@ final class Links {
   private final Routes routes;
   private final int limit;
   private final Map<Integer, Link> leastRecentFirst = new LinkedHashMap<>(16, 0.75f, true);
+  private final ArrayDeque<Link> due = new ArrayDeque<>();
+  private final Runnable sendDue = this::sendDue;
 
   Links(
       Environment env, Switchboard switchboard, Routes routes, int limit, Link.Listener listener) {
@@ -48,7 +51,7 @@ final class Links {
   private boolean evict() {
     for (Iterator<Link> links = leastRecentFirst.values().iterator(); links.hasNext(); ) {
       Link link = links.next();
-      if (link.openCalls == 0) {
+      if (link.isIdle()) {
         link.close();
         links.remove();
         return true;
@@ -65,7 +68,28 @@ final class Links {
         : switchboard.connect(address, Hello.Purpose.CALLS, CallMessage.CODEC, link);
   }
 
+  /** Lets the link send from its outbox at the end of this turn. */
+  void sendSoon(Link link) {
+    if (!link.outbox.isDue && !link.outbox.isEmpty()) {
+      link.outbox.isDue = true;
+      if (due.isEmpty()) {
+        env.atEndOfTurn(sendDue);
+      }
+      due.add(link);
+    }
+  }
+
+  private void sendDue() {
+    long now = env.nanos();
+    recentNanos = now;
+    for (Link link = due.poll(); link != null; link = due.poll()) {
+      link.outbox.isDue = false;
+      link.outbox.send(link, now);
+    }
+  }
+
   void close() {
+    sendDue();
     leastRecentFirst.values().forEach(Link::close);
   }
 }

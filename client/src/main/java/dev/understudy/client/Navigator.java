@@ -39,6 +39,13 @@ final class Navigator {
    * it takes calls now.
    */
   @Nullable Link aim(Lane lane, long now) {
+    Link target = lane.target;
+    boolean current = !lane.relayed && lane.aimedAtGeneration == routes.generation();
+    return current && target != null && target.isWell() ? target : aimAfresh(lane, now);
+  }
+
+  private @Nullable Link aimAfresh(Lane lane, long now) {
+    lane.aimedAtGeneration = routes.generation();
     int node = routes.primary(lane.partition);
     Link primary = links.to(node);
     long unreachable = primary == null ? 0 : primary.unreachableNanos(now);

@@ -19,6 +19,7 @@ final class Routes {
   private final Map<Integer, Address> addresses = new HashMap<>();
   private Shelf[] shelves = new Shelf[0];
   private int partitions;
+  private int generation;
 
   private static final class Shelf {
     @Nullable RoutePage page;
@@ -34,6 +35,11 @@ final class Routes {
   /** 0 until it is known. */
   int partitions() {
     return partitions;
+  }
+
+  /** Changes whenever any route does. */
+  int generation() {
+    return generation;
   }
 
   /** The primary, or {@link NodeIds#NONE}. It allocates nothing while routes are unchanged. */
@@ -74,6 +80,7 @@ final class Routes {
     Route held = route(answer.partition());
     boolean newer = held == null || route.version() > held.version();
     if (newer) {
+      generation++;
       shelves[RoutePage.pageOf(answer.partition())].changes.put(answer.partition(), route);
     }
     if (newer || fromManager) {
@@ -93,6 +100,7 @@ final class Routes {
     }
     Shelf shelf = shelves[number];
     if (shelf.page == null || page.version() >= shelf.page.version()) {
+      generation++;
       shelf.page = page;
       shelf.changes.values().removeIf(route -> route.version() <= page.version());
     }

@@ -1,0 +1,68 @@
+package dev.understudy.client;
+
+import java.util.PriorityQueue;
+
+/**
+ * Decides which calls a link sends next. Only so many are at the node at once, and the rest go
+ * oldest first, whatever their partition. A node works through what it gets in order, so after a
+ * failure no call waits for a backlog that is younger than itself.
+ */
+final class Outbox {
+  /** Enough to keep a node busy, and little enough that it answers them within tens of ms. */
+  static final int WINDOW_CALLS = 4096;
+
+  /** A lane may run this many serials ahead of the next, since a node works faster on runs. */
+  private static final int RUN_SERIALS = 1024;
+
+  /** The calls at the node, less those of stalled lanes, which must not hold up the others. */
+  int movingCalls;
+
+  boolean isDue;
+
+  private final PriorityQueue<Turn> turns = new PriorityQueue<>(1);
+
+  /** A lane's place in the queue. It is void once the lane no longer holds it. */
+  record Turn(long serial, Lane lane) implements Comparable<Turn> {
+    @Override
+    public int compareTo(Turn other) {
+      return Long.compare(serial, other.serial);
+    }
+  }
+
+  /** Queues a lane, if it has something that it may send and no place yet. */
+  void offer(Lane lane, long now) {
+    if (lane.turn == null && lane.hasUnsent() && lane.maySend(now)) {
+      lane.turn = new Turn(lane.firstUnsentSerial(), lane);
+      turns.add(lane.turn);
+    }
+  }
+
+  boolean isEmpty() {
+    return turns.isEmpty();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal turn may be on another link.
+  void send(Link link, long now) {
+    while (movingCalls < WINDOW_CALLS && !turns.isEmpty()) {
+      Turn turn = turns.remove();
+      Lane lane = turn.lane;
+      if (lane.turn == turn) {
+        lane.turn = null;
+        Turn next = turns.peek();
+        long last = next == null ? Long.MAX_VALUE : next.serial + RUN_SERIALS;
+        while (lane.hasUnsent()
+            && lane.firstUnsentSerial() <= last
+            && lane.maySend(now)
+            && movingCalls < WINDOW_CALLS) {
+          lane.sendFirstUnsent(link, now);
+        }
+        offer(lane, now);
+      }
+    }
+  }
+
+  /** Forgets the queue. Its lanes must be taken back. */
+  void clear() {
+    turns.clear();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.understudy.client;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.World;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.Route;
+import dev.understudy.protocol.Write;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+/** What a client does with calls that pile up. */
+class BacklogTest {
+  private static final byte[] COMMAND = {1};
+  private static final int PARTITIONS = 200;
+
+  private final ScriptedCluster cluster = new ScriptedCluster(PARTITIONS);
+  private final World world = cluster.world;
+  private final ScriptedCluster.Node primary = cluster.nodes.get(0);
+  private final Client client = cluster.connect(ClientSettings.DEFAULTS);
+  private int answered;
+
+  /** Writes 100 a millisecond. */
+  private void writeFor(int millis, IntFunction<String> keys) {
+    for (int i = 0; i < 100 * millis; i++) {
+      client.write(keys.apply(i), COMMAND, (outcome, body) -> answered++);
+      if (i % 100 == 99) {
+        world.runFor(ofMillis(1));
+      }
+    }
+  }
+
+  @Test
+  void afterAFailoverTheOldestCallsGoFirstWhateverTheirPartition() {
+    primary.machine.powerLoss();
+    writeFor(700, i -> i % 5 == 0 ? "hot" : "key" + i);
+    cluster.appoint(new Route(2, 1, List.of(2)));
+    world.await(() -> answered == 70_000, ofMillis(200));
+    int position = 0;
+    for (Write write : cluster.applied) {
+      long overtakers = position++ - write.sequence();
+      assertTrue(overtakers < 7_000, write + " came " + overtakers + " places late");
+    }
+  }
+
+  @Test
+  void aStuckPartitionIsSentLittleAndHoldsUpNoOtherOnItsNode() {
+    int stuck = Partitioning.partitionOf("stuck", PARTITIONS);
+    primary.script = request -> request.partition() == stuck ? null : Status.OK;
+    writeFor(500, i -> "stuck");
+    assertTrue(primary.requests < 10_000, primary.requests + " attempts");
+    writeFor(100, i -> "healthy");
+    world.await(() -> answered == 10_000, ofMillis(2));
+    primary.script = request -> Status.OK;
+    world.await(() -> answered == 60_000, ofSeconds(4));
+    assertEquals(60_000, cluster.applied.size());
+  }
+
+  @Test
+  void callsThatWaitForRoomOnALinkFollowTheirPartitionElsewhere() {
+    primary.script = request -> null;
+    writeFor(50, i -> "key" + i);
+    cluster.appoint(new Route(2, 1, List.of(2)));
+    world.await(() -> answered == 5_000, ofMillis(700));
+  }
+}
