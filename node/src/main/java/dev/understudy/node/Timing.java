@@ -20,7 +20,7 @@ public record Timing(
   public static final long MAX_GRACE_NANOS = 2_000_000_000L;
 
   public static final Timing DEFAULTS =
-      new Timing(100_000_000L, 500_000_000L, 600_000_000L, 700_000_000L, 1_500_000_000L);
+      new Timing(100_000_000L, 300_000_000L, 360_000_000L, 700_000_000L, 1_500_000_000L);
 
   public Timing {
     require(heartbeatNanos >= 2_000_000, "the heartbeat must be at least 2 ms");

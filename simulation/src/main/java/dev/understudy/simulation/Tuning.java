@@ -21,10 +21,11 @@ public final class Tuning {
 
   public static Timing timing(Settings settings) {
     Timing usual = Timing.DEFAULTS;
+    long lease = settings.number("lease", usual.leaseNanos());
     return new Timing(
         settings.number("heartbeat", usual.heartbeatNanos()),
-        settings.number("lease", usual.leaseNanos()),
-        settings.number("grace", usual.graceNanos()),
+        lease,
+        settings.number("grace", lease + lease / 5),
         settings.number("suspicion", usual.suspicionNanos()),
         settings.number("disk_stall", usual.diskStallNanos()));
   }
