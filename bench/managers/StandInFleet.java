@@ -1,0 +1,245 @@
+import dev.understudy.cli.support.Operations;
+import dev.understudy.cli.support.Waiting;
+import dev.understudy.env.Address;
+import dev.understudy.inbox.StoredInbox;
+import dev.understudy.log.NodeLog;
+import dev.understudy.node.session.ManagerSession;
+import dev.understudy.node.session.Managers;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.runtime.Halt;
+import dev.understudy.runtime.RealEnvironment;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.runtime.Security;
+import dev.understudy.service.Services;
+import dev.understudy.state.NodeState;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A fleet whose nodes talk to the managers as real ones do, but hold no data and have no peers. It
+ * silences racks, complains as their peers would, and times the managers' part of the failover:
+ * from the first complaint until every affected partition's primary has its new configuration.
+ */
+public final class StandInFleet {
+  private static final int RACKS = 80;
+
+  /** The racks that fail in turn. Each has a loop of its own, which is silenced by blocking it. */
+  private static final List<Integer> DOOMED = List.of(17, 43);
+
+  private static final long TICK_NANOS = 50_000_000;
+  private static final long SUSPICION_MILLIS = 700;
+
+  private final List<RealEnvironment> loops = new ArrayList<>();
+  private final List<StandIn> nodes = new ArrayList<>();
+  private final Set<Integer> silentRacks = new HashSet<>();
+  private final Set<Integer> stalled = new HashSet<>();
+  private CompletableFuture<Long> resumedNanos = new CompletableFuture<>();
+
+  public static void main(String[] args) throws Exception {
+    List<Address> managers = Address.parseAll(args[0]);
+    StandInFleet fleet = new StandInFleet(managers, Integer.parseInt(args[1]));
+    Operations operations = new Operations(managers, Security.LOOPBACK);
+    operations.await("all serve", Operations::isServing, Duration.ofSeconds(120), () -> {});
+    for (int watcher = Integer.parseInt(args[2]); watcher > 0; watcher--) {
+      Waiting.inBackground("watcher", () -> watch(operations));
+      Waiting.millis(20);
+    }
+    Waiting.millis(15_000);
+    fleet.fail(DOOMED.get(0), "a rack", () -> {});
+    Waiting.millis(5_000);
+    String leader = args[3 + operations.status().leader()];
+    fleet.fail(DOOMED.get(1), "a rack and the leader", () -> freeze(leader));
+    Runtime.getRuntime().halt(0);
+  }
+
+  private StandInFleet(List<Address> managers, int size) {
+    for (int loop = 0; loop <= DOOMED.size(); loop++) {
+      loops.add(RealEnvironment.start(RuntimeOptions.client("nodes", Security.LOOPBACK, Halt::process)));
+    }
+    byte[] schema = Services.bind(StoredInbox.class).schema();
+    for (int id = 0; id < size; id++) {
+      int node = id;
+      RealEnvironment loop = loops.get(DOOMED.indexOf(id % RACKS) + 1);
+      nodes.add(loop.call(() -> new StandIn(loop, node, schema, managers)).join());
+    }
+  }
+
+  /** Asks for the status once a second, as each load generator does. */
+  private static boolean watch(Operations operations) {
+    while (true) {
+      operations.send(new AskStatus(), Duration.ofSeconds(2)).join();
+      Waiting.millis(1000);
+    }
+  }
+
+  private static void freeze(String pid) {
+    try {
+      new ProcessBuilder("bash", "-c", "kill -STOP " + pid).start().onExit().join();
+    } catch (IOException failure) {
+      throw new IllegalStateException(failure);
+    }
+  }
+
+  private void fail(int rack, String what, Runnable alsoFails) {
+    RealEnvironment survivors = loops.get(0);
+    loops.get(DOOMED.indexOf(rack) + 1).execute(Waiting::forever);
+    alsoFails.run();
+    long complaintNanos = System.nanoTime() + SUSPICION_MILLIS * 1_000_000;
+    int affected = survivors.call(() -> silence(rack, complaintNanos)).join();
+    long nanos = resumedNanos.join() - complaintNanos;
+    System.out.printf("%s: %,d partitions moved in %d ms%n", what, affected, nanos / 1_000_000);
+  }
+
+  private int silence(int rack, long complaintNanos) {
+    silentRacks.add(rack);
+    resumedNanos = new CompletableFuture<>();
+    for (StandIn node : nodes) {
+      if (!silentRacks.contains(node.self.node() % RACKS)) {
+        node.configs.values().stream()
+            .filter(this::isStalled)
+            .forEach(config -> stalled.add(config.partition()));
+        node.complainAt(complaintNanos);
+      }
+    }
+    return stalled.size();
+  }
+
+  private boolean isStalled(Config config) {
+    return config.members().stream().anyMatch(each -> silentRacks.contains(each.node() % RACKS));
+  }
+
+  private final class StandIn implements Managers.Listener {
+    final Member self;
+    final Map<Integer, Config> configs = new HashMap<>();
+    private final RealEnvironment loop;
+    private final Managers managers;
+    private long cluster;
+    private boolean complaining;
+
+    StandIn(RealEnvironment loop, int node, byte[] schema, List<Address> addresses) {
+      this.loop = loop;
+      self = new Member(node, loop.random().nextLong(), loop.random().nextLong());
+      managers =
+          ManagerSession.start(
+              loop,
+              new Switchboard(loop, 0, self),
+              empty(NodeLog.class),
+              empty(NodeState.class),
+              schema,
+              node % RACKS,
+              new Address("127.0.0.1", 1 + node),
+              addresses,
+              this);
+    }
+
+    /** A log or state with nothing in it, but for this life and a position that moves. */
+    private <T> T empty(Class<T> type) {
+      return type.cast(
+          Proxy.newProxyInstance(
+              type.getClassLoader(),
+              new Class<?>[] {type},
+              (proxy, method, arguments) ->
+                  switch (method.getName()) {
+                    case "self" -> self;
+                    case "cluster" -> cluster;
+                    case "mark" -> new Mark(self, loop.nanos() >> 20);
+                    case "lostUnknownPartitions" -> false;
+                    case "join" -> join((Long) arguments[0], (Runnable) arguments[1]);
+                    default -> method.getReturnType() == List.class ? List.of() : (Object) 0L;
+                  }));
+    }
+
+    private Object join(long joined, Runnable done) {
+      cluster = joined;
+      return loop.schedule(0, done);
+    }
+
+    /** Real nodes notice a silence at their next tick. */
+    void complainAt(long nanos) {
+      if (!suspicions().isEmpty()) {
+        loop.schedule(
+            nanos - loop.nanos() + loop.random().nextLong(TICK_NANOS),
+            () -> {
+              complaining = true;
+              managers.suspect(suspicions());
+            });
+      }
+    }
+
+    private List<Suspicion> suspicions() {
+      Set<Member> silent = new HashSet<>();
+      for (Config config : configs.values()) {
+        for (Member member : config.members()) {
+          if (silentRacks.contains(member.node() % RACKS)) {
+            silent.add(member);
+          }
+        }
+      }
+      List<Suspicion> suspicions = new ArrayList<>();
+      for (Member member : silent) {
+        suspicions.add(new Suspicion(member.node(), Suspicion.Reason.SILENT, new Mark(member, 0)));
+      }
+      return suspicions;
+    }
+
+    @Override
+    public void onConfigs(List<Config> pushed) {
+      for (Config config : pushed) {
+        configs.put(config.partition(), config);
+        if (config.primary().equals(self)
+            && !isStalled(config)
+            && stalled.remove(config.partition())
+            && stalled.isEmpty()) {
+          resumedNanos.complete(loop.nanos());
+        }
+      }
+      if (complaining) {
+        List<Suspicion> left = suspicions();
+        complaining = !left.isEmpty();
+        managers.suspect(left);
+      }
+    }
+
+    @Override
+    public void onRegistered(long version, int partitions, List<Config> first) {
+      first.forEach(config -> configs.put(config.partition(), config));
+    }
+
+    @Override
+    public Managers.Vitals vitals() {
+      List<PartitionLoad> busiest =
+          configs.keySet().stream()
+              .limit(8)
+              .map(partition -> new PartitionLoad(partition, loop.random().nextLong(100)))
+              .toList();
+      return new Managers.Vitals(false, List.of(), 0, busiest, List.of());
+    }
+
+    @Override
+    public List<Integer> heldPartitions() {
+      return List.of();
+    }
+
+    @Override
+    public List<Integer> damagedPartitions() {
+      return List.of();
+    }
+
+    @Override
+    public void onSchema(byte[] enabledSchema) {}
+  }
+}
