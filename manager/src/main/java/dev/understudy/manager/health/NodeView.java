@@ -28,6 +28,9 @@ public final class NodeView {
   /** When its life or health last changed. */
   long changedNanos;
 
+  /** Until when its own reports do not bring it back from being down. */
+  long heldDownUntilNanos;
+
   long ackedVersion;
   boolean hasAcked;
 

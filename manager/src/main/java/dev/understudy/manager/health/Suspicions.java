@@ -34,6 +34,7 @@ public final class Suspicions {
   private final Cuts cuts;
   private final Agenda agenda;
   private final Map<Integer, Map<Integer, Complaint>> bySuspect = new TreeMap<>();
+  private final RackCuts racks = new RackCuts();
   private boolean scheduled;
 
   private record Complaint(NodeView accuser, Member life, Suspicion suspicion, long firstNanos) {}
@@ -129,7 +130,7 @@ public final class Suspicions {
     if (suspect.heardNanos < since) {
       fleet.probe(suspect);
       boolean dead = says(open, Suspicion.Reason.DEAD);
-      long patience = dead || standing.size() > 1 ? BRIEF_NANOS : LONE_NANOS;
+      long patience = dead || areIndependent(standing, suspect) ? BRIEF_NANOS : LONE_NANOS;
       if (fleet.isLenient() || now - Math.max(since, suspect.askedNanos) < patience) {
         return false;
       }
@@ -137,10 +138,11 @@ public final class Suspicions {
       fleet.judge(suspect, Health.DOWN, kind, (dead ? "is dead" : "is silent") + count);
       return true;
     }
+    open.forEach(complaint -> racks.note(complaint.accuser, suspect, now));
     if (fleet.isLenient() || now - since < LONE_NANOS) {
       return false;
     }
-    if (isOutvoted(suspect, standing.size())) {
+    if (!isJustBack(suspect) && isMostPeers(standing.size(), suspect)) {
       agenda.reached("manager: a live node is outvoted by its peers");
       fleet.judge(suspect, Health.DOWN, Event.Kind.NODE_STALLED, "is alive but stalled" + count);
       return true;
@@ -148,10 +150,27 @@ public final class Suspicions {
     return recordCuts(suspect, open);
   }
 
+  /** Whether several nodes complain, other than a few that one bad switch would explain. */
+  private boolean areIndependent(List<Complaint> complaints, NodeView suspect) {
+    int rack = complaints.get(0).accuser.record.rack();
+    return complaints.stream().anyMatch(each -> each.accuser.record.rack() != rack)
+        || isMostPeers(complaints.size(), suspect);
+  }
+
   private boolean recordCuts(NodeView suspect, List<Complaint> open) {
     boolean closed = true;
     for (Complaint complaint : open) {
-      if (agenda.now() - countsFrom(complaint, suspect) < CUT_NANOS) {
+      NodeView culprit = racks.culprit(complaint.accuser, suspect, agenda.now());
+      if (culprit != null && !isJustBack(culprit)) {
+        agenda.reached("manager: a cut is blamed on a rack");
+        String reason = "is in rack " + culprit.record.rack() + ", which is losing its links";
+        fleet.judge(culprit, Health.DOWN, Event.Kind.NODE_STALLED, reason);
+        // Its peers stop complaining once it has no roles, which does not mean that it is well.
+        culprit.heldDownUntilNanos = agenda.now() + RackCuts.MEMORY_NANOS;
+        if (culprit == suspect) {
+          return true;
+        }
+      } else if (agenda.now() - countsFrom(complaint, suspect) < CUT_NANOS) {
         closed = false;
       } else {
         agenda.reached("manager: a cut between two live nodes");
@@ -161,11 +180,13 @@ public final class Suspicions {
     return closed;
   }
 
-  /** A node just back from that verdict is spared it, so that it can serve what only it holds. */
-  private boolean isOutvoted(NodeView suspect, int accusers) {
-    return accusers > 1
-        && agenda.now() > fleet.probationEndNanos(suspect) + 2 * RETURN_NANOS
-        && 2 * accusers > fleet.peersOf(suspect).size();
+  /** A live node just back from a verdict is spared another, so it can serve what only it holds. */
+  private boolean isJustBack(NodeView view) {
+    return agenda.now() <= fleet.probationEndNanos(view) + 2 * RETURN_NANOS;
+  }
+
+  private boolean isMostPeers(int accusers, NodeView suspect) {
+    return accusers > 1 && 2 * accusers > fleet.peersOf(suspect).size();
   }
 
   private long countsFrom(Complaint complaint, NodeView suspect) {

@@ -43,7 +43,9 @@ public final class Vitals {
       }
     } else if (health == Health.DOWN) {
       // While peers still complain, its roles are given a moment to move.
-      if (agenda.now() - view.changedNanos >= SECOND_NANOS || !suspicions.isAccused(view)) {
+      boolean moved =
+          agenda.now() - view.changedNanos >= SECOND_NANOS || !suspicions.isAccused(view);
+      if (moved && agenda.now() >= view.heldDownUntilNanos) {
         fleet.judge(view, Health.UP, Event.Kind.NODE_BACK, "is back");
       }
     } else if (report.leaving()) {

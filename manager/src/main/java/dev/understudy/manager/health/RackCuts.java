@@ -1,0 +1,62 @@
+package dev.understudy.manager.health;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the rack that recent cuts have in common. A failing switch may lose its flows one by one.
+ * Judged pair by pair, such cuts would drop the healthy members of some partitions, and leave the
+ * last one in the rack that is about to vanish.
+ */
+final class RackCuts {
+  static final long MEMORY_NANOS = 3_000_000_000L;
+
+  /** Fewer nodes than this are as likely to have troubles of their own. */
+  private static final int LEAST_NODES = 3;
+
+  private final Map<Integer, Trouble> byRack = new HashMap<>();
+
+  /** When each of a rack's nodes, and each other rack, was last part of one of its cuts. */
+  private static final class Trouble {
+    final Map<Integer, Long> nodes = new HashMap<>();
+    final Map<Integer, Long> otherRacks = new HashMap<>();
+  }
+
+  /** Notes that two live nodes cannot work together. */
+  void note(NodeView one, NodeView other, long nowNanos) {
+    if (one.record.rack() != other.record.rack()) {
+      noteEnd(one, other, nowNanos);
+      noteEnd(other, one, nowNanos);
+    }
+  }
+
+  /** The end whose rack has trouble with at least twice as many racks as the other's, if any. */
+  @Nullable NodeView culprit(NodeView one, NodeView other, long nowNanos) {
+    Trouble first = recent(one, nowNanos);
+    Trouble second = recent(other, nowNanos);
+    return outweighs(first, second) ? one : outweighs(second, first) ? other : null;
+  }
+
+  private static boolean outweighs(Trouble heavy, Trouble light) {
+    return heavy.nodes.size() >= LEAST_NODES
+        && heavy.otherRacks.size() >= 2 * Math.max(1, light.otherRacks.size());
+  }
+
+  private void noteEnd(NodeView end, NodeView far, long nowNanos) {
+    Trouble trouble = troubleOf(end);
+    trouble.nodes.put(end.node(), nowNanos);
+    trouble.otherRacks.put(far.record.rack(), nowNanos);
+  }
+
+  private Trouble recent(NodeView view, long nowNanos) {
+    Trouble trouble = troubleOf(view);
+    trouble.nodes.values().removeIf(nanos -> nowNanos - nanos > MEMORY_NANOS);
+    trouble.otherRacks.values().removeIf(nanos -> nowNanos - nanos > MEMORY_NANOS);
+    return trouble;
+  }
+
+  private Trouble troubleOf(NodeView view) {
+    return byRack.computeIfAbsent(view.record.rack(), unused -> new Trouble());
+  }
+}
