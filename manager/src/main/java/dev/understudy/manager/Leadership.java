@@ -21,6 +21,9 @@ import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.raft.Raft;
 import java.util.List;
+import java.util.function.Supplier;
+import dev.understudy.manager.serve.StatusQueue;
+import dev.understudy.protocol.operations.OperatorMessage;
 import org.jspecify.annotations.Nullable;
 
 /** One term as leader. All that it believes is soft, and ends with it. */
@@ -35,9 +38,10 @@ final class Leadership implements NodeLinks.Listener {
   private final Planner planner;
   private final Departures departures;
   private final Operations operations;
+  private final StatusQueue statuses;
 
   Leadership(
-      Environment env, ManagerOptions options, ClusterState state, Raft raft, NodeLinks links) {
+      Environment env, ManagerOptions options, ClusterState state, Raft raft, NodeLinks links, Supplier<OperatorMessage.Status> status) {
     this.state = state;
     this.raft = raft;
     this.links = links;
@@ -48,6 +52,7 @@ final class Leadership implements NodeLinks.Listener {
     planner = new Planner(state, agenda, judges, raft, options.policy(), pusher);
     departures = new Departures(state, agenda, fleet);
     operations = new Operations(state, agenda, fleet, planner, raft);
+    statuses = new StatusQueue(agenda, status);
     agenda.note(
         Event.Kind.MANAGER_ELECTED,
         options.id(),
@@ -76,6 +81,10 @@ final class Leadership implements NodeLinks.Listener {
 
   Operations operations() {
     return operations;
+  }
+
+  StatusQueue statuses() {
+    return statuses;
   }
 
   void onNode(NodeEntry entry, @Nullable NodeRecord before) {

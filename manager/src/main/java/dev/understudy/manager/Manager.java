@@ -189,7 +189,7 @@ public final class Manager {
     @Override
     public void onLeading(long term) {
       stopLeading();
-      leadership = new Leadership(env, options, state, raft, links);
+      leadership = new Leadership(env, options, state, raft, links, Manager.this::status);
       links.listen(leadership);
     }
 
@@ -238,7 +238,7 @@ public final class Manager {
         channel.send(
             new OperatorMessage.NotLeader(leader != null && other ? leader.address() : null));
       } else if (message instanceof OperatorMessage.AskStatus) {
-        channel.send(status());
+        leadership.statuses().ask(channel::send);
       } else if (message instanceof OperatorMessage.Request request) {
         leadership.operations().answer(request, channel::send);
       }

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -278,14 +279,23 @@ public final class StatusView {
   }
 
   private List<PartitionLoad> hotPartitions() {
-    return state.entries().stream()
-        .filter(entry -> entry.record().health().isAlive())
-        .map(entry -> reportOf(entry.record().node()))
-        .filter(Objects::nonNull)
-        .flatMap(report -> report.busiest().stream())
-        .sorted(Comparator.comparingLong(load -> -load.requestsPerSecond()))
-        .limit(SAMPLE)
-        .toList();
+    Comparator<PartitionLoad> byLoad = Comparator.comparingLong(PartitionLoad::requestsPerSecond);
+    PriorityQueue<PartitionLoad> hottest = new PriorityQueue<>(byLoad);
+    for (NodeEntry entry : state.entries()) {
+      ReportMessage.Report report = reportOf(entry.record().node());
+      if (report == null || !entry.record().health().isAlive()) {
+        continue;
+      }
+      for (PartitionLoad load : report.busiest()) {
+        if (hottest.size() < SAMPLE) {
+          hottest.add(load);
+        } else if (load.requestsPerSecond() > hottest.element().requestsPerSecond()) {
+          hottest.remove();
+          hottest.add(load);
+        }
+      }
+    }
+    return hottest.stream().sorted(byLoad.reversed()).toList();
   }
 
   private List<String> warnings(int unavailable, int alone) {
