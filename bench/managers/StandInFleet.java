@@ -18,8 +18,10 @@ import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import dev.understudy.service.Services;
 import dev.understudy.state.NodeState;
+import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A fleet whose nodes talk to the managers as real ones do, but hold no data and have no peers. It
@@ -50,6 +53,7 @@ public final class StandInFleet {
   private CompletableFuture<Long> resumedNanos = new CompletableFuture<>();
 
   public static void main(String[] args) throws Exception {
+    Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> Halt.process(failure));
     List<Address> managers = Address.parseAll(args[0]);
     StandInFleet fleet = new StandInFleet(managers, Integer.parseInt(args[1]));
     Operations operations = new Operations(managers, Security.LOOPBACK);
@@ -59,10 +63,11 @@ public final class StandInFleet {
       Waiting.millis(20);
     }
     Waiting.millis(15_000);
-    fleet.fail(DOOMED.get(0), "a rack", () -> {});
+    List<String> pids = List.of(args).subList(3, args.length);
+    fleet.fail(DOOMED.get(0), "a rack", pids, () -> {});
     Waiting.millis(5_000);
-    String leader = args[3 + operations.status().leader()];
-    fleet.fail(DOOMED.get(1), "a rack and the leader", () -> freeze(leader));
+    String leader = pids.get(operations.status().leader());
+    fleet.fail(DOOMED.get(1), "a rack and the leader", pids, () -> freeze(leader));
     Runtime.getRuntime().halt(0);
   }
 
@@ -94,14 +99,37 @@ public final class StandInFleet {
     }
   }
 
-  private void fail(int rack, String what, Runnable alsoFails) {
+  private void fail(int rack, String what, List<String> pids, Runnable alsoFails)
+      throws Exception {
     RealEnvironment survivors = loops.get(0);
     loops.get(DOOMED.indexOf(rack) + 1).execute(Waiting::forever);
     alsoFails.run();
     long complaintNanos = System.nanoTime() + SUSPICION_MILLIS * 1_000_000;
     int affected = survivors.call(() -> silence(rack, complaintNanos)).join();
-    long nanos = resumedNanos.join() - complaintNanos;
-    System.out.printf("%s: %,d partitions moved in %d ms%n", what, affected, nanos / 1_000_000);
+    Waiting.until(complaintNanos);
+    List<Long> before = loopMillis(pids);
+    long nanos = resumedNanos.get(20, TimeUnit.SECONDS) - complaintNanos;
+    List<Long> used = loopMillis(pids);
+    for (int i = 0; i < used.size(); i++) {
+      used.set(i, used.get(i) - before.get(i));
+    }
+    System.out.printf(
+        "%s: %,d partitions moved in %d ms; the managers' loops ran for %s ms%n",
+        what, affected, nanos / 1_000_000, used);
+  }
+
+  /** The processor time of each manager's loop so far. */
+  private static List<Long> loopMillis(List<String> pids) throws IOException {
+    List<Long> millis = new ArrayList<>();
+    for (String pid : pids) {
+      for (File task : new File("/proc/" + pid + "/task").listFiles()) {
+        if (Files.readString(task.toPath().resolve("comm")).matches("manager:[0-9-]+\n")) {
+          String nanos = Files.readString(task.toPath().resolve("schedstat")).split(" ")[0];
+          millis.add(Long.parseLong(nanos) / 1_000_000);
+        }
+      }
+    }
+    return millis;
   }
 
   private int silence(int rack, long complaintNanos) {

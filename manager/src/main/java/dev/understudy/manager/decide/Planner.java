@@ -34,7 +34,10 @@ import org.jspecify.annotations.Nullable;
  * compare-and-set.
  */
 public final class Planner {
-  private static final int MAX_REVIEWS = 20_000;
+  /** Even in cold code, a batch this long takes well under the time that starts an election. */
+  private static final int MAX_REVIEWS = 2_000;
+
+  private static final int MAX_FOLLOW_UPS = 200;
   private static final int MAX_ERRANDS = 100_000;
   private static final long MARKS_PERIOD_NANOS = 250_000_000L;
   private static final long REFUSED_PAUSE_NANOS = 20_000_000L;
@@ -259,6 +262,7 @@ public final class Planner {
 
   private void reviewPartitions(Round round) {
     agenda.takeDue(MAX_REVIEWS).forEach(round::draft);
+    agenda.takeFollowUps(MAX_FOLLOW_UPS).forEach(round::draft);
     round.drafts.values().forEach(this::review);
     for (int waiting = slots.nextToTry(); waiting >= 0; waiting = slots.nextToTry()) {
       review(round.draft(waiting));
@@ -310,7 +314,7 @@ public final class Planner {
       }
     } else {
       // One change can open the way for the next, such as a drop after a handover.
-      round.afterCommit.add(() -> round.drafts.keySet().forEach(agenda::review));
+      round.afterCommit.add(() -> round.drafts.keySet().forEach(agenda::followUp));
       inFlight = round;
       append(batch.encode());
     }

@@ -21,6 +21,7 @@ public final class Agenda {
 
   private final Environment env;
   private final Set<Integer> due = new LinkedHashSet<>();
+  private final Set<Integer> followUps = new LinkedHashSet<>();
   private final Map<Long, Set<Integer>> later = new HashMap<>();
   private final List<Event> events = new ArrayList<>();
   private Runnable decide = () -> {};
@@ -59,6 +60,12 @@ public final class Agenda {
     wake();
   }
 
+  /** Reviews a partition for which probably no write waits, so it goes behind the others. */
+  public void followUp(int partition) {
+    followUps.add(partition);
+    wake();
+  }
+
   public void reviewAll(NodeEntry entry) {
     for (int partition : entry.partitions()) {
       due.add(partition);
@@ -79,8 +86,16 @@ public final class Agenda {
 
   /** Takes up to that many partitions to review, oldest first. */
   public List<Integer> takeDue(int limit) {
+    return take(due, limit);
+  }
+
+  public List<Integer> takeFollowUps(int limit) {
+    return take(followUps, limit);
+  }
+
+  private static List<Integer> take(Set<Integer> queue, int limit) {
     List<Integer> taken = new ArrayList<>();
-    for (Iterator<Integer> each = due.iterator(); each.hasNext() && taken.size() < limit; ) {
+    for (Iterator<Integer> each = queue.iterator(); each.hasNext() && taken.size() < limit; ) {
       taken.add(each.next());
       each.remove();
     }
@@ -88,7 +103,7 @@ public final class Agenda {
   }
 
   public boolean hasDue() {
-    return !due.isEmpty();
+    return !due.isEmpty() || !followUps.isEmpty();
   }
 
   /** Records a decision and its reason with the next batch. */

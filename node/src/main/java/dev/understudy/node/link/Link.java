@@ -18,6 +18,9 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private static final int ECHO_PATIENCE_SUSPICIONS = 3;
   private static final int SETTLING_HEARTBEATS = 10;
 
+  /** A silence of this many heartbeats makes a link unsteady. */
+  private static final int UNSTEADY_HEARTBEATS = 3;
+
   private final Links links;
   private final Environment env;
   private final int peer;
@@ -31,10 +34,14 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private boolean up;
   private boolean dialled;
   private boolean refused;
-  private boolean spoke;
+  private boolean carriesData;
   private boolean heartbeatMayRide;
   private boolean roundDue;
   private long heartbeatSentNanos;
+
+  /** When the peer last spoke, if that was after the last tick; otherwise 0. */
+  private long spokeNanos;
+
   private long wallOffsetMillis;
   private long heartbeats;
   private long gapNanos;
@@ -43,6 +50,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private long heardAt;
   private long answeredAt;
   private long connectedAt;
+  private long steadyAt;
   private long dialAt;
   private long usedAt;
   private long gapForgottenAt;
@@ -66,6 +74,18 @@ public final class Link implements Channel.Handler<PeerMessage> {
 
   public boolean isUp() {
     return up;
+  }
+
+  /**
+   * Whether the peer has lately been heard without a break. A process that has just started may be
+   * too short of processor time for that, and would hold up every write that waited for it.
+   */
+  public boolean isSteady() {
+    long awake = links.clock.awakeNanos();
+    long heartbeatNanos = links.timing.heartbeatNanos();
+    return up
+        && awake - steadyAt >= SETTLING_HEARTBEATS * heartbeatNanos
+        && awake - heardAt <= UNSTEADY_HEARTBEATS * heartbeatNanos;
   }
 
   public boolean isSaturated() {
@@ -168,6 +188,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     refused = false;
     health = Health.WELL;
     answeredAt = links.clock.awakeNanos();
+    steadyAt = answeredAt;
     links.witness.onGreeting(remote);
     sendHeartbeat(true);
     links.listener.onUp(this);
@@ -175,10 +196,11 @@ public final class Link implements Channel.Handler<PeerMessage> {
 
   @Override
   public void onMessage(Channel<PeerMessage> from, PeerMessage message) {
-    spoke = true;
+    spokeNanos = links.clock.turnNanos();
     if (message instanceof Heartbeat beat) {
       onHeartbeat(beat);
     } else {
+      carriesData = true;
       links.listener.onMessage(this, (PeerMessage.ToReplica) message);
     }
   }
@@ -193,10 +215,12 @@ public final class Link implements Channel.Handler<PeerMessage> {
   boolean onTick(long nowNanos) {
     Timing timing = links.timing;
     long awake = links.clock.awakeNanos();
-    if (spoke) {
-      spoke = false;
-      noteGap(awake - heardAt, awake);
-      heardAt = awake;
+    if (spokeNanos != 0) {
+      // Whatever exceeds a tick was this node's own pause.
+      long spokeAt = awake - Math.min(nowNanos - spokeNanos, timing.tickNanos());
+      spokeNanos = 0;
+      noteGap(spokeAt - heardAt, awake);
+      heardAt = Math.max(heardAt, spokeAt);
     }
     if (users == 0 && awake - usedAt > 8 * timing.suspicionNanos()) {
       disconnect();
@@ -220,6 +244,9 @@ public final class Link implements Channel.Handler<PeerMessage> {
 
   private void noteGap(long nanos, long awake) {
     long suspicionNanos = links.timing.suspicionNanos();
+    if (nanos > UNSTEADY_HEARTBEATS * links.timing.heartbeatNanos()) {
+      steadyAt = awake;
+    }
     boolean noise =
         heartbeats >= SETTLING_HEARTBEATS
             && nanos > 2 * links.timing.heartbeatNanos()
@@ -235,24 +262,33 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return links.clock.awakeNanos() < gapForgottenAt ? gapNanos : 0;
   }
 
-  /** What is wrong with the peer, if anything. */
-  Suspicion.@Nullable Reason complaint() {
-    long awake = links.clock.awakeNanos();
-    long suspicionNanos = links.timing.suspicionNanos();
+  /** When, on the awake clock, the present silence becomes a complaint. */
+  long complaintDueAt() {
+    if (users == 0 || spokeNanos != 0) {
+      return Long.MAX_VALUE;
+    }
+    // Waiting on a refusal costs little, as a successor owes the grace anyway, and it keeps the
+    // survivors of a moment from shrinking their partitions while a whole cluster is being killed.
+    return heardAt + (refused ? links.timing.suspicionNanos() * 3 / 7 : patienceNanos());
+  }
+
+  private long patienceNanos() {
     // Peers that start together are all busy loading code and opening their partitions.
     boolean starting = heartbeats < SETTLING_HEARTBEATS && links.isStarting();
-    long limit = starting ? Patience.NOISE_SUSPICIONS * suspicionNanos : links.patienceNanos();
+    return starting
+        ? Patience.NOISE_SUSPICIONS * links.timing.suspicionNanos()
+        : links.patienceNanos();
+  }
+
+  /** What is wrong with the peer at that time on the awake clock, if anything. */
+  Suspicion.@Nullable Reason complaint(long awake) {
     if (users == 0) {
       return null;
-    } else if (refused && awake - heardAt >= suspicionNanos * 3 / 7) {
-      // Waiting costs little, as a successor owes the grace anyway, and it keeps the survivors of
-      // a moment from shrinking their partitions while a whole cluster is being killed.
-      return Suspicion.Reason.DEAD;
-    } else if (awake - heardAt >= limit) {
-      return Suspicion.Reason.SILENT;
+    } else if (awake >= complaintDueAt()) {
+      return refused ? Suspicion.Reason.DEAD : Suspicion.Reason.SILENT;
     } else if (up && health == Health.DISK_STOPPED) {
       return Suspicion.Reason.DISK_STOPPED;
-    } else if (up && awake - answeredAt >= ECHO_PATIENCE_SUSPICIONS * limit) {
+    } else if (up && awake - answeredAt >= ECHO_PATIENCE_SUSPICIONS * patienceNanos()) {
       return Suspicion.Reason.STALLED;
     }
     return null;
@@ -278,9 +314,11 @@ public final class Link implements Channel.Handler<PeerMessage> {
     health = beat.health();
     wallOffsetMillis = NodeClock.offsetOf(beat.sentWallMillis(), now);
     links.witness.onMark(remote, beat.markPosition());
-    if (beat.urgent()) {
+    // On an idle link, a heartbeat that leaves now also carries TCP's acknowledgement of this one.
+    if (beat.urgent() || (heartbeatMayRide && !carriesData)) {
       sendHeartbeat(false);
     }
+    carriesData = false;
     wakeWaiters();
   }
 

@@ -102,26 +102,54 @@ public final class Links {
     }
     int gaps = 0;
     int clocks = 0;
-    List<Suspicion> suspicions = new ArrayList<>();
+    long awake = clock.awakeNanos();
     for (Link link : List.copyOf(byPeer.values())) {
       if (!link.onTick(now)) {
         byPeer.remove(link.peer());
       }
       gapsNanos[gaps++] = link.recentGapNanos();
-      Suspicion.Reason reason = link.complaint();
-      if (reason != null) {
-        suspicions.add(new Suspicion(link.peer(), reason, witness.markOf(link.peer())));
-      } else if (link.tellsTime()) {
+      if (link.complaint(awake) == null && link.tellsTime()) {
         wallOffsets[clocks++] = link.wallOffsetMillis();
       }
     }
     patienceNanos = Patience.of(gapsNanos, gaps, timing.suspicionNanos());
     clock.agree(wallOffsets, clocks);
     witness.onTick(now);
+    complain(awake);
+  }
+
+  /** Reports the complaints as of that time, and looks again if one falls due before the tick. */
+  private void complain(long awake) {
+    List<Suspicion> suspicions = new ArrayList<>();
+    long nextAt = Long.MAX_VALUE;
+    for (Link link : byPeer.values()) {
+      Suspicion.Reason reason = link.complaint(awake);
+      if (reason != null) {
+        suspicions.add(new Suspicion(link.peer(), reason, witness.markOf(link.peer())));
+      } else {
+        nextAt = Math.min(nextAt, link.complaintDueAt());
+      }
+    }
     if (!suspicions.equals(reported)) {
       reported = suspicions;
       managers.suspect(suspicions);
     }
+    if (nextAt < clock.awakeNanos() + timing.tickNanos()) {
+      complainAt(nextAt, nextAt - awake);
+    }
+  }
+
+  private void complainAt(long awake, long delayNanos) {
+    long tickedAt = clock.awakeNanos();
+    long dueNanos = env.nanos() + delayNanos;
+    env.schedule(
+        delayNanos,
+        () -> {
+          // After a pause of its own, this node has yet to read what its peers said meanwhile.
+          if (clock.awakeNanos() == tickedAt && env.nanos() - dueNanos < timing.tickNanos()) {
+            complain(awake);
+          }
+        });
   }
 
   /** Hands an accepted connection to the link of the peer that greeted. */

@@ -59,7 +59,7 @@ final class Proposer {
     for (Follower follower : primary.followers) {
       Member life = follower.link.remote();
       boolean verified = follower.member.boot() == life.boot();
-      if (primary.isServing() && follower.couldBeMember()) {
+      if (primary.isServing() && follower.couldBeMember() && isWorthWaitingFor(follower)) {
         // Commits wait for it from now on, so it cannot fall behind again before the outcome.
         follower.candidate = true;
         if (hasEveryCommit(follower) && (follower.role != Follower.Role.MEMBER || !verified)) {
@@ -78,6 +78,11 @@ final class Proposer {
     } else if (!admitted.isEmpty()) {
       suggest(Kind.ADMIT, admitted);
     }
+  }
+
+  /** While two members remain, no commit is made to wait for a peer that may fall silent again. */
+  private boolean isWorthWaitingFor(Follower follower) {
+    return follower.isRequired() || replica.config().members().size() < 2 || follower.link.isSteady();
   }
 
   private boolean hasEveryCommit(Follower follower) {
