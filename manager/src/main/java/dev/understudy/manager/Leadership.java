@@ -46,10 +46,10 @@ final class Leadership implements NodeLinks.Listener {
     this.raft = raft;
     this.links = links;
     agenda = new Agenda(env);
-    fleet = new Fleet(state, agenda, links, raft.term());
+    fleet = new Fleet(state, agenda, links::of, raft.term());
     judges = Judges.of(fleet);
     pusher = new Pusher(state, agenda, fleet, raft);
-    planner = new Planner(state, agenda, judges, raft, options.policy(), pusher);
+    planner = new Planner(state, agenda, judges, raft::propose, options.policy(), pusher);
     departures = new Departures(state, agenda, fleet);
     operations = new Operations(state, agenda, fleet, planner, raft);
     statuses = new StatusQueue(agenda, status);
@@ -91,7 +91,7 @@ final class Leadership implements NodeLinks.Listener {
     if (before == null) {
       fleet.add(entry);
     }
-    pusher.enqueue(entry.record().node());
+    pusher.enqueueByUrgency(entry.record().node());
   }
 
   void onConfig(Config config, @Nullable Config before) {

@@ -34,6 +34,9 @@ public final class Manager {
   /** Time for a deposed leader's last messages to leave before its process does. */
   private static final long LINGER_NANOS = 50_000_000L;
 
+  /** Enough for the JVM to have optimized what runs for each partition. */
+  private static final int MAX_REHEARSALS = 100;
+
   private final Environment env;
   private final ManagerOptions options;
   private final Observer observer;
@@ -72,6 +75,24 @@ public final class Manager {
       manager.found(options.init());
     }
     return manager;
+  }
+
+  /**
+   * Once the cluster is laid out, rehearses failures for a time that follows its size: a few
+   * seconds at most, in turns of a few milliseconds. Only a process of its own gains from that.
+   */
+  public void warmUp() {
+    if (state.isLaidOut()) {
+      rehearse(Math.min(MAX_REHEARSALS, 1 + state.plan().partitions() / Rehearsal.PARTITIONS));
+    } else {
+      env.schedule(FOUNDING_PERIOD_NANOS, this::warmUp);
+    }
+  }
+
+  private void rehearse(int times) {
+    if (times > 0) {
+      new Rehearsal(env, raft).run(() -> rehearse(times - 1));
+    }
   }
 
   public boolean isLeader() {

@@ -14,6 +14,7 @@ public final class ManagerRole implements Role, Observer {
 
   public ManagerRole(Environment env, ManagerOptions options) {
     manager = Manager.start(env, options, this);
+    manager.warmUp();
   }
 
   @Override

@@ -107,7 +107,7 @@ final class Draft {
   }
 
   boolean isLearner(int node) {
-    return learners.stream().anyMatch(learner -> learner.node() == node);
+    return !learners.isEmpty() && learners.stream().anyMatch(learner -> learner.node() == node);
   }
 
   /** Whether the node holds the partition, or is on its way to. */

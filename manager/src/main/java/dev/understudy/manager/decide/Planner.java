@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,7 @@ public final class Planner {
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
-  private final Raft raft;
+  private final ToLongFunction<byte[]> log;
   private final Policy policy;
   private final Registrar registrar;
   private final Proposals proposals;
@@ -70,12 +71,13 @@ public final class Planner {
     void invite(NodeLink link);
   }
 
+  /** The log takes commands as {@link Raft#propose} does. */
   public Planner(
-      ClusterState state, Agenda agenda, Judges judges, Raft raft, Policy policy, Replies replies) {
+      ClusterState state, Agenda agenda, Judges judges, ToLongFunction<byte[]> log, Policy policy, Replies replies) {
     this.state = state;
     this.agenda = agenda;
     this.fleet = judges.fleet();
-    this.raft = raft;
+    this.log = log;
     this.policy = policy;
     Standing standing = new Standing(state, agenda, fleet, judges.cuts(), judges.silence());
     registrar = new Registrar(standing, replies);
@@ -321,7 +323,7 @@ public final class Planner {
   }
 
   private void append(byte[] command) {
-    inFlightIndex = raft.propose(command);
+    inFlightIndex = log.applyAsLong(command);
     if (inFlightIndex == Raft.REFUSED) {
       agenda.after(REFUSED_PAUSE_NANOS, () -> append(command));
     }

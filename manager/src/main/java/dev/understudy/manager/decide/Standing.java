@@ -8,6 +8,7 @@ import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Member;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -127,6 +128,13 @@ final class Standing {
   }
 
   static List<Member> those(List<Member> lives, Predicate<Member> test) {
-    return lives.stream().filter(test).toList();
+    // A stream costs several times as much, and this runs a few times for every partition.
+    List<Member> passing = new ArrayList<>(lives.size());
+    for (Member life : lives) {
+      if (test.test(life)) {
+        passing.add(life);
+      }
+    }
+    return passing;
   }
 }

@@ -1,7 +1,8 @@
 package dev.understudy.manager.health;
 
 import dev.understudy.manager.link.NodeLink;
-import dev.understudy.manager.link.NodeLinks;
+import dev.understudy.protocol.Member;
+import java.util.function.Function;
 import dev.understudy.manager.state.Batch;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
@@ -36,7 +37,7 @@ public final class Fleet {
 
   final ClusterState state;
   final Agenda agenda;
-  private final NodeLinks links;
+  private final Function<Member, @Nullable NodeLink> links;
   private final long raftTerm;
   private final Map<Integer, NodeView> views = new LinkedHashMap<>();
   private final Set<NodeView> changed = new LinkedHashSet<>();
@@ -47,7 +48,7 @@ public final class Fleet {
   long copiesReceived;
   long bytesReceived;
 
-  public Fleet(ClusterState state, Agenda agenda, NodeLinks links, long raftTerm) {
+  public Fleet(ClusterState state, Agenda agenda, Function<Member, @Nullable NodeLink> links, long raftTerm) {
     this.state = state;
     this.agenda = agenda;
     this.links = links;
@@ -85,7 +86,7 @@ public final class Fleet {
 
   /** The link of its committed life. */
   public @Nullable NodeLink link(NodeView view) {
-    return links.of(view.entry.record().life());
+    return links.apply(view.entry.record().life());
   }
 
   /** Changes a belief now, and commits it with the batch that acts on it. */

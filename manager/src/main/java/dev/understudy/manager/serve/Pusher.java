@@ -32,6 +32,7 @@ public final class Pusher implements Planner.Replies {
   private static final int GREETINGS_PER_TICK = 20;
 
   private static final long GREETING_TICK_NANOS = 10_000_000L;
+  private static final long SILENT_DELAY_NANOS = 300_000_000L;
   private static final long LAYOUT_LENIENCE_NANOS = 1_000_000_000L;
 
   private final ClusterState state;
@@ -153,10 +154,22 @@ public final class Pusher implements Planner.Replies {
     nodes.remove(NodeIds.NONE);
     for (int node : nodes) {
       Outbox outbox = outbox(node);
-      if (outbox.changed == null) {
-        outbox.changed = new TreeSet<>();
+      Set<Integer> changed = outbox.changed;
+      if (changed == null) {
+        changed = new TreeSet<>();
+        outbox.changed = changed;
+        enqueueByUrgency(node);
       }
-      outbox.changed.add(config.partition());
+      changed.add(config.partition());
+    }
+  }
+
+  /** No write waits for a node that has gone silent, and its share is a third of a failover's. */
+  public void enqueueByUrgency(int node) {
+    NodeView view = fleet.find(node);
+    if (view != null && !view.health().isAlive() && view.owesAnswer()) {
+      agenda.after(SILENT_DELAY_NANOS, () -> enqueue(node));
+    } else {
       enqueue(node);
     }
   }

@@ -13,11 +13,13 @@ import java.util.function.Supplier;
  * is older than its question.
  */
 public final class StatusQueue {
-  private static final long GAP_NANOS_PER_NODE = 100_000;
+  private static final long GAP_NANOS_PER_NODE = 250_000;
 
   /** Well within the time that an operator's client waits. */
   private static final long LONGEST_GAP_NANOS = 500_000_000L;
 
+  private static final long YIELD_NANOS = 50_000_000L;
+  private static final int YIELDS = 8;
   private static final int MAX_WAITING = 10_000;
 
   private final Agenda agenda;
@@ -33,10 +35,19 @@ public final class StatusQueue {
   /** A full queue drops the question, which is then asked again. */
   public void ask(Consumer<Status> reply) {
     if (waiting.isEmpty()) {
-      agenda.after(nextNanos - agenda.now(), this::answerAll);
+      agenda.after(nextNanos - agenda.now(), () -> answerWhenIdle(YIELDS));
     }
     if (waiting.size() < MAX_WAITING) {
       waiting.add(reply);
+    }
+  }
+
+  /** Writes may be waiting for the decisions that are due, so those go first for a while. */
+  private void answerWhenIdle(int yields) {
+    if (yields > 0 && agenda.hasDue()) {
+      agenda.after(YIELD_NANOS, () -> answerWhenIdle(yields - 1));
+    } else {
+      answerAll();
     }
   }
 

@@ -1,0 +1,125 @@
+package dev.understudy.manager;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.manager.decide.Planner;
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.health.Judges;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.serve.Pusher;
+import dev.understudy.manager.state.Batch;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.Health;
+import dev.understudy.manager.state.NodeEntry;
+import dev.understudy.manager.state.NodeRecord;
+import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Suspicion;
+import dev.understudy.raft.Raft;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fails a rack of a small made-up fleet, so that the JVM has loaded and compiled the deciding code
+ * before a real failure needs it. A follower would otherwise first run that code as the new leader,
+ * with writes waiting. The made-up fleet has its own state, and neither a log nor a connection.
+ */
+final class Rehearsal implements ClusterState.Listener {
+  static final int PARTITIONS = 1200;
+
+  private static final int NODES = 20;
+  private static final int RACKS = 5;
+
+  /** The verdicts come in the first half, and then the nodes that had to be probed answer. */
+  private static final long HALF_NANOS = 30_000_000;
+
+  private final ClusterState state;
+  private final Agenda agenda;
+  private final Judges judges;
+  private final Pusher pusher;
+  private final Planner planner;
+  private long index;
+
+  /** Pushing asks the Raft group for its term, but the group is never told anything. */
+  Rehearsal(Environment env, Raft raft) {
+    state = new ClusterState(env::nanos, this);
+    layOut();
+    agenda = new Agenda(env);
+    judges = Judges.of(new Fleet(state, agenda, life -> null, 1));
+    pusher = new Pusher(state, agenda, judges.fleet(), raft);
+    planner = new Planner(state, agenda, judges, this::commit, Policy.DEFAULTS, pusher);
+  }
+
+  /** Takes a few short turns of the loop, and then calls back. */
+  void run(Runnable then) {
+    Fleet fleet = judges.fleet();
+    List<Suspicion> lostRack =
+        fleet.views().stream()
+            .filter(view -> view.record().rack() == 0)
+            .map(view -> new Suspicion(view.node(), Suspicion.Reason.SILENT, markOf(view)))
+            .toList();
+    List<NodeView> survivors =
+        fleet.views().stream().filter(view -> view.record().rack() != 0).toList();
+    for (NodeView view : survivors.subList(0, survivors.size() * 3 / 4)) {
+      fleet.onHeard(view);
+      judges.suspicions().onComplaints(view, lostRack, agenda.now());
+    }
+    agenda.after(
+        HALF_NANOS,
+        () -> {
+          survivors.forEach(fleet::onHeard);
+          agenda.after(
+              HALF_NANOS,
+              () -> {
+                agenda.end();
+                then.run();
+              });
+        });
+  }
+
+  int reconfiguredPartitions() {
+    return state.underReplicated();
+  }
+
+  @Override
+  public void onNode(NodeEntry entry, @Nullable NodeRecord before) {}
+
+  @Override
+  public void onConfig(Config config, @Nullable Config before) {
+    if (before != null) {
+      pusher.onConfig(config, before);
+    }
+  }
+
+  private static Mark markOf(NodeView view) {
+    return new Mark(view.life(), 0);
+  }
+
+  private void layOut() {
+    Batch founding = new Batch();
+    founding.plan = new ClusterPlan(PARTITIONS, 3, NODES);
+    for (int node = 0; node < NODES; node++) {
+      Address address = new Address("rehearsal", 1 + node);
+      founding.nodes.add(
+          new NodeRecord(
+              new Member(node, 1, 1), node % RACKS, address, List.of(), 0, Health.UP, false));
+    }
+    state.apply(1, ++index, founding);
+    Batch layout = new Batch();
+    layout.layout = state.nextLayoutStep();
+    state.apply(1, ++index, layout);
+  }
+
+  private long commit(byte[] command) {
+    long committed = ++index;
+    agenda.after(
+        0,
+        () -> {
+          state.apply(1, committed, Batch.decode(command));
+          planner.onApplied(committed);
+        });
+    return committed;
+  }
+}
