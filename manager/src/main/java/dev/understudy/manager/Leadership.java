@@ -10,6 +10,7 @@ import dev.understudy.manager.link.NodeLinks;
 import dev.understudy.manager.serve.Departures;
 import dev.understudy.manager.serve.Operations;
 import dev.understudy.manager.serve.Pusher;
+import dev.understudy.manager.serve.StatusQueue;
 import dev.understudy.manager.state.Batch;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.NodeEntry;
@@ -18,12 +19,11 @@ import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.raft.Raft;
 import java.util.List;
 import java.util.function.Supplier;
-import dev.understudy.manager.serve.StatusQueue;
-import dev.understudy.protocol.operations.OperatorMessage;
 import org.jspecify.annotations.Nullable;
 
 /** One term as leader. All that it believes is soft, and ends with it. */
@@ -41,14 +41,19 @@ final class Leadership implements NodeLinks.Listener {
   private final StatusQueue statuses;
 
   Leadership(
-      Environment env, ManagerOptions options, ClusterState state, Raft raft, NodeLinks links, Supplier<OperatorMessage.Status> status) {
+      Environment env,
+      ManagerOptions options,
+      ClusterState state,
+      Raft raft,
+      NodeLinks links,
+      Supplier<OperatorMessage.Status> status) {
     this.state = state;
     this.raft = raft;
     this.links = links;
     agenda = new Agenda(env);
     fleet = new Fleet(state, agenda, links::of, raft.term());
     judges = Judges.of(fleet);
-    pusher = new Pusher(state, agenda, fleet, raft);
+    pusher = new Pusher(state, agenda, fleet, raft.cluster(), raft.term());
     planner = new Planner(state, agenda, judges, raft::propose, options.policy(), pusher);
     departures = new Departures(state, agenda, fleet);
     operations = new Operations(state, agenda, fleet, planner, raft);

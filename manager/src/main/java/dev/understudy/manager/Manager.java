@@ -83,15 +83,16 @@ public final class Manager {
    */
   public void warmUp() {
     if (state.isLaidOut()) {
-      rehearse(Math.min(MAX_REHEARSALS, 1 + state.plan().partitions() / Rehearsal.PARTITIONS));
+      int times = 1 + state.plan().partitions() / Rehearsal.PARTITIONS;
+      rehearse(Math.min(MAX_REHEARSALS, times), state.enabledSchema());
     } else {
       env.schedule(FOUNDING_PERIOD_NANOS, this::warmUp);
     }
   }
 
-  private void rehearse(int times) {
+  private void rehearse(int times, byte[] schema) {
     if (times > 0) {
-      new Rehearsal(env, raft).run(() -> rehearse(times - 1));
+      new Rehearsal(env, schema).run(() -> rehearse(times - 1, schema));
     }
   }
 

@@ -17,7 +17,6 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Suspicion;
-import dev.understudy.raft.Raft;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,13 +41,12 @@ final class Rehearsal implements ClusterState.Listener {
   private final Planner planner;
   private long index;
 
-  /** Pushing asks the Raft group for its term, but the group is never told anything. */
-  Rehearsal(Environment env, Raft raft) {
+  Rehearsal(Environment env, byte[] schema) {
     state = new ClusterState(env::nanos, this);
-    layOut();
+    layOut(schema);
     agenda = new Agenda(env);
     judges = Judges.of(new Fleet(state, agenda, life -> null, 1));
-    pusher = new Pusher(state, agenda, judges.fleet(), raft);
+    pusher = new Pusher(state, agenda, judges.fleet(), 1, 1);
     planner = new Planner(state, agenda, judges, this::commit, Policy.DEFAULTS, pusher);
   }
 
@@ -97,9 +95,11 @@ final class Rehearsal implements ClusterState.Listener {
     return new Mark(view.life(), 0);
   }
 
-  private void layOut() {
+  private void layOut(byte[] schema) {
     Batch founding = new Batch();
     founding.plan = new ClusterPlan(PARTITIONS, 3, NODES);
+    founding.newSchemas.add(schema);
+    founding.enabledSchema = schema;
     for (int node = 0; node < NODES; node++) {
       Address address = new Address("rehearsal", 1 + node);
       founding.nodes.add(

@@ -19,6 +19,9 @@ final class Commands {
   /** Marks a node that has cores of its own, so that a load generator can keep off them. */
   static final String PINNED = "-Dunderstudy.pinned=true";
 
+  private static final int MANY_PARTITIONS = 30_000;
+  private static final int PARTITIONS_PER_MB = 400;
+
   private final Shape shape;
   private final Launch launch;
   private final List<Place> nodes;
@@ -59,7 +62,7 @@ final class Commands {
             List.of("-Xmn" + 24 * launch.coresPerNode() + "m", "-XX:MaxTenuringThreshold=0"));
       }
     }
-    long heapMb = isNode(place) ? heapMb() : 0;
+    long heapMb = isNode(place) ? heapMb() : managerHeapMb();
     if (heapMb > 0) {
       options.addAll(
           List.of(
@@ -81,12 +84,25 @@ final class Commands {
 
   /** In a virtual machine the first touch of a page is slow, and would fall inside a collection. */
   private long heapMb() {
-    if (launch.heapMb() > 0
-        || launch.jvm().stream().anyMatch(option -> option.matches("-Xm[sx].*"))) {
+    if (launch.heapMb() > 0 || setsHeap()) {
       return launch.heapMb();
     }
     long wanted = launch.coresPerNode() * (launch.store() == StoreKind.MEMORY ? 1536L : 512L);
     return Math.min(wanted, (Linux.memoryBytes() >> 20) / 2 / nodes.size());
+  }
+
+  /**
+   * Fixed for a large cluster, at about eight times the state. A heap that grows collects often,
+   * and into untouched pages, just when a failure is being handled.
+   */
+  private long managerHeapMb() {
+    return shape.partitions() < MANY_PARTITIONS || setsHeap()
+        ? 0
+        : Math.min(256 + shape.partitions() / PARTITIONS_PER_MB, (Linux.memoryBytes() >> 20) / 4);
+  }
+
+  private boolean setsHeap() {
+    return launch.jvm().stream().anyMatch(option -> option.matches("-Xm[sx].*"));
   }
 
   /** The subcommand and its options. */

@@ -73,7 +73,12 @@ public final class Planner {
 
   /** The log takes commands as {@link Raft#propose} does. */
   public Planner(
-      ClusterState state, Agenda agenda, Judges judges, ToLongFunction<byte[]> log, Policy policy, Replies replies) {
+      ClusterState state,
+      Agenda agenda,
+      Judges judges,
+      ToLongFunction<byte[]> log,
+      Policy policy,
+      Replies replies) {
     this.state = state;
     this.agenda = agenda;
     this.fleet = judges.fleet();

@@ -1,8 +1,6 @@
 package dev.understudy.manager.health;
 
 import dev.understudy.manager.link.NodeLink;
-import dev.understudy.protocol.Member;
-import java.util.function.Function;
 import dev.understudy.manager.state.Batch;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
@@ -11,6 +9,7 @@ import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.Collection;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's beliefs about all nodes, and its ways of checking them. */
@@ -48,7 +48,11 @@ public final class Fleet {
   long copiesReceived;
   long bytesReceived;
 
-  public Fleet(ClusterState state, Agenda agenda, Function<Member, @Nullable NodeLink> links, long raftTerm) {
+  public Fleet(
+      ClusterState state,
+      Agenda agenda,
+      Function<Member, @Nullable NodeLink> links,
+      long raftTerm) {
     this.state = state;
     this.agenda = agenda;
     this.links = links;

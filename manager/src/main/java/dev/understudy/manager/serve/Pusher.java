@@ -10,7 +10,6 @@ import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
-import dev.understudy.raft.Raft;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -38,7 +37,8 @@ public final class Pusher implements Planner.Replies {
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
-  private final Raft raft;
+  private final long cluster;
+  private final long raftTerm;
   private final Map<Integer, Outbox> outboxes = new HashMap<>();
   private final Set<Integer> queue = new LinkedHashSet<>();
   private boolean drainDue;
@@ -50,11 +50,12 @@ public final class Pusher implements Planner.Replies {
     @Nullable Set<Integer> changed;
   }
 
-  public Pusher(ClusterState state, Agenda agenda, Fleet fleet, Raft raft) {
+  public Pusher(ClusterState state, Agenda agenda, Fleet fleet, long cluster, long raftTerm) {
     this.state = state;
     this.agenda = agenda;
     this.fleet = fleet;
-    this.raft = raft;
+    this.cluster = cluster;
+    this.raftTerm = raftTerm;
     for (NodeEntry entry : state.entries()) {
       outbox(entry.record().node()).sentVersion = entry.lastChange();
     }
@@ -103,7 +104,7 @@ public final class Pusher implements Planner.Replies {
   public void invite(NodeLink link) {
     NodeView view = fleet.find(link.life().node());
     long boot = view == null ? 0 : view.life().boot();
-    link.send(new ReportMessage.Invite(raft.term(), raft.cluster(), boot));
+    link.send(new ReportMessage.Invite(raftTerm, cluster, boot));
   }
 
   @Override
@@ -221,7 +222,7 @@ public final class Pusher implements Planner.Replies {
       // sign of life.
       NodeLink asking = fleet.link(view);
       if (asking != null) {
-        asking.send(new ReportMessage.Probe(raft.term()));
+        asking.send(new ReportMessage.Probe(raftTerm));
       }
       return;
     }
@@ -241,7 +242,7 @@ public final class Pusher implements Planner.Replies {
     }
     link.send(
         new ReportMessage.Synced(
-            raft.term(),
+            raftTerm,
             fromVersion,
             outbox.sentVersion,
             fromVersion == 0,

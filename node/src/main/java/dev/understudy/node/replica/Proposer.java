@@ -82,7 +82,9 @@ final class Proposer {
 
   /** While two members remain, no commit is made to wait for a peer that may fall silent again. */
   private boolean isWorthWaitingFor(Follower follower) {
-    return follower.isRequired() || replica.config().members().size() < 2 || follower.link.isSteady();
+    return follower.isRequired()
+        || replica.config().members().size() < 2
+        || follower.link.isSteady();
   }
 
   private boolean hasEveryCommit(Follower follower) {
