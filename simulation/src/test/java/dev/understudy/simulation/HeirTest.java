@@ -57,6 +57,8 @@ class HeirTest {
       story.client.append("in the image");
       story.run(ofSeconds(2));
       Drive.Snapshot image = story.node(heir).drive().snapshot();
+      // A heartbeat that rode on the next ack would expose the rollback, and leave no heir to test.
+      story.awaitEvent("node:" + heir + " send Heartbeat");
       story.client.append("below the base");
       story.stop(heir, machine -> machine.rollback(image));
       story.client.append("on the stand-in");

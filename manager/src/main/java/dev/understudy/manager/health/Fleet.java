@@ -57,7 +57,7 @@ public final class Fleet {
     this.agenda = agenda;
     this.links = links;
     this.raftTerm = raftTerm;
-    probation = new Backoff(agenda, SECOND_NANOS / 2, 60 * SECOND_NANOS);
+    probation = new Backoff(agenda, SECOND_NANOS * 5 / 4, 60 * SECOND_NANOS);
     state.entries().forEach(entry -> views.put(entry.record().node(), new NodeView(entry)));
   }
 
@@ -127,8 +127,9 @@ public final class Fleet {
     probation.strike(view.node());
   }
 
+  /** It may learn during the last second, which its primaries spend watching it be steady. */
   public long probationEndNanos(NodeView view) {
-    return probation.untilNanos(view.node());
+    return probation.untilNanos(view.node()) - SECOND_NANOS;
   }
 
   /** Raises a node's mark, if this is one of its registered boot. */
