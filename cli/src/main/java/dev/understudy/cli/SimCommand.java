@@ -60,7 +60,8 @@ final class SimCommand implements Callable<Integer> {
 
   @Option(
       names = "--weigh",
-      description = "Report the heap that a node and a manager take at the end, and with --json the work that was priced.")
+      description =
+          "Report the heap that a node and a manager take at the end, and with --json the work that was priced.")
   private boolean weigh;
 
   @Mixin private SimTracing tracing = new SimTracing();

@@ -237,7 +237,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     } else if (nowNanos - heartbeatSentNanos >= timing.heartbeatNanos() * 3 / 4) {
       sendHeartbeat(false);
     } else {
-      heartbeatMayRide = true;
+      heartbeatMayRide = nowNanos - heartbeatSentNanos >= timing.heartbeatNanos() / 4;
     }
     return true;
   }
