@@ -29,6 +29,14 @@ public interface Environment {
   void atEndOfTurn(Runnable task);
 
   /**
+   * Runs a task after those that this turn's events give to {@link #atEndOfTurn}, so that one
+   * system call carries what all of them produce.
+   */
+  default void lastInTurn(Runnable task) {
+    atEndOfTurn(() -> atEndOfTurn(task));
+  }
+
+  /**
    * Runs work that may block on this loop's one worker, in order, and hands its result to the loop.
    * The work must touch nothing that the loop uses meanwhile.
    */

@@ -1,6 +1,7 @@
 package dev.understudy.log;
 
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Encoder;
 import java.io.IOException;
@@ -135,10 +136,10 @@ final class BatchWriter {
 
   /** Adds sections to the batch that is being encoded, and notes where they will lie. */
   void putEntries(
-      int partition, long first, long last, LongFunction<Entry> entries, SectionIndex index) {
+      int partition, long first, long last, LongFunction<Entries> runs, SectionIndex index) {
     for (long from = first; from <= last; ) {
       int start = out.putByte(Batch.ENTRIES).length();
-      long next = Section.write(out, crc, partition, from, last, entries);
+      long next = Section.write(out, crc, partition, from, last, runs);
       index.add(from, next - 1, address + start, out.length() - start);
       from = next;
     }
@@ -153,7 +154,7 @@ final class BatchWriter {
       waiting.sinceNanos = env.nanos();
       if (writing == null && !flushDue) {
         flushDue = true;
-        env.atEndOfTurn(flushTask);
+        env.lastInTurn(flushTask);
       }
     }
   }
@@ -176,10 +177,10 @@ final class BatchWriter {
     Batch.begin(out, salt, segment.number, ++sequence, nextPosition, previous);
     for (Carry carry : changes.carries) {
       if (carry.cuts == carry.partition.cuts) {
-        long first = carry.entries.get(0).index();
-        long last = first + carry.entries.size() - 1;
-        LongFunction<Entry> entries = index -> carry.entries.get((int) (index - first));
-        putEntries(carry.partition.number, first, last, entries, carry.moved);
+        for (Entries run : Entries.of(carry.entries)) {
+          putEntries(
+              carry.partition.number, run.firstIndex(), run.lastIndex(), any -> run, carry.moved);
+        }
       }
     }
     int[] changed = new int[changes.partitions.size()];

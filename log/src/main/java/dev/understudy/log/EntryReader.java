@@ -3,6 +3,7 @@ package dev.understudy.log;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.MalformedException;
@@ -82,7 +83,7 @@ final class EntryReader {
   }
 
   void read(Partition partition, long fromIndex, int maxBytes, Consumer<List<Entry>> then) {
-    int limit = log.env.rarely("log: a short read") ? 1 : maxBytes;
+    int limit = log.env.rarely("log: a short read") ? 1 : Math.max(1, maxBytes);
     Request request = new Request(partition, fromIndex, limit, then);
     if (request.needsDisk()) {
       enqueue(request);
@@ -106,11 +107,14 @@ final class EntryReader {
     }
     List<Entry> entries = new ArrayList<>();
     long bytes = 0;
-    Entry next = request.partition.cached(request.fromIndex);
-    while (next != null && (entries.isEmpty() || bytes < request.maxBytes)) {
-      entries.add(next);
-      bytes += next.weightBytes();
-      next = request.partition.cached(next.index() + 1);
+    long next = request.fromIndex;
+    Entries run = request.partition.cached(next);
+    for (; run != null && bytes < request.maxBytes; run = request.partition.cached(next)) {
+      for (Decoder in = run.at(next); in.remaining() > 0 && bytes < request.maxBytes; next++) {
+        Entry entry = Entry.view(in);
+        entries.add(entry);
+        bytes += entry.weightBytes();
+      }
     }
     request.then.accept(entries);
   }

@@ -1,5 +1,6 @@
 package dev.understudy.log;
 
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.wire.Encoder;
@@ -91,17 +92,22 @@ final class Partition implements PartitionLog {
   }
 
   @Override
-  public void append(Entry entry) {
-    if (entry.index() != lastIndex() + 1) {
+  public void append(Entries entries) {
+    if (entries.firstIndex() != lastIndex() + 1) {
       throw new IllegalArgumentException(
-          "entry " + entry.index() + " cannot follow " + summary() + " in partition " + number);
+          "entry "
+              + entries.firstIndex()
+              + " cannot follow "
+              + summary()
+              + " in partition "
+              + number);
     }
     if (cache == null) {
       cache = new EntryCache();
     }
-    cache.add(entry);
-    shape.extend(entry.term(), 1);
-    int weight = entry.weightBytes();
+    cache.add(entries);
+    shape.extend(entries.term(), entries.count());
+    int weight = entries.weightBytes();
     log.cachedBytes += weight;
     log.writer.onChange(this, weight);
   }
@@ -131,7 +137,7 @@ final class Partition implements PartitionLog {
   }
 
   @Override
-  public @Nullable Entry cached(long index) {
+  public @Nullable Entries cached(long index) {
     return cache == null ? null : cache.get(index);
   }
 
@@ -265,8 +271,8 @@ final class Partition implements PartitionLog {
   /** Adds the waiting changes to a batch. The shape is left out if a manifest will bring it. */
   void writeChanges(BatchWriter batch, boolean withManifest) {
     if (writtenIndex < lastIndex()) {
-      LongFunction<Entry> entries = index -> Objects.requireNonNull(cached(index));
-      batch.putEntries(number, writtenIndex + 1, lastIndex(), entries, sections());
+      LongFunction<Entries> runs = index -> Objects.requireNonNull(cached(index));
+      batch.putEntries(number, writtenIndex + 1, lastIndex(), runs, sections());
       writtenIndex = lastIndex();
     }
     if (reshaped && !withManifest) {

@@ -1,5 +1,6 @@
 package dev.understudy.log;
 
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.LogSummary;
 import java.util.List;
@@ -27,8 +28,12 @@ public interface PartitionLog {
    */
   long durableIndex();
 
-  /** Adds the entry that follows the last. */
-  void append(Entry entry);
+  /** Adds the entries that follow the last. */
+  void append(Entries entries);
+
+  default void append(Entry entry) {
+    append(Entries.of(entry));
+  }
 
   /** Drops the entries after an index, which is at least the base. */
   void truncateAfter(long index);
@@ -36,8 +41,8 @@ public interface PartitionLog {
   /** Drops everything, and goes on from a new base. */
   void reset(long baseIndex, long baseTerm);
 
-  /** The entry, if it is in memory. Those not yet durable always are. */
-  @Nullable Entry cached(long index);
+  /** The run that holds an entry, if that is in memory. Those not yet durable always are. */
+  @Nullable Entries cached(long index);
 
   /** Says that entries through this index need not stay in memory. */
   void uncacheThrough(long index);

@@ -1,11 +1,13 @@
 package dev.understudy.log;
 
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
@@ -21,7 +23,7 @@ record Section(
   /** Leaves room for arithmetic on indexes that came from a disk. */
   static final long MAX_INDEX = 1L << 62;
 
-  /** A section ends with the entry that takes it past this size. */
+  /** A section ends with the run that takes it past this size. */
   private static final int FULL_BYTES = 64 << 10;
 
   private static final int CHECKSUM_BYTES = 4;
@@ -29,21 +31,21 @@ record Section(
   /**
    * Writes one section that starts at an index and takes as much of the range as it can.
    *
+   * @param runs gives the run that holds an index; one of them ends with the range
    * @return the index that follows it
    */
   static long write(
-      Encoder out, CRC32C crc, int partition, long first, long last, LongFunction<Entry> entries) {
+      Encoder out, CRC32C crc, int partition, long first, long last, LongFunction<Entries> runs) {
     int start = out.length();
-    long term = entries.apply(first).term();
+    Entries run = runs.apply(first);
+    long term = run.term();
     out.putInt(0).putInt(0).putInt(0).putVar(partition).putVar(first).putVar(term);
     long next = first;
-    while (next <= last && out.length() - start < FULL_BYTES) {
-      Entry entry = entries.apply(next);
-      if (entry.term() != term) {
-        break;
-      }
-      entry.encode(out);
-      next++;
+    while (run != null && run.term() == term) {
+      byte[] bytes = run.from(next).bytes();
+      out.putRaw(bytes, 0, bytes.length);
+      next = run.lastIndex() + 1;
+      run = next <= last && out.length() - start < FULL_BYTES ? runs.apply(next) : null;
     }
     int length = out.length() - start;
     out.setInt(start + 4, length);
@@ -78,10 +80,11 @@ record Section(
     if (new Decoder(bytes, offset, length).getInt() != checksum) {
       throw new MalformedException("a section fails its checksum");
     }
-    Decoder in = new Decoder(bytes, entriesAt, offset + length - entriesAt);
+    // The copy keeps an entry from pinning all that was read with its section.
+    Decoder in = new Decoder(Arrays.copyOfRange(bytes, entriesAt, offset + length));
     List<Entry> entries = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      Entry entry = Entry.decode(in);
+      Entry entry = Entry.view(in);
       if (entry.index() != firstIndex + i || entry.term() != term) {
         throw new MalformedException("an entry is not where its section says");
       }

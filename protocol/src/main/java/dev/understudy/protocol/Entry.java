@@ -33,17 +33,30 @@ public record Entry(
     }
   }
 
-  public static Entry decode(Decoder in) {
+  /** Decodes an entry whose command stays in the decoder's array, which must not change. */
+  public static Entry view(Decoder in) {
     return new Entry(
         in.getLong(),
         in.getVar(),
         in.getLong(),
         in.getVar(),
-        in.getBoolean() ? Write.decode(in) : null);
+        in.getBoolean() ? Write.view(in) : null);
+  }
+
+  /** Passes over an entry, refusing whatever {@link #view} would, and returns its length. */
+  public static int skip(Decoder in) {
+    int start = in.skip(Long.BYTES);
+    in.getVar();
+    in.skip(Long.BYTES);
+    in.getVar();
+    if (in.getBoolean()) {
+      Write.skip(in);
+    }
+    return in.position() - start;
   }
 
   /** About what the entry takes on the wire, for limits. */
   public int weightBytes() {
-    return 48 + (write == null ? 0 : write.command().length);
+    return 48 + (write == null ? 0 : write.length());
   }
 }

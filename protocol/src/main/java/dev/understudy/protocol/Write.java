@@ -2,30 +2,66 @@ package dev.understudy.protocol;
 
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import java.util.Arrays;
 
 /**
  * A client's write, with its request id: client, sequence and time of issue.
  *
  * @param confirmedBelow the client has the outcome of all its writes with a lower sequence
+ * @param bytes holds the command, from the offset on for that length
  */
 public record Write(
-    long client, long sequence, long issuedMillis, long confirmedBelow, byte[] command) {
+    long client,
+    long sequence,
+    long issuedMillis,
+    long confirmedBelow,
+    byte[] bytes,
+    int offset,
+    int length) {
   /** No command, and no result, may be longer. */
   public static final int MAX_COMMAND_BYTES = 4 << 20;
 
+  public Write(long client, long sequence, long issuedMillis, long confirmedBelow, byte[] command) {
+    this(client, sequence, issuedMillis, confirmedBelow, command, 0, command.length);
+  }
+
+  /** The command in an array of its own, which may take a copy. */
+  public byte[] command() {
+    return length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length);
+  }
+
   public void encode(Encoder out) {
     out.putLong(client).putVar(sequence).putLong(issuedMillis);
-    out.putVar(sequence - confirmedBelow).putBytes(command);
+    out.putVar(sequence - confirmedBelow).putVar(length).putRaw(bytes, offset, length);
   }
 
   public static Write decode(Decoder in) {
+    Write view = view(in);
+    return new Write(
+        view.client, view.sequence, view.issuedMillis, view.confirmedBelow, view.command());
+  }
+
+  /** Decodes a write whose command stays in the decoder's array. */
+  static Write view(Decoder in) {
     long client = in.getLong();
     long sequence = in.getVar();
-    return new Write(client, sequence, in.getLong(), sequence - in.getVar(), in.getBytes());
+    long issuedMillis = in.getLong();
+    long confirmedBelow = sequence - in.getVar();
+    int length = in.getCount();
+    return new Write(
+        client, sequence, issuedMillis, confirmedBelow, in.array(), in.skip(length), length);
+  }
+
+  static void skip(Decoder in) {
+    in.skip(Long.BYTES);
+    in.getVar();
+    in.skip(Long.BYTES);
+    in.getVar();
+    in.skip(in.getCount());
   }
 
   @Override
   public String toString() {
-    return "%x-%d (%d bytes)".formatted(client, sequence, command.length);
+    return "%x-%d (%d bytes)".formatted(client, sequence, length);
   }
 }

@@ -1,6 +1,7 @@
 package dev.understudy.node.link;
 
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.NodeAddress;
@@ -79,7 +80,7 @@ public sealed interface PeerMessage {
     CONFLICT
   }
 
-  record Prepare(int partition, long commitIndex, Entry entry) implements ToReplica {}
+  record Prepare(int partition, long commitIndex, Entries entries) implements ToReplica {}
 
   record Commit(int partition, long commitIndex) implements ToReplica {}
 
@@ -127,10 +128,7 @@ public sealed interface PeerMessage {
 
   Codec<PeerMessage> CODEC =
       new Family<PeerMessage>()
-          .with(
-              Prepare.class,
-              (m, out) -> m.entry.encode(out.putVar(m.partition).putVar(m.commitIndex)),
-              in -> new Prepare(in.getVarInt(), in.getVar(), Entry.decode(in)))
+          .with(Prepare.class, EntryCodecs::encodePrepare, EntryCodecs::decodePrepare)
           .with(
               Ack.class,
               (m, out) ->
@@ -146,7 +144,7 @@ public sealed interface PeerMessage {
           .with(Opened.class)
           .with(Align.class)
           .with(Fetch.class)
-          .with(Fetched.class)
+          .with(Fetched.class, EntryCodecs::encodeFetched, EntryCodecs::decodeFetched)
           .with(Withdraw.class)
           .with(Resigned.class);
 

@@ -1,10 +1,11 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.log.PartitionLog;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.state.PartitionState;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Feeds one partition's committed entries to its state, from memory or back from the disk. */
 final class Applier {
@@ -30,32 +31,37 @@ final class Applier {
       replica.uncacheThrough(commitIndex);
       return;
     }
-    while (state.exists() && state.appliedIndex() < commitIndex && !state.isBusy()) {
-      Entry entry = entryAt(state.appliedIndex() + 1);
-      if (entry == null) {
-        break;
-      }
-      state.apply(entry, replica.answerFor(entry.index()));
-    }
+    while (canApply() && applyNext()) {}
     if (state.appliedIndex() >= commitIndex) {
       readBack = List.of();
     }
     replica.uncacheThrough(Math.min(state.appliedIndex(), commitIndex));
   }
 
-  private @Nullable Entry entryAt(long index) {
-    if (!readBack.isEmpty()) {
-      long offset = index - readBack.get(0).index();
-      if (offset >= 0 && offset < readBack.size()) {
-        return readBack.get((int) offset);
-      }
+  private boolean canApply() {
+    return state.exists() && state.appliedIndex() < replica.commitIndex() && !state.isBusy();
+  }
+
+  /** Applies from the next entry on, if that is at hand. Otherwise it has the log read it. */
+  private boolean applyNext() {
+    long index = state.appliedIndex() + 1;
+    long offset = readBack.isEmpty() ? -1 : index - readBack.get(0).index();
+    if (offset >= 0 && offset < readBack.size()) {
+      state.apply(readBack.get((int) offset), replica.answerFor(index));
+      return true;
     }
-    Entry cached = log.cached(index);
-    if (cached == null && !reading && index > log.baseIndex()) {
+    Entries run = log.cached(index);
+    if (run != null) {
+      Decoder in = run.at(index);
+      do {
+        state.apply(Entry.view(in), replica.answerFor(index));
+        // Applying can call back, and so apply further entries from within.
+      } while (in.remaining() > 0 && state.appliedIndex() == index++ && canApply());
+    } else if (!reading && index > log.baseIndex()) {
       reading = true;
       log.read(index, READ_BYTES, this::onRead);
     }
-    return cached;
+    return run != null;
   }
 
   private void onRead(List<Entry> entries) {

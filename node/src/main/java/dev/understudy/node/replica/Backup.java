@@ -6,7 +6,7 @@ import dev.understudy.node.link.Link;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Align;
 import dev.understudy.node.link.PeerMessage.Prepare;
-import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Entries;
 import java.util.List;
 
 /** A replica's side of one attachment to a primary, as a member, stand-in or learner. */
@@ -51,14 +51,14 @@ final class Backup {
     if (!aligned) {
       return;
     }
-    Entry entry = prepare.entry();
-    if (entry.index() != log.lastIndex() + 1) {
+    Entries entries = prepare.entries();
+    if (entries.firstIndex() != log.lastIndex() + 1) {
       replica.node.parts.env().log(Environment.Level.ALARM, "a gap before " + prepare);
       replica.stopFollowing();
       return;
     }
-    log.append(entry);
-    replica.commit(Math.min(prepare.commitIndex(), entry.index()));
+    log.append(entries);
+    replica.commit(Math.min(prepare.commitIndex(), entries.lastIndex()));
   }
 
   private void onAlign(Align align) {

@@ -6,6 +6,7 @@ import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Alignment;
 import dev.understudy.node.link.PeerMessage.Opened;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Member;
 import java.util.ArrayList;
@@ -216,8 +217,8 @@ final class Follower {
     }
   }
 
-  /** Sends a new entry to a follower that has all the earlier ones. */
-  void onAppended(Entry entry) {
+  /** Sends new entries to a follower that has all the earlier ones. */
+  void onAppended(Entries entries) {
     if (stage != Stage.LIVE) {
       return;
     }
@@ -230,7 +231,7 @@ final class Follower {
       stage = Stage.CATCHING_UP;
       return;
     }
-    send(entry);
+    send(entries);
   }
 
   void onAck(PeerMessage.Ack ack) {
@@ -277,22 +278,23 @@ final class Follower {
       primary.onDetached(this);
       return;
     }
-    entries.forEach(this::send);
+    Entries.of(entries).forEach(this::send);
     sendCachedTail();
     cacheAfterIndex = Long.MAX_VALUE;
   }
 
   /** Goes live if all that the follower lacks is in memory. */
   private boolean sendCachedTail() {
-    List<Entry> tail = new ArrayList<>();
+    List<Entries> tail = new ArrayList<>();
     long bytes = 0;
-    for (long index = nextIndex; index <= log.lastIndex(); index++) {
-      Entry entry = log.cached(index);
-      if (entry == null || bytes > MAX_BACKLOG_BYTES) {
+    for (long index = nextIndex; index <= log.lastIndex(); ) {
+      Entries run = log.cached(index);
+      if (run == null || bytes > MAX_BACKLOG_BYTES) {
         return false;
       }
-      tail.add(entry);
-      bytes += entry.weightBytes();
+      tail.add(run.from(index));
+      bytes += run.weightBytes();
+      index = run.lastIndex() + 1;
     }
     tail.forEach(this::send);
     stage = Stage.LIVE;
@@ -302,10 +304,10 @@ final class Follower {
     return true;
   }
 
-  private void send(Entry entry) {
+  private void send(Entries entries) {
     sentCommitIndex = replica.commitIndex();
-    nextIndex = entry.index() + 1;
-    link.send(new PeerMessage.Prepare(replica.partition, sentCommitIndex, entry));
+    nextIndex = entries.lastIndex() + 1;
+    link.send(new PeerMessage.Prepare(replica.partition, sentCommitIndex, entries));
   }
 
   /** The commit point rides on the next prepare or, failing that, on the next heartbeat. */

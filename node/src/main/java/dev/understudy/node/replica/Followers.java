@@ -3,7 +3,7 @@ package dev.understudy.node.replica;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Member;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -80,9 +80,9 @@ final class Followers implements Iterable<Follower> {
     next.put(member.node(), new Follower(primary, member, role));
   }
 
-  void onAppended(Entry entry) {
+  void onAppended(Entries entries) {
     for (Follower follower : all) {
-      follower.onAppended(entry);
+      follower.onAppended(entries);
     }
   }
 

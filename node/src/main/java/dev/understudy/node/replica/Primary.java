@@ -5,11 +5,11 @@ import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal.Kind;
-import dev.understudy.protocol.Write;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,6 @@ final class Primary {
   private boolean outwaitedGrace;
   private boolean graceTimerSet;
   private long firstIndex = Long.MAX_VALUE;
-  private long lastAppendMillis;
 
   /** Whether this partition is in the node's list of those that need ticks. */
   boolean watched;
@@ -126,19 +125,10 @@ final class Primary {
     }
   }
 
-  /** Logs an entry here and sends it to the followers, without waiting for earlier ones. */
-  void append(@Nullable Write write) {
-    long nowMillis = parts.clock().turnNanos() / 1_000_000;
-    long elapsedMillis = nowMillis - lastAppendMillis;
-    lastAppendMillis = nowMillis;
-    long index = replica.log.lastIndex() + 1;
-    long wallMillis = parts.clock().wallMillis();
-    Entry entry =
-        write == null
-            ? Entry.opening(term, index, wallMillis, parts.state().idWindowMillis())
-            : new Entry(term, index, wallMillis, elapsedMillis, write);
-    replica.log.append(entry);
-    followers.onAppended(entry);
+  /** Logs entries here and sends them to the followers, without waiting for earlier ones. */
+  void append(Entries entries) {
+    replica.log.append(entries);
+    followers.onAppended(entries);
   }
 
   void onConfigured() {
@@ -219,7 +209,10 @@ final class Primary {
     phase = Phase.LEADING;
     replica.announce("leading");
     firstIndex = replica.log.lastIndex() + 1;
-    append(null);
+    append(
+        Entries.of(
+            Entry.opening(
+                term, firstIndex, parts.clock().wallMillis(), parts.state().idWindowMillis())));
     for (Follower follower : followers) {
       follower.align();
     }

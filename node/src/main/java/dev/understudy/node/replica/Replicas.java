@@ -11,9 +11,11 @@ import dev.understudy.node.link.PeerMessage.Configure;
 import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.PartitionState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -56,6 +58,7 @@ public final class Replicas implements Links.Listener {
   private final long registeredVersion;
   private final IntConsumer onRouteChanged;
   private List<Primary> watched = new ArrayList<>();
+  private Encoder scratch = new Encoder(256);
   private long lastTicket;
   private long probedNanos;
   private long loadSinceNanos;
@@ -350,6 +353,14 @@ public final class Replicas implements Links.Listener {
       probedNanos = nowNanos;
       parts.log().probe();
     }
+  }
+
+  /** A buffer to use and leave within one call. */
+  Encoder scratch() {
+    if (scratch.array().length > 4 * Entries.FULL_BYTES) {
+      scratch = new Encoder(256);
+    }
+    return scratch;
   }
 
   long nextTicket() {

@@ -1,9 +1,15 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.node.link.NodeClock;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.CallMessage.WriteRequest;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.PartitionState;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that a primary has taken and not yet answered. */
@@ -15,6 +21,8 @@ final class Writes {
   private final Replica replica;
   private final ArrayDeque<Taken> unlogged = new ArrayDeque<>(0);
   private final ArrayDeque<Taken> logged = new ArrayDeque<>(0);
+  private final Runnable logWaiting = this::logWaiting;
+  private long lastLoggedMillis;
 
   Writes(Primary primary) {
     this.primary = primary;
@@ -32,25 +40,38 @@ final class Writes {
       caller.refuseForNow(request.tag());
       return;
     }
-    Taken taken = new Taken(caller, request, weight, now);
-    if (primary.isLeading()) {
-      append(taken);
-    } else {
-      unlogged.add(taken);
+    if (unlogged.isEmpty() && primary.isLeading()) {
+      replica.node.parts.env().atEndOfTurn(logWaiting);
     }
+    unlogged.add(new Taken(caller, request, weight, now));
   }
 
   /** Logs the writes that came while the term was starting. */
   void onLeading() {
-    for (Taken taken = unlogged.poll(); taken != null; taken = unlogged.poll()) {
-      append(taken);
-    }
+    lastLoggedMillis = replica.node.parts.clock().turnNanos() / 1_000_000;
+    logWaiting();
   }
 
-  private void append(Taken taken) {
-    taken.index = replica.log.lastIndex() + 1;
-    logged.add(taken);
-    primary.append(taken.request.write());
+  /** A turn's writes share a run, so that every later step visits the partition once for all. */
+  private void logWaiting() {
+    NodeClock clock = replica.node.parts.clock();
+    Encoder out = replica.node.scratch();
+    while (!unlogged.isEmpty() && primary.isLeading()) {
+      long nowMillis = clock.turnNanos() / 1_000_000;
+      long wallMillis = clock.wallMillis();
+      long first = replica.log.lastIndex() + 1;
+      long next = first;
+      out.clear();
+      while (!unlogged.isEmpty() && out.length() < Entries.FULL_BYTES) {
+        Taken taken = unlogged.remove();
+        Write write = taken.numbered(next);
+        new Entry(primary.term, next++, wallMillis, nowMillis - lastLoggedMillis, write)
+            .encode(out);
+        lastLoggedMillis = nowMillis;
+        logged.add(taken);
+      }
+      primary.append(new Entries(primary.term, first, (int) (next - first), out.toBytes()));
+    }
   }
 
   /** When the oldest logged write was taken, or 0 if there is none. */
@@ -74,28 +95,38 @@ final class Writes {
 
   private final class Taken implements PartitionState.Answer {
     private final Caller caller;
-    private final WriteRequest request;
+    private final long tag;
     private final int weight;
     private final long takenNanos;
+    private @Nullable Write write;
     private long index;
 
     Taken(Caller caller, WriteRequest request, int weight, long takenNanos) {
       this.caller = caller;
-      this.request = request;
+      this.tag = request.tag();
+      this.write = request.write();
       this.weight = weight;
       this.takenNanos = takenNanos;
+    }
+
+    /** Gives up the write, whose bytes the log holds from now on. */
+    Write numbered(long newIndex) {
+      Write given = Objects.requireNonNull(write);
+      write = null;
+      index = newIndex;
+      return given;
     }
 
     @Override
     public void accept(Status status, byte[] result) {
       primary.share.giveBack(weight);
       replica.node.writes++;
-      caller.answer(request.tag(), status, result);
+      caller.answer(tag, status, result);
     }
 
     void redirect(Status status) {
       primary.share.giveBack(weight);
-      caller.redirect(request.tag(), replica.partition, status);
+      caller.redirect(tag, replica.partition, status);
     }
   }
 }

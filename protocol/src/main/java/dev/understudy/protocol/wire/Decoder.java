@@ -41,10 +41,15 @@ public final class Decoder {
 
   public long getVar() {
     long value = 0;
+    int at = position;
     for (int shift = 0; shift < 64; shift += 7) {
-      int next = getByte();
+      if (at >= end) {
+        throw new MalformedException("the input ends early");
+      }
+      byte next = bytes[at++];
       value |= (long) (next & 0x7F) << shift;
-      if (next < 0x80) {
+      if (next >= 0) {
+        position = at;
         return value;
       }
     }
@@ -91,6 +96,22 @@ public final class Decoder {
     }
     position += count;
     return position - count;
+  }
+
+  /** Whether what comes next is the same as that many bytes at an earlier position. */
+  public boolean repeats(int earlier, int count) {
+    return count <= remaining()
+        && Arrays.equals(bytes, earlier, earlier + count, bytes, position, position + count);
+  }
+
+  /** Another decoder that goes on from here by itself. */
+  public Decoder fork() {
+    return new Decoder(bytes, position, remaining());
+  }
+
+  /** The array that positions refer to. */
+  public byte[] array() {
+    return bytes;
   }
 
   public int position() {

@@ -79,7 +79,7 @@ public final class Switchboard {
     unflushed.add(channel);
     if (!flushDue) {
       flushDue = true;
-      env.atEndOfTurn(flushAll);
+      env.lastInTurn(flushAll);
     }
     Encoder spare = spareBuffers.pollLast();
     return spare == null ? new Encoder(256) : spare;

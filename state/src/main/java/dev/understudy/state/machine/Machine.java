@@ -147,7 +147,13 @@ public final class Machine {
     StateMachine target = instance();
     GuardedStore guarded = store();
     guarded.setWritable(true);
-    byte[] result = target.write(write.command(), entry.wallMillis(), seedOf(entry, write));
+    byte[] result =
+        target.write(
+            write.bytes(),
+            write.offset(),
+            write.length(),
+            entry.wallMillis(),
+            seedOf(entry, write));
     guarded.setWritable(false);
     return result;
   }

@@ -73,9 +73,6 @@ final class ApplyBatch {
       tables[i] = batch[i].contents.get();
     }
     for (int i = 0; i < count; i++) {
-      byte[] command = writes[i].command();
-      int last = command.length - 1;
-      sum += last < 0 ? 0 : command[last / 3] + command[last / 3 * 2] + command[last];
       sum += (int) tables[i].memoryBytes();
     }
     for (int i = 0; i < count; i++) {
@@ -83,8 +80,8 @@ final class ApplyBatch {
     }
     byte[][] names = new byte[count][];
     for (int i = 0; i < count; i++) {
-      byte[] command = writes[i].command();
-      names[i] = host.service().likelyGroup(command, 0, command.length);
+      names[i] =
+          host.service().likelyGroup(writes[i].bytes(), writes[i].offset(), writes[i].length());
     }
     warmth += sum + GroupTable.warm(tables, names);
   }

@@ -1,0 +1,84 @@
+package dev.understudy.protocol;
+
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Consecutive entries of one partition and term, encoded back to back. A primary encodes a turn's
+ * writes once, and the bytes pass through links and logs as they are until they are applied.
+ *
+ * @param bytes never changed, so that commands can be read in place
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Entries(long term, long firstIndex, int count, byte[] bytes) {
+  /** A run ends with the entry that takes it past this size. */
+  public static final int FULL_BYTES = 32 << 10;
+
+  public static Entries of(Entry entry) {
+    return of(List.of(entry)).get(0);
+  }
+
+  /** Encodes consecutive entries in as few runs as their terms and sizes allow. */
+  public static List<Entries> of(List<Entry> entries) {
+    List<Entries> runs = new ArrayList<>();
+    Encoder out = new Encoder(256);
+    for (int next = 0; next < entries.size(); ) {
+      Entry first = entries.get(next);
+      int start = next;
+      out.clear();
+      while (next < entries.size()
+          && entries.get(next).term() == first.term()
+          && out.length() < FULL_BYTES) {
+        entries.get(next++).encode(out);
+      }
+      runs.add(new Entries(first.term(), first.index(), next - start, out.toBytes()));
+    }
+    return runs;
+  }
+
+  public long lastIndex() {
+    return firstIndex + count - 1;
+  }
+
+  /** About what the run takes in memory, for limits. */
+  public int weightBytes() {
+    return 48 + bytes.length;
+  }
+
+  /** A decoder that stands before the entry with that index, for {@link Entry#view}. */
+  public Decoder at(long index) {
+    Decoder in = new Decoder(bytes);
+    for (long skipped = firstIndex; skipped < index; skipped++) {
+      Entry.skip(in);
+    }
+    return in;
+  }
+
+  /** The part that starts with an index in this run. */
+  public Entries from(long index) {
+    if (index == firstIndex) {
+      return this;
+    }
+    byte[] rest = Arrays.copyOfRange(bytes, at(index).position(), bytes.length);
+    return new Entries(term, index, (int) (lastIndex() - index + 1), rest);
+  }
+
+  /** The part that ends with an index in this run. */
+  public Entries through(long index) {
+    byte[] start = Arrays.copyOf(bytes, at(index + 1).position());
+    return new Entries(term, firstIndex, (int) (index - firstIndex + 1), start);
+  }
+
+  @Override
+  public String toString() {
+    Decoder in = new Decoder(bytes);
+    List<Entry> entries = new ArrayList<>();
+    while (in.remaining() > 0) {
+      entries.add(Entry.view(in));
+    }
+    return entries.toString();
+  }
+}
