@@ -7,4 +7,15 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface Completion {
   void onComplete(@Nullable IOException failure);
+
+  /** Goes on after a success, and passes a failure to {@code done}. */
+  static Completion orFail(Runnable next, Completion done) {
+    return failure -> {
+      if (failure == null) {
+        next.run();
+      } else {
+        done.onComplete(failure);
+      }
+    };
+  }
 }

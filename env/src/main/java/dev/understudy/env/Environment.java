@@ -42,6 +42,14 @@ public interface Environment {
    */
   <T> void offload(Supplier<T> work, Consumer<T> then);
 
+  /**
+   * As {@link #offload}, in an order of its own and beside the worker, so that requests do not wait
+   * behind it. An environment may also give it to the worker.
+   */
+  default <T> void offloadBulk(Supplier<T> work, Consumer<T> then) {
+    offload(work, then);
+  }
+
   Network network();
 
   Disk disk();

@@ -33,6 +33,10 @@ public final class RocksStore implements DiskStore {
   private @Nullable Environment env;
   private @Nullable Tuning tuning;
   private @Nullable RocksDB db;
+  private long loads;
+
+  /** Keeps the database from being closed under a view that is read beside the worker. */
+  private final Object closing = new Object();
 
   /** What the worker found: a failure, or whether the flush is done. */
   private record Progress(boolean done, @Nullable IOException failure) {}
@@ -98,6 +102,7 @@ public final class RocksStore implements DiskStore {
       if (Directories.hasLostManifest(directory)) {
         throw new Failure(true, new IOException("its file CURRENT names no manifest"));
       }
+      RocksLoad.deleteLeftovers(directory);
       db = RocksDB.open(tuning().options, directory.toString());
       Directories.sync(directory.resolve(".."));
     } catch (RocksDBException e) {
@@ -186,7 +191,12 @@ public final class RocksStore implements DiskStore {
 
   @Override
   public View view(byte[] from, byte[] to) {
-    return new RocksView(db(), from, to);
+    return new RocksView(db(), closing, from, to);
+  }
+
+  @Override
+  public Load load() {
+    return new RocksLoad(directory, loads++, tuning().options, this::db);
   }
 
   @Override
@@ -199,7 +209,9 @@ public final class RocksStore implements DiskStore {
 
   private void closeDatabase() {
     if (db != null) {
-      db.close();
+      synchronized (closing) {
+        db.close();
+      }
       db = null;
     }
   }

@@ -2,6 +2,7 @@ package dev.understudy.rocks;
 
 import dev.understudy.api.Rows;
 import dev.understudy.state.DiskStore;
+import java.io.IOException;
 import java.util.List;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
@@ -14,12 +15,14 @@ import org.rocksdb.Snapshot;
 /** A range of a RocksDB snapshot. It holds no iterator between calls, as that would pin files. */
 final class RocksView implements DiskStore.View {
   private final RocksDB db;
+  private final Object closing;
   private final Snapshot snapshot;
   private final byte[] end;
   private byte[] next;
 
-  RocksView(RocksDB db, byte[] from, byte[] to) {
+  RocksView(RocksDB db, Object closing, byte[] from, byte[] to) {
     this.db = db;
+    this.closing = closing;
     snapshot = db.getSnapshot();
     next = from.clone();
     end = to.clone();
@@ -38,6 +41,15 @@ final class RocksView implements DiskStore.View {
 
   @Override
   public boolean resume(Rows.Visitor visitor) {
+    synchronized (closing) {
+      if (!db.isOwningHandle()) {
+        throw new DiskStore.Failure(false, new IOException("the store was replaced"));
+      }
+      return scan(visitor);
+    }
+  }
+
+  private boolean scan(Rows.Visitor visitor) {
     try (ReadOptions options = new ReadOptions().setSnapshot(snapshot).setFillCache(false)) {
       return RangeScan.run(
           db,
@@ -57,8 +69,10 @@ final class RocksView implements DiskStore.View {
   @Override
   public void close() {
     // A database that was closed or replaced has let go of its snapshots.
-    if (db.isOwningHandle()) {
-      db.releaseSnapshot(snapshot);
+    synchronized (closing) {
+      if (db.isOwningHandle()) {
+        db.releaseSnapshot(snapshot);
+      }
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.understudy.rocks;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,7 +15,9 @@ import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -104,6 +107,56 @@ class StoreContractTest {
       rig.checkpoint();
       applyAndCompare(rig, 100);
     }
+  }
+
+  @Test
+  void aCrashBetweenALoadAndItsPositionLeavesNothingBehind() {
+    List<byte[]> blocks = largeExport();
+    try (EngineRig rig = new EngineRig(Kind.ROCKS, directory)) {
+      Snapshots.Import copy = rig.startImport(new Position(8000, 1), blocks);
+      assertTrue(hasLoadFiles());
+      copy.finish(failure -> {});
+      rig.world.await(() -> !hasLoadFiles(), Duration.ofDays(30));
+      rig.crash();
+
+      rig.start();
+      assertEquals(Position.EMPTY, rig.durable);
+      rebuildModel(0);
+      applyAndCompare(rig, 100);
+    }
+  }
+
+  @Test
+  void aLoadThatIsAbandonedOrCutShortLeavesNoFileAndCanBeRepeated() {
+    List<byte[]> blocks = largeExport();
+    Position position = new Position(8000, 1);
+    try (EngineRig rig = new EngineRig(Kind.ROCKS, directory)) {
+      rig.startImport(position, blocks);
+      rig.crash();
+      rig.start();
+      assertFalse(hasLoadFiles());
+
+      rig.startImport(position, blocks).abandon();
+      rig.world.runFor(Duration.ofSeconds(1));
+      assertFalse(hasLoadFiles());
+
+      Snapshots.Import copy = rig.startImport(position, blocks);
+      assertNull(rig.<IOException>await(then -> copy.finish(then::accept)));
+      rig.crash();
+      rig.start();
+      applyAndCompare(rig, 100);
+    }
+  }
+
+  private List<byte[]> largeExport() {
+    try (EngineRig source = new EngineRig(Kind.EMULATED, directory)) {
+      applyAndCompare(source, 8000);
+      return source.drain(source.await(source.state::export));
+    }
+  }
+
+  private boolean hasLoadFiles() {
+    return Arrays.stream(directory.toFile().list()).anyMatch(name -> name.startsWith("load-"));
   }
 
   private void applyAndCompare(EngineRig rig, int entries) {

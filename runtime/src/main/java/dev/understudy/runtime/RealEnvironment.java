@@ -29,12 +29,14 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   private final NettyNetwork network;
   private final @Nullable LaneDisk disk;
   private final ExecutorService worker;
+  private final ExecutorService bulkWorker;
 
   private RealEnvironment(RuntimeOptions options, @Nullable Storage storage) {
     loop = new Loop(options.name(), options.onFatal());
     network = new NettyNetwork(loop, options);
     disk = storage == null ? null : new LaneDisk(loop, storage);
     worker = loop.newHelper("worker");
+    bulkWorker = loop.newHelper("copies");
   }
 
   /**
@@ -113,7 +115,16 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
 
   @Override
   public <T> void offload(Supplier<T> work, Consumer<T> then) {
-    worker.execute(
+    runOn(worker, work, then);
+  }
+
+  @Override
+  public <T> void offloadBulk(Supplier<T> work, Consumer<T> then) {
+    runOn(bulkWorker, work, then);
+  }
+
+  private <T> void runOn(Executor helper, Supplier<T> work, Consumer<T> then) {
+    helper.execute(
         () ->
             loop.guard(
                 () -> {
@@ -149,6 +160,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   public void close() {
     loop.close();
     worker.shutdown();
+    bulkWorker.shutdown();
     network.close();
     if (disk != null) {
       disk.close();

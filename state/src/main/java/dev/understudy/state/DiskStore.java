@@ -33,6 +33,9 @@ public interface DiskStore extends AutoCloseable {
   /** The keys with {@code from <= key < to} as they are now, whatever is written later. */
   View view(byte[] from, byte[] to);
 
+  /** Starts gathering rows apart from the store. This call does not block, and is for the loop. */
+  Load load();
+
   /**
    * Sets aside a store whose writes fail as damaged, and starts empty. Open views may then only be
    * closed.
@@ -60,7 +63,25 @@ public interface DiskStore extends AutoCloseable {
     void deleteRange(byte[] from, byte[] to);
   }
 
-  /** A frozen range of keys, which is read once. */
+  /**
+   * Many rows for a range of keys that is empty. All but {@link #commit} may be called beside the
+   * worker, one call at a time.
+   */
+  interface Load {
+    /** Keys must ascend. The arrays are the load's to keep. */
+    void put(byte[] key, byte[] value);
+
+    /** Does the slow part of the commit. No row may follow. */
+    void seal();
+
+    /** Adds all the rows, or none. A crash may keep them and yet lose earlier batches. */
+    void commit();
+
+    /** Frees what has not been committed. */
+    void discard();
+  }
+
+  /** A frozen range of keys, which is read once. It may be read and closed beside the worker. */
   interface View {
     long estimatedBytes();
 

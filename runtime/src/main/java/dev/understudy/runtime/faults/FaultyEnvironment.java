@@ -119,6 +119,11 @@ public final class FaultyEnvironment implements Environment {
   }
 
   @Override
+  public <T> void offloadBulk(Supplier<T> work, Consumer<T> then) {
+    real.offloadBulk(work, then);
+  }
+
+  @Override
   public Network network() {
     return network;
   }

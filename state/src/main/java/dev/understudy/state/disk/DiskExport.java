@@ -1,5 +1,6 @@
 package dev.understudy.state.disk;
 
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.rows.RowSource;
@@ -11,7 +12,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Hands a frozen view of one partition's rows to a copy, without holding them in memory. */
+/**
+ * Hands a frozen view of one partition's rows to a copy, without holding them in memory. The view
+ * is read beside the worker, since a block takes many times as long as a write.
+ */
 final class DiskExport implements Snapshots.Export {
   private final DiskEngine engine;
   private final DiskState state;
@@ -19,6 +23,7 @@ final class DiskExport implements Snapshots.Export {
   private final SnapshotWriter snapshot;
   private final long estimatedBytes;
   private final int storeLife;
+  private final Encoder block = new Encoder(256);
   private boolean closed;
 
   /** What the worker made, or why it could not. With neither, there is nothing to give. */
@@ -105,26 +110,46 @@ final class DiskExport implements Snapshots.Export {
       failed.run();
       return;
     }
-    engine.queue.add(
-        () -> Outcome.<byte[]>of(snapshot::next),
-        outcome -> {
-          outcome.reportDamage(state);
-          if (closed) {
-            return;
-          }
-          if (outcome.failure == null) {
-            then.accept(outcome.value);
-          } else {
-            failed.run();
-          }
-        });
+    engine
+        .host
+        .env()
+        .offloadBulk(
+            () -> Outcome.<byte[]>of(this::nextBlock),
+            outcome -> {
+              outcome.reportDamage(state);
+              if (closed) {
+                return;
+              }
+              if (outcome.failure == null) {
+                then.accept(outcome.value);
+              } else {
+                failed.run();
+              }
+            });
+  }
+
+  private byte @Nullable [] nextBlock() {
+    if (!snapshot.hasNext()) {
+      return null;
+    }
+    block.clear();
+    snapshot.appendNext(block);
+    return block.toBytes();
   }
 
   @Override
   public void close() {
     if (!closed) {
       closed = true;
-      engine.queue.add(view::close);
+      engine
+          .host
+          .env()
+          .offloadBulk(
+              () -> {
+                view.close();
+                return view;
+              },
+              unused -> {});
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.understudy.state.disk;
 
+import static dev.understudy.env.Completion.orFail;
+
 import dev.understudy.env.Completion;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.DiskStore;
@@ -9,21 +11,34 @@ import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.snapshot.SnapshotReader;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a copy's rows straight into the store. Until the last block the partition is stored at the
- * empty position, and what a crash leaves of such a partition is erased at the next start.
+ * Puts a copy's rows in the store: the first ones as batches, and the rest as one load, which is
+ * made beside the worker. Until the last block the partition is stored at the empty position, and
+ * what a crash leaves of such a partition is erased at the next start.
  */
 final class DiskImport implements Snapshots.Import {
+  /** A small state is not worth files of its own. */
+  private static final int BATCHED_BYTES = 200 << 10;
+
   private final DiskEngine engine;
   private final int partition;
   private final Position position;
   private final Consumer<LiveState> built;
   private final SnapshotReader reader;
   private final int storeLife;
+  private long batchedBytesLeft;
+  private DiskStore.@Nullable Load load;
+  private byte[] lastKey = {};
+  private boolean marking;
+  private @Nullable Runnable afterMarking;
+  private @Nullable IOException markingFailure;
   private boolean ended;
 
   DiskImport(DiskEngine engine, int partition, Position position, Consumer<LiveState> built) {
@@ -33,44 +48,88 @@ final class DiskImport implements Snapshots.Import {
     this.built = built;
     reader = new SnapshotReader(engine.host.identity(partition, position));
     storeLife = engine.storeLife();
+    batchedBytesLeft = engine.host.env().rarely("a small copy is loaded") ? 1 : BATCHED_BYTES;
   }
 
   @Override
   public void add(byte[] block, Completion done) {
+    if (batchedBytesLeft <= 0) {
+      DiskStore.Load rows = load == null ? startLoad() : load;
+      besideWorker(() -> read(block, rows::put), done);
+      return;
+    }
+    batchedBytesLeft -= block.length;
     write(
         batch -> {
           batch.put(Keys.position(partition), Keys.encode(Position.EMPTY));
-          reader.add(
-              block,
-              0,
-              block.length,
-              (name, count, bytes) -> {
-                byte[] group = Keys.group(partition, name);
-                return (key, value) -> batch.put(Keys.row(group, key), value);
-              });
+          read(block, batch::put);
         },
         done);
   }
 
-  @Override
-  public void finish(Completion done) {
-    write(
-        batch -> {
-          byte[] ids = reader.ids();
-          if (ids.length > 0) {
-            // Malformed ids are refused now, and not at the partition's first write.
-            RequestIds.decode(ids, engine.host.settings().idWindowMillis());
-          }
-          batch.put(Keys.ids(partition), ids);
-          batch.put(Keys.position(partition), Keys.encode(position));
-        },
+  /** A load can outlive earlier batches, so the mark of an unfinished import is flushed first. */
+  private DiskStore.Load startLoad() {
+    load = engine.store.load();
+    marking = true;
+    engine.flusher.flush(
         failure -> {
-          if (failure == null) {
-            engine.flusher.flush(unlessEnded(flushed -> onFlushed(flushed, done)));
-          } else {
-            done.onComplete(failure);
+          marking = false;
+          markingFailure = failure;
+          if (afterMarking != null && !ended) {
+            afterMarking.run();
           }
         });
+    return load;
+  }
+
+  private void read(byte[] block, BiConsumer<byte[], byte[]> rows) {
+    reader.add(
+        block,
+        0,
+        block.length,
+        (name, count, bytes) -> {
+          byte[] group = Keys.group(partition, name);
+          return (key, value) -> {
+            byte[] row = Keys.row(group, key);
+            if (Arrays.compareUnsigned(row, lastKey) <= 0) {
+              throw new MalformedException("its rows are out of order");
+            }
+            lastKey = row;
+            rows.accept(row, value);
+          };
+        });
+  }
+
+  @Override
+  public void finish(Completion done) {
+    if (load == null) {
+      commit(done);
+    } else {
+      besideWorker(load::seal, orFail(() -> commit(done), done));
+    }
+  }
+
+  private void commit(Completion done) {
+    if (marking) {
+      afterMarking = () -> commit(done);
+    } else {
+      Runnable flush = () -> engine.flusher.flush(unlessEnded(failure -> onFlushed(failure, done)));
+      Runnable write = () -> write(this::addLast, orFail(flush, done));
+      unlessEnded(orFail(write, done)).onComplete(markingFailure);
+    }
+  }
+
+  private void addLast(DiskStore.Batch batch) {
+    byte[] ids = reader.ids();
+    if (ids.length > 0) {
+      // Malformed ids are refused now, and not at the partition's first write.
+      RequestIds.decode(ids, engine.host.settings().idWindowMillis());
+    }
+    if (load != null) {
+      load.commit();
+    }
+    batch.put(Keys.ids(partition), ids);
+    batch.put(Keys.position(partition), Keys.encode(position));
   }
 
   private void onFlushed(@Nullable IOException failure, Completion done) {
@@ -85,22 +144,48 @@ final class DiskImport implements Snapshots.Import {
   public void abandon() {
     if (!ended) {
       ended = true;
-      engine.queue.add(() -> engine.writeBack.erase(partition));
+      // The load is let go only when the worker is past any commit of it.
+      engine.queue.add(
+          () -> {
+            engine.writeBack.erase(partition);
+            return partition;
+          },
+          erased -> {
+            if (load != null) {
+              besideWorker(load::discard, harmless -> {});
+            }
+          });
     }
+  }
+
+  private void besideWorker(Runnable work, Completion done) {
+    engine
+        .host
+        .env()
+        .offloadBulk(
+            () ->
+                failureOf(
+                    () -> {
+                      work.run();
+                      return true;
+                    }),
+            failure -> unlessEnded(done).onComplete(failure.orElse(null)));
   }
 
   private void write(Consumer<DiskStore.Batch> changes, Completion done) {
     engine.queue.add(
-        () -> {
-          try {
-            return engine.writeBack.write(changes)
-                ? Optional.<IOException>empty()
-                : Optional.of(new IOException("the disk store takes no writes"));
-          } catch (MalformedException | SnapshotReader.Unsupported e) {
-            return Optional.of(new IOException(e.getMessage(), e));
-          }
-        },
+        () -> failureOf(() -> engine.writeBack.write(changes)),
         failure -> unlessEnded(done).onComplete(failure.orElse(null)));
+  }
+
+  private static Optional<IOException> failureOf(BooleanSupplier writing) {
+    try {
+      return writing.getAsBoolean()
+          ? Optional.empty()
+          : Optional.of(new IOException("the disk store takes no writes"));
+    } catch (MalformedException | SnapshotReader.Unsupported | DiskStore.Failure e) {
+      return Optional.of(new IOException(e.getMessage(), e));
+    }
   }
 
   private Completion unlessEnded(Completion done) {

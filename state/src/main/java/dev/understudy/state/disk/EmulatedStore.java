@@ -1,5 +1,7 @@
 package dev.understudy.state.disk;
 
+import static dev.understudy.env.Completion.orFail;
+
 import dev.understudy.api.Rows;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
@@ -157,16 +159,6 @@ public final class EmulatedStore implements DiskStore {
     file.close();
   }
 
-  private static Completion orFail(Runnable next, Completion done) {
-    return failure -> {
-      if (failure == null) {
-        next.run();
-      } else {
-        done.onComplete(failure);
-      }
-    };
-  }
-
   /** Blocks of changes, each ending in whether it is the last of the flush. */
   private Encoder encodeFlush(long at) {
     Iterator<Change> changes =
@@ -303,6 +295,28 @@ public final class EmulatedStore implements DiskStore {
 
       @Override
       public void close() {}
+    };
+  }
+
+  @Override
+  public Load load() {
+    List<Change> loaded = new ArrayList<>();
+    return new Load() {
+      @Override
+      public void put(byte[] key, byte[] value) {
+        loaded.add(new Change(PUT, key, value));
+      }
+
+      @Override
+      public void seal() {}
+
+      @Override
+      public void commit() {
+        write(batch -> loaded.forEach(row -> batch.put(row.key, row.other)));
+      }
+
+      @Override
+      public void discard() {}
     };
   }
 
