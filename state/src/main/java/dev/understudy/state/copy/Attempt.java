@@ -11,21 +11,18 @@ import org.jspecify.annotations.Nullable;
 final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener {
   private static final long TICK_NANOS = 1_000_000_000;
 
-  /** The most credit that a sender may hold, which bounds what can queue in the network. */
-  private static final int WINDOW_BYTES = 8 * CopyMessage.PIECE_BYTES;
-
   private final Copies copies;
   private final Environment env;
   private final Transfer transfer;
   private final Address source;
   private final Channel<CopyMessage> channel;
+  private final Window window;
   private Timer ticker;
   private CopyMessage.@Nullable Offer offer;
   private @Nullable Assembler assembler;
   private boolean queued;
   private boolean allArrived;
   private boolean stopped;
-  private long credit;
   private int silentTicks;
 
   Attempt(Copies copies, Transfer transfer, Address source) {
@@ -33,7 +30,9 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
     this.env = copies.env;
     this.transfer = transfer;
     this.source = source;
+    window = new Window(copies.pathFrom(source));
     channel = copies.switchboard.connect(source, Hello.Purpose.COPY, CopyMessage.CODEC, this);
+    copies.receiving++;
     channel.send(new CopyMessage.Fetch(transfer.partition, transfer.minIndex, transfer.urgent));
     ticker = env.schedule(TICK_NANOS, this::tick);
   }
@@ -45,6 +44,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
 
   void stop() {
     stopped = true;
+    copies.receiving--;
     ticker.cancel();
     channel.close();
     transfer.spool.close();
@@ -65,7 +65,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
       } else {
         transfer.spool.open(() -> onSpoolOpen(offered));
       }
-    } else if (assembler == null || (credit <= 0 && message.cost() > 0)) {
+    } else if (assembler == null || (!window.hasCredit() && message.cost() > 0)) {
       onFailed("it sent what was not asked for");
     } else {
       onData(assembler, message);
@@ -107,7 +107,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
   }
 
   private void onData(Assembler into, CopyMessage message) {
-    credit -= message.cost();
+    window.spend(message.cost(), env.nanos());
     if (message instanceof CopyMessage.Literal || message instanceof CopyMessage.Ballast) {
       transfer.transferredBytes += message.cost();
     }
@@ -140,7 +140,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
         && !allArrived
         && assembler != null
         && !assembler.isBehind()
-        && credit < WINDOW_BYTES;
+        && window.hasRoom(copies.receiving);
   }
 
   private int giveCredit() {
@@ -148,7 +148,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
     if (!wantsMore()) {
       return 0;
     }
-    credit += CopyMessage.PIECE_BYTES;
+    window.grantPiece(env.nanos());
     channel.send(new CopyMessage.Credit(CopyMessage.PIECE_BYTES));
     requestTurn();
     return CopyMessage.PIECE_BYTES;
@@ -158,7 +158,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
     ticker = env.schedule(TICK_NANOS, this::tick);
     transfer.onSecond();
     channel.send(new CopyMessage.Credit(0));
-    boolean sendersMove = offer == null || credit > 0;
+    boolean sendersMove = offer == null || window.hasCredit();
     if (!sendersMove) {
       return;
     }

@@ -7,6 +7,7 @@ import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +29,15 @@ public final class Copies {
   /** How many copies are being sent. */
   int sending;
 
+  /** How many attempts are running. */
+  int receiving;
+
   private final CopySettings settings;
   private final Observer observer;
   private final Pace pace;
   private final Map<Integer, Transfer> transfers = new LinkedHashMap<>();
   private final Map<String, Timer> orphans = new TreeMap<>();
+  private final Map<Address, Window.Path> paths = new HashMap<>();
   private long copiesReceived;
   private long bytesReceived;
 
@@ -114,18 +119,23 @@ public final class Copies {
     return bytesReceived;
   }
 
+  Window.Path pathFrom(Address source) {
+    return paths.computeIfAbsent(source, unused -> new Window.Path());
+  }
+
   boolean hasRoom(long running, boolean urgent) {
     return running < (urgent ? 2L : 1L) * settings.concurrency();
   }
 
   /** Starts the copies that there is room for: urgent ones first, then in the order asked for. */
   void startWaiting() {
-    long running = transfers.values().stream().filter(Transfer::isRunning).count();
+    if (transfers.isEmpty()) {
+      paths.clear();
+    }
     for (boolean urgent : new boolean[] {true, false}) {
       for (Transfer transfer : transfers.values()) {
-        if (transfer.urgent == urgent && transfer.isWaiting() && hasRoom(running, urgent)) {
+        if (transfer.urgent == urgent && transfer.isWaiting() && hasRoom(receiving, urgent)) {
           transfer.start();
-          running += transfer.isRunning() ? 1 : 0;
         }
       }
     }

@@ -59,10 +59,6 @@ final class Transfer {
     }
   }
 
-  boolean isRunning() {
-    return attempt != null;
-  }
-
   boolean isWaiting() {
     return attempt == null && pause == null;
   }

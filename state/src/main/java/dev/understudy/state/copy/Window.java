@@ -1,0 +1,62 @@
+package dev.understudy.state.copy;
+
+import static dev.understudy.state.copy.CopyMessage.PIECE_BYTES;
+
+import java.util.ArrayDeque;
+
+/**
+ * The credit that one sender holds. All of it may be queued in the network ahead of live writes, so
+ * it is kept to what the path carries in its shortest round trip, and a little more.
+ */
+final class Window {
+  /** How much later than the quickest piece one may come before the window shrinks. */
+  private static final long QUEUE_NANOS = 500_000;
+
+  /** A node's copies may always have this much between them. It takes 1 ms at 1 Gbit/s. */
+  private static final int NODE_FLOOR_BYTES = 4 * PIECE_BYTES;
+
+  private static final int MOST_BYTES = 64 * PIECE_BYTES;
+
+  private final Path path;
+  private final ArrayDeque<Long> grantedNanos = new ArrayDeque<>();
+  private long creditBytes;
+  private int limitBytes = PIECE_BYTES;
+
+  /** What is known of the way from one source. A copy that starts amid others cannot learn it. */
+  static final class Path {
+    private long quickestNanos = Long.MAX_VALUE;
+  }
+
+  Window(Path path) {
+    this.path = path;
+  }
+
+  boolean hasCredit() {
+    return creditBytes > 0;
+  }
+
+  boolean hasRoom(int runningCopies) {
+    return creditBytes <= 0
+        || creditBytes + PIECE_BYTES <= Math.max(limitBytes, NODE_FLOOR_BYTES / runningCopies);
+  }
+
+  void grantPiece(long now) {
+    creditBytes += PIECE_BYTES;
+    grantedNanos.add(now);
+  }
+
+  /** Grows or shrinks the window by about a piece for each round trip. */
+  void spend(int bytes, long now) {
+    if (bytes == PIECE_BYTES) {
+      long tripNanos = now - grantedNanos.element();
+      path.quickestNanos = Math.min(path.quickestNanos, tripNanos);
+      int step = PIECE_BYTES * PIECE_BYTES / limitBytes;
+      limitBytes += tripNanos - path.quickestNanos <= QUEUE_NANOS ? step / 2 : -step;
+      limitBytes = Math.max(PIECE_BYTES, Math.min(MOST_BYTES, limitBytes));
+    }
+    creditBytes -= bytes;
+    while (!grantedNanos.isEmpty() && (grantedNanos.size() - 1L) * PIECE_BYTES >= creditBytes) {
+      grantedNanos.remove();
+    }
+  }
+}
