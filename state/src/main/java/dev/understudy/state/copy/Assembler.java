@@ -6,6 +6,8 @@ import dev.understudy.protocol.wire.Encoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Puts the blocks of one attempt together, from the network and the spool, and imports them. */
 final class Assembler {
@@ -30,24 +32,28 @@ final class Assembler {
     void onFailed(String reason);
   }
 
-  /** Bytes of a block that lie in the spool, or else in what has just arrived. */
-  private record Part(boolean spooled, long offset, int length) {}
+  /** Bytes of a block that have just arrived, or else lie at an offset in the spool. */
+  private record Part(byte @Nullable [] arrived, long offset, int length) {}
 
   private static final class Block {
     final List<Part> parts = new ArrayList<>();
-    final Encoder arrived = new Encoder(0);
     int length;
 
     void add(Part part) {
       length += part.length;
       Part last = parts.isEmpty() ? null : parts.get(parts.size() - 1);
       if (last != null
-          && last.spooled == part.spooled
+          && last.arrived == null
+          && part.arrived == null
           && last.offset + last.length == part.offset) {
-        parts.set(parts.size() - 1, new Part(last.spooled, last.offset, last.length + part.length));
+        parts.set(parts.size() - 1, new Part(null, last.offset, last.length + part.length));
       } else {
         parts.add(part);
       }
+    }
+
+    List<byte[]> arrived() {
+      return parts.stream().map(Part::arrived).filter(Objects::nonNull).toList();
     }
   }
 
@@ -68,14 +74,13 @@ final class Assembler {
   /** Takes a message of the stream, and says whether it was a valid one. */
   boolean accept(CopyMessage message) {
     if (message instanceof CopyMessage.Literal literal) {
-      block.add(new Part(false, block.arrived.length(), literal.bytes().length));
-      block.arrived.putRaw(literal.bytes(), 0, literal.bytes().length);
+      block.add(new Part(literal.bytes(), 0, literal.bytes().length));
     } else if (message instanceof CopyMessage.Reuse reuse
         && reuse.chunk() >= 0
         && reuse.chunk() < spool.chunks().size()) {
       env.reached("copy: reused a chunk");
       Chunk chunk = spool.chunks().get(reuse.chunk());
-      block.add(new Part(true, chunk.offset(), chunk.length()));
+      block.add(new Part(null, chunk.offset(), chunk.length()));
     } else if (message instanceof CopyMessage.BlockEnd end) {
       Block complete = block;
       block = new Block();
@@ -119,7 +124,7 @@ final class Assembler {
   private void gather(Block complete, int from, Encoder out, int checksum) {
     for (int i = from; i < complete.parts.size(); i++) {
       Part part = complete.parts.get(i);
-      if (part.spooled) {
+      if (part.arrived == null) {
         int next = i + 1;
         spool.read(
             part.offset,
@@ -131,7 +136,7 @@ final class Assembler {
             });
         return;
       }
-      out.putRaw(complete.arrived.array(), (int) part.offset, part.length);
+      out.putRaw(part.arrived, 0, part.length);
     }
     byte[] bytes = out.array();
     if (out.length() != complete.length || Chunk.checksum(bytes) != checksum) {
@@ -141,10 +146,11 @@ final class Assembler {
       return;
     }
     Runnable add = () -> target.add(bytes, then(() -> onStepDone(bytes.length)));
-    if (complete.arrived.length() == 0) {
+    List<byte[]> arrived = complete.arrived();
+    if (arrived.isEmpty()) {
       env.atEndOfTurn(() -> then(add).onComplete(null));
     } else {
-      spool.append(complete.arrived.toBytes(), ballastBytes, then(add));
+      spool.append(arrived, ballastBytes, then(add));
     }
   }
 
@@ -154,7 +160,7 @@ final class Assembler {
     Completion done = then(() -> onStepDone(bytes));
     env.disk()
         .moveBallast(
-            bytes, record ? then(() -> spool.append(new byte[0], ballastBytes, done)) : done);
+            bytes, record ? then(() -> spool.append(List.of(), ballastBytes, done)) : done);
   }
 
   private void onFinished() {

@@ -63,7 +63,8 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
       if (isBefore(transfer.minIndex)) {
         onFailed("its state is too old");
       } else {
-        transfer.spool.open(() -> onSpoolOpen(offered));
+        long bytes = offered.stateBytes() + offered.ballastBytes();
+        transfer.spool.open(copies.isBrief(bytes), () -> onSpoolOpen(offered));
       }
     } else if (assembler == null || (!window.hasCredit() && message.cost() > 0)) {
       onFailed("it sent what was not asked for");

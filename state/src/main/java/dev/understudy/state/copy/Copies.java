@@ -19,6 +19,11 @@ public final class Copies {
   /** What has arrived of a copy that nobody asks for any more is kept for this long. */
   private static final long ORPHAN_NANOS = 300_000_000_000L;
 
+  /** Linux writes a dirty page after 30 s, or sooner if there are very many. */
+  private static final int BRIEF_SECONDS = 10;
+
+  private static final long BRIEF_BYTES = 128 << 20;
+
   final Environment env;
   final Switchboard switchboard;
   final Snapshots snapshots;
@@ -117,6 +122,12 @@ public final class Copies {
   /** The bytes that crossed the network for them. */
   public long bytesReceived() {
     return bytesReceived;
+  }
+
+  /** Whether a copy of this size would end soon, with its share of the present pace. */
+  boolean isBrief(long bytes) {
+    return bytes <= BRIEF_BYTES
+        && bytes * settings.concurrency() <= BRIEF_SECONDS * pace.bytesPerSecond();
   }
 
   Window.Path pathFrom(Address source) {

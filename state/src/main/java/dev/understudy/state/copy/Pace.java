@@ -71,6 +71,10 @@ final class Pace {
     }
   }
 
+  double bytesPerSecond() {
+    return rate;
+  }
+
   /** Accounts for bytes, and says how much time they take at the present rate. */
   long charge(boolean sent, int bytes, long now) {
     review(now);

@@ -139,7 +139,7 @@ final class Sender implements Channel.Handler<CopyMessage> {
       addLiteral(block, 0, block.length);
       endBlock(block);
     } else {
-      env.offload(() -> Chunk.cut(block, 0), chunks -> addChunks(block, chunks));
+      env.offloadBulk(() -> Chunk.cut(block, 0), chunks -> addChunks(block, chunks));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class Spool {
   private long indexedBytes;
   private long endBytes;
   private long ballastBytes;
+  private boolean synced;
 
   /** Counts closings, after which work that is under way is dropped. */
   private int closings;
@@ -45,8 +47,15 @@ final class Spool {
     this.name = name;
   }
 
-  /** Opens the file and learns what it holds, up to its first bad record. */
-  void open(Runnable done) {
+  /**
+   * Opens the file and learns what it holds, up to its first bad record.
+   *
+   * @param brief whether the copy should end before the system writes the file's pages, which then
+   *     never reach the disk. Otherwise each record is synced, so that no heap of dirty pages
+   *     builds up ahead of the log's syncs.
+   */
+  void open(boolean brief, Runnable done) {
+    synced = !brief;
     file = env.disk().open(name, Disk.Lane.BULK);
     indexNext(closings, done);
   }
@@ -67,12 +76,16 @@ final class Spool {
     Objects.requireNonNull(file).read(offset, length, then, failure -> then.accept(new byte[0]));
   }
 
-  /** Syncs each record, so that no heap of dirty pages builds up ahead of the log's syncs. */
-  void append(byte[] bytes, long ballastSoFar, Completion done) {
-    Encoder out = new Encoder(HEAD_BYTES + bytes.length);
-    out.putInt(bytes.length).putInt(checksum(bytes, ballastSoFar)).putLong(ballastSoFar);
-    out.putRaw(bytes, 0, bytes.length);
-    Objects.requireNonNull(file).writeAndSync(endBytes, out.array(), out.length(), done);
+  void append(List<byte[]> pieces, long ballastSoFar, Completion done) {
+    int length = pieces.stream().mapToInt(piece -> piece.length).sum();
+    Encoder out = new Encoder(HEAD_BYTES + length).putInt(length).putInt(0).putLong(ballastSoFar);
+    pieces.forEach(piece -> out.putRaw(piece, 0, piece.length));
+    out.setInt(Integer.BYTES, checksum(out.array(), HEAD_BYTES, length, ballastSoFar));
+    if (synced) {
+      Objects.requireNonNull(file).writeAndSync(endBytes, out.array(), out.length(), done);
+    } else {
+      Objects.requireNonNull(file).write(endBytes, out.array(), out.length(), done);
+    }
     endBytes += out.length();
   }
 
@@ -119,9 +132,9 @@ final class Spool {
         start,
         length,
         bytes ->
-            env.offload(
+            env.offloadBulk(
                 () ->
-                    bytes.length == length && checksum(bytes, ballast) == checksum
+                    bytes.length == length && checksum(bytes, 0, length, ballast) == checksum
                         ? Optional.of(Chunk.cut(bytes, start))
                         : Optional.<List<Chunk>>empty(),
                 found -> {
@@ -142,7 +155,7 @@ final class Spool {
   }
 
   /** Zeros do not pass for an empty record. */
-  private static int checksum(byte[] bytes, long ballast) {
-    return ~(Chunk.checksum(bytes) ^ Long.hashCode(ballast));
+  private static int checksum(byte[] bytes, int offset, int length, long ballast) {
+    return ~(Checksums.of(bytes, offset, length) ^ Long.hashCode(ballast));
   }
 }
