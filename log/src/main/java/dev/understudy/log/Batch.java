@@ -37,6 +37,9 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
   /** A {@link Manifest.Witnessed}. */
   static final int WITNESSED = 4;
 
+  /** A partition's number, and the index and term of an entry known to be committed. */
+  static final int COMMITTED = 5;
+
   private static final int LENGTH_AT = 12;
   private static final int CHECKSUM_AT = 16;
   private static final int FIXED_BYTES = 20;

@@ -24,6 +24,7 @@ final class BatchWriter {
 
   private static final int KEPT_BUFFER_BYTES = 4 << 20;
 
+  final CommitPoints commitPoints;
   private final SharedLog log;
   private final Environment env;
   private final long salt;
@@ -66,6 +67,7 @@ final class BatchWriter {
     this.salt = salt;
     this.sequence = sequence;
     this.position = position;
+    commitPoints = new CommitPoints(env, this::wake);
   }
 
   long position() {
@@ -196,6 +198,7 @@ final class BatchWriter {
       Manifest.Witnessed marks = new Manifest.Witnessed(log.witnessed());
       Manifest.Witnessed.CODEC.encode(marks, out.putByte(Batch.WITNESSED));
     }
+    commitPoints.putDue(out);
     Batch.finish(out);
     bytesSinceManifest += out.length();
     previous = new Batch.Footprint(changes.manifest, changed);
@@ -207,6 +210,7 @@ final class BatchWriter {
     for (Partition partition : log.all()) {
       if (partition.exists()) {
         putShape(partition);
+        CommitPoints.put(partition, out);
       }
     }
     manifestBytes = (long) out.length() - start;

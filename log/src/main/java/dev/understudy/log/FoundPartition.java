@@ -20,6 +20,8 @@ final class FoundPartition {
   /** For each section, oldest first: its first index, term, address, and count with length. */
   private long[] seen = new long[WORDS];
 
+  private long committedIndex;
+  private long committedTerm;
   private int used;
   private long entriesSeen;
 
@@ -36,6 +38,16 @@ final class FoundPartition {
     shape = Shape.decode(in);
     checkpointedIndex = Math.min(checkpointed, shape.lastIndex());
     missedChange = false;
+  }
+
+  void onCommitted(Decoder in) {
+    committedIndex = in.getVar();
+    committedTerm = in.getVar();
+  }
+
+  /** The last commit point stored, unless the log has since lost that entry or been replaced. */
+  long committedIndex() {
+    return shape.holds(committedIndex, committedTerm) ? committedIndex : 0;
   }
 
   /** Takes a section. It extends the log if it follows, and no change may have been missed. */

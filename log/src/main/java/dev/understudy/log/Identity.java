@@ -22,8 +22,8 @@ record Identity(int node, long cluster, long salt, int newestSegment) {
   static final String FILE = "identity";
   static final int MAX_BYTES = 4096;
 
-  /** The version of this file and of the segments. */
-  static final int FORMAT = 1;
+  /** The version of this file and of the segments. Version 1 only lacks commit points. */
+  static final int FORMAT = 2;
 
   private static final String KIND = "Understudy node";
   private static final String DRAFT = FILE + ".new";
@@ -57,8 +57,8 @@ record Identity(int node, long cluster, long salt, int newestSegment) {
         throw new Foreign("it is not a node's directory");
       }
       int format = in.getInt();
-      if (format != FORMAT) {
-        throw new Foreign("it has log format " + format + ", and this build reads " + FORMAT);
+      if (format < 1 || format > FORMAT) {
+        throw new Foreign("it has log format " + format + ", and this build reads 1 to " + FORMAT);
       }
       return BODY.decode(in);
     } catch (MalformedException damaged) {

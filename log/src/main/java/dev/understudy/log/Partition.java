@@ -26,6 +26,7 @@ final class Partition implements PartitionLog {
   private long writtenIndex;
 
   private long uncachedIndex;
+  private long committedIndex;
 
   /** Starts at 0 in each boot, because the state may have come back older than it was. */
   private long checkpointedIndex;
@@ -44,6 +45,9 @@ final class Partition implements PartitionLog {
   /** Whether it is on the writer's list for the next batch. */
   boolean queued;
 
+  /** Whether it is on the list of commit points to be stored. */
+  boolean commitQueued;
+
   boolean carrying;
   long checkpointCost;
   long checkpointAskedNanos;
@@ -52,11 +56,17 @@ final class Partition implements PartitionLog {
   int unansweredAsks;
 
   Partition(SharedLog log, int number) {
-    this(log, number, new Shape(), null, false);
+    this(log, number, new Shape(), null, false, 0);
   }
 
   Partition(
-      SharedLog log, int number, Shape shape, @Nullable SectionIndex sections, boolean damaged) {
+      SharedLog log,
+      int number,
+      Shape shape,
+      @Nullable SectionIndex sections,
+      boolean damaged,
+      long committedIndex) {
+    this.committedIndex = committedIndex;
     this.log = log;
     this.number = number;
     this.shape = shape;
@@ -150,6 +160,20 @@ final class Partition implements PartitionLog {
   @Override
   public void read(long fromIndex, int maxBytes, Consumer<List<Entry>> then) {
     log.reader.read(this, fromIndex, maxBytes, then);
+  }
+
+  @Override
+  public void committed(long index) {
+    committedIndex = Math.max(committedIndex, Math.min(index, lastIndex()));
+    if (!commitQueued) {
+      commitQueued = true;
+      log.writer.commitPoints.onMoved(this);
+    }
+  }
+
+  @Override
+  public long committedIndex() {
+    return committedIndex;
   }
 
   @Override
@@ -303,6 +327,7 @@ final class Partition implements PartitionLog {
 
   private void cutAfter(long index) {
     cuts++;
+    committedIndex = Math.min(committedIndex, index);
     storedIndex = Math.min(storedIndex, index);
     writtenIndex = Math.min(writtenIndex, index);
     uncachedIndex = Math.min(uncachedIndex, index);

@@ -54,6 +54,12 @@ public interface PartitionLog {
    */
   void read(long fromIndex, int maxBytes, Consumer<List<Entry>> then);
 
+  /** Says that the entries through this index are committed. It is stored within a second. */
+  void committed(long index);
+
+  /** An index through which this log is known to be committed, also from an earlier boot, or 0. */
+  long committedIndex();
+
   /**
    * Says that the applied state is durable through this index, so the base may rise to it. The last
    * call counts, also if it says less than the one before. Each boot starts from 0.

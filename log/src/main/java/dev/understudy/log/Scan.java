@@ -137,6 +137,7 @@ final class Scan {
         lostTrack = false;
       }
       case Batch.WITNESSED -> witnessed = Manifest.Witnessed.CODEC.decode(in).marks();
+      case Batch.COMMITTED -> partition(in.getVarInt()).onCommitted(in);
       default -> throw new MalformedException("unknown kind of record");
     }
   }

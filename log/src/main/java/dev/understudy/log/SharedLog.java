@@ -249,7 +249,9 @@ public final class SharedLog implements NodeLog {
     SectionIndex sections = found.settle();
     if (found.damaged || !found.shape.isUntouched()) {
       boolean damaged = found.damaged || lostUnknown;
-      partitions.put(number, new Partition(this, number, found.shape, sections, damaged));
+      partitions.put(
+          number,
+          new Partition(this, number, found.shape, sections, damaged, found.committedIndex()));
     }
   }
 

@@ -7,10 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.protocol.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RecoveryTest {
@@ -154,10 +158,38 @@ class RecoveryTest {
   }
 
   @Test
+  void aLogOfTheFirstReleaseOpensWhole() throws IOException {
+    host.machine.wipe();
+    try (Stream<Path> files = Files.list(Path.of("src/test/resources/log-0.1.0"))) {
+      for (Path file : files.toList()) {
+        host.drive.write(file.getFileName().toString(), Files.readAllBytes(file));
+      }
+    }
+    host.open();
+    assertEquals(List.of(), flagged());
+    assertFalse(host.log().lostUnknownPartitions());
+    assertEquals(List.of(4, 4, 4), List.of(host.verify(1), host.verify(2), host.verify(3)));
+  }
+
+  @Test
+  void aCommitPointOutlivesRestartsButNotItsEntry() {
+    writeRounds(4);
+    host.partition(1).committed(3);
+    host.partition(2).committed(3);
+    host.settle();
+    host.partition(2).reset(0, 0);
+    host.sync();
+    restart();
+    restart();
+    assertEquals(3, host.partition(1).committedIndex());
+    assertEquals(0, host.partition(2).committedIndex());
+  }
+
+  @Test
   void anotherFormatIsRefused() {
     host.machine.kill();
-    host.drive.write(Identity.FILE, new Identity(Host.NODE, 0, 1, 1).toBytes(2));
-    assertRefused(Host.NODE, "log format 2");
+    host.drive.write(Identity.FILE, new Identity(Host.NODE, 0, 1, 1).toBytes(3));
+    assertRefused(Host.NODE, "log format 3");
   }
 
   @Test

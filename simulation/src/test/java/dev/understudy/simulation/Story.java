@@ -98,6 +98,11 @@ final class Story implements AutoCloseable {
     stop(node, Machine::wipe);
   }
 
+  /** Says that the partition is about to lose writes in a way that nobody could detect. */
+  void allowLoss() {
+    watch.checkers.allowLoss(config().partition());
+  }
+
   void start(int node) {
     cluster.nodes.get(node).release();
   }

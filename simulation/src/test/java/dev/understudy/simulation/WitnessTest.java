@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
@@ -56,6 +57,26 @@ class WitnessTest {
       story.start(standIn);
       story.run(ofSeconds(8));
       assertEquals(SAVED, story.client.bodies());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aWitnessThatReturnsTooLateKeepsWhatItSawCommitted(long seed) {
+    try (Story story = new Story(seed, "fleet.racks", 2, "fleet.nodes", 2, "fleet.replicas", 2)) {
+      int witness = story.primary();
+      int rolledBack = story.backups().get(0);
+      story.client.append("in the image");
+      rollBackUnseenByManagers(story, rolledBack);
+      story.stop(witness, Machine::powerLoss);
+      story.allowLoss();
+      story.start(rolledBack);
+      story.run(ofSeconds(10));
+
+      story.start(witness);
+      story.run(ofSeconds(5));
+      assertEquals(1, story.count("has committed writes here that its primary lacks"));
+      assertNull(story.config().member(witness));
     }
   }
 

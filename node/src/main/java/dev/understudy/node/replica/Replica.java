@@ -63,6 +63,11 @@ final class Replica {
     return commitIndex;
   }
 
+  /** Entries through this index are never truncated: this boot or an earlier saw them commit. */
+  long keptIndex() {
+    return Math.max(commitIndex, log.committedIndex());
+  }
+
   /** Takes up the role that the first configuration gives. */
   void start() {
     peersOf(config).forEach(peer -> node.links.to(peer).retain());
@@ -178,7 +183,7 @@ final class Replica {
     long graceNanos = Math.max(0, graceEndNanos() - node.parts.env().nanos());
     link.send(
         new PeerMessage.Opened(
-            partition, open.ticket(), log.summary(), log.isDamaged(), commitIndex, graceNanos));
+            partition, open.ticket(), log.summary(), log.isDamaged(), keptIndex(), graceNanos));
     announce("following");
   }
 
@@ -221,6 +226,7 @@ final class Replica {
   void commit(long index) {
     if (index > commitIndex) {
       commitIndex = index;
+      log.committed(index);
       // A primary that commits in its own term has outwaited all those before it.
       // The base can be ahead of the commit point known here, after a copy that outran the log.
       if (owesGraceOfEarlierBoot

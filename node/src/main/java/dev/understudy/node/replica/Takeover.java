@@ -73,7 +73,7 @@ final class Takeover {
   }
 
   private void adopt(Follower holder, long commonIndex) {
-    if (commonIndex < replica.commitIndex()) {
+    if (commonIndex < replica.keptIndex()) {
       replica.node.parts.env().reached("primary cannot reach the best log");
       primary.giveUp(holder);
       return;

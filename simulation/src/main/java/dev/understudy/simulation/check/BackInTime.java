@@ -90,7 +90,7 @@ public final class BackInTime {
     }
     Config.StandIn standIn = config.standIn();
     if (standIn != null
-        && (standIn.cover() == Config.Cover.PENDING || conditions.isOut(standIn.member().node()))) {
+        && (standIn.cover() != Config.Cover.READY || conditions.isOut(standIn.member().node()))) {
       return "the stand-in takes no writes";
     }
     return null;
