@@ -67,8 +67,12 @@ class WitnessTest {
       int witness = story.primary();
       int rolledBack = story.backups().get(0);
       story.client.append("in the image");
+      story.world.cut(List.of(story.node(witness)), story.managers());
       rollBackUnseenByManagers(story, rolledBack);
+      // A commit point is stored within a second.
+      story.run(ofSeconds(1));
       story.stop(witness, Machine::powerLoss);
+      story.world.heal();
       story.allowLoss();
       story.start(rolledBack);
       story.run(ofSeconds(10));
