@@ -56,23 +56,38 @@ public final class GroupTable implements Groups {
    * Reads a group of each table into the processor's cache, a step at a time for all of them, so
    * that their misses overlap. The caller must keep the sum.
    */
-  public static int warm(GroupTable[] tables, byte[][] names) {
-    int[] hashes = new int[tables.length];
-    for (int i = 0; i < tables.length; i++) {
+  public static int warm(GroupTable[] tables, byte[][] names, int count) {
+    int[] hashes = new int[count];
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += tables[i].slots.length + tables[i].hashes.length;
+    }
+    for (int i = 0; i < count; i++) {
       hashes[i] = tables[i].hash(names[i]);
     }
-    @Nullable Object[] groups = new Object[tables.length];
-    for (int i = 0; i < tables.length; i++) {
+    for (int i = 0; i < count; i++) {
+      sum += tables[i].warmSlot(hashes[i]);
+    }
+    @Nullable Object[] groups = new Object[count];
+    for (int i = 0; i < count; i++) {
       groups[i] = tables[i].likelyGroup(hashes[i]);
     }
-    int sum = 0;
     for (Object group : groups) {
-      sum += group instanceof byte[] page ? page[page.length - 1] : 0;
+      sum += group instanceof byte[] page ? Page.warmHeader(page) : 0;
     }
     for (Object group : groups) {
-      sum += group instanceof byte[] page ? Page.warm(page) : 0;
+      sum += group instanceof byte[] page ? Page.warmSlots(page) : 0;
+    }
+    for (Object group : groups) {
+      sum += group instanceof byte[] page ? Page.warmRows(page) : 0;
     }
     return sum;
+  }
+
+  /** Unlike a search, this has no branch that waits for what it reads. */
+  private int warmSlot(int hash) {
+    int slot = hash & (hashes.length - 1);
+    return hashes[slot] + (slots[slot] == null ? 0 : 1);
   }
 
   private @Nullable Object likelyGroup(int hash) {
@@ -85,12 +100,17 @@ public final class GroupTable implements Groups {
   }
 
   private int hash(byte[] name) {
-    long hash = seed;
-    for (byte next : name) {
-      hash = (hash + next + 1) * 0x9E3779B97F4A7C15L;
-      hash ^= hash >>> 29;
+    long hash = mix(seed + name.length, Page.prefix(name));
+    for (int at = Long.BYTES; at < name.length; at += Long.BYTES) {
+      hash = mix(hash, Page.word(name, Math.min(at, name.length - Long.BYTES)));
     }
     return (int) ((hash * 0xBF58476D1CE4E5B9L) >>> 32);
+  }
+
+  private static long mix(long hash, long word) {
+    long sum = hash + word;
+    long product = (sum ^ sum >>> 32) * 0x9E3779B97F4A7C15L;
+    return product ^ product >>> 29;
   }
 
   /** The slot of a group, or the free slot in which it belongs. */
@@ -166,9 +186,13 @@ public final class GroupTable implements Groups {
     /** Makes a group without rows, which must get some next, with room for so many bytes. */
     public void reserve(int rows, int bytes) {
       if (group() == null) {
-        int room = Math.min(Page.SPLIT_BYTES, rows * Page.roomFor(0, 0) + bytes);
-        add(slot, hash, Page.empty(name, room, epoch));
+        create(Math.min(Page.SPLIT_BYTES, Page.roomFor(rows, bytes)));
       }
+    }
+
+    private Object create(int room) {
+      add(slot, hash, Page.empty(name, room, epoch));
+      return Objects.requireNonNull(group());
     }
 
     @Override
@@ -190,8 +214,10 @@ public final class GroupTable implements Groups {
 
     @Override
     public void put(byte[] key, byte[] value) {
-      reserve(1, key.length + value.length);
-      Object group = Objects.requireNonNull(group());
+      Object group = group();
+      if (group == null) {
+        group = create(Page.roomFor(key, value));
+      }
       int position = PagedGroup.locate(group, key);
       byte[] old = PagedGroup.page(group, position);
       int found = Page.find(old, key);

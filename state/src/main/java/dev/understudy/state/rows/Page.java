@@ -8,9 +8,13 @@ import java.util.Arrays;
 /**
  * Sorted rows packed into one array, so that the collector sees one object and no references.
  *
- * <p>The array holds a header, the group's name, the rows in no particular order, a gap, and at the
- * very end one slot for each row, in key order and growing downwards. A removed row leaves a hole.
- * One hole is remembered and filled first, which lets a queue of rows turn in place like a ring.
+ * <p>The array holds a header, the group's name, the rows in no particular order, a gap, and near
+ * the end one slot for each row, in key order and growing downwards. A slot has the first eight
+ * bytes of its key, so a search seldom reads a row, and a key no longer than that is stored nowhere
+ * else. Slots make way towards whichever end is nearer.
+ *
+ * <p>A removed row leaves a hole. One hole is remembered and filled first, which lets a queue of
+ * rows turn in place like a ring.
  *
  * <p>Methods that return a page may return a new array, which replaces the old one.
  */
@@ -22,22 +26,26 @@ final class Page {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle CHAR =
       MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle ORDERED_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private static final int EPOCH = 0;
   private static final int COUNT = 4;
-  private static final int ROWS_END = 8;
-  private static final int ROW_BYTES = 12;
-  private static final int HOLE_START = 16;
-  private static final int HOLE_END = 20;
-  private static final int NAME_LENGTH = 24;
-  private static final int NAME = 26;
+  private static final int FIRST_SLOT = 8;
+  private static final int ROWS_END = 12;
+  private static final int ROW_BYTES = 16;
+  private static final int HOLE_START = 20;
+  private static final int HOLE_END = 24;
+  private static final int NAME_LENGTH = 28;
+  private static final int NAME = 30;
 
-  /** A row starts with the lengths of its key and value. */
-  private static final int ROW_HEADER = 6;
+  /** A slot holds a key's prefix, and then the row's place: see {@link #place}. */
+  private static final int SLOT = 16;
 
-  private static final int SLOT = 4;
+  private static final int PREFIX = 8;
+  private static final int LINE = 64;
 
   /** Most groups stay tiny, so up to this size a page gets no spare room. */
   private static final int EXACT_BYTES = 384;
@@ -49,13 +57,19 @@ final class Page {
     CHAR.set(page, NAME_LENGTH, (char) name.length);
     System.arraycopy(name, 0, page, NAME, name.length);
     set(page, ROWS_END, NAME + name.length);
+    set(page, FIRST_SLOT, page.length - SLOT);
     set(page, EPOCH, epoch);
     return page;
   }
 
-  /** The room that a row takes, with its slot. */
-  static int roomFor(int keyLength, int valueLength) {
-    return ROW_HEADER + keyLength + valueLength + SLOT;
+  /** At most the room that so many rows take, whose keys and values have so many bytes. */
+  static int roomFor(int rows, int bytes) {
+    return rows * SLOT + bytes;
+  }
+
+  /** The room that one row takes. */
+  static int roomFor(byte[] key, byte[] value) {
+    return SLOT + keyRoom(key.length) + value.length;
   }
 
   static int epoch(byte[] page) {
@@ -92,40 +106,64 @@ final class Page {
         : Arrays.compareUnsigned(left, NAME, nameEnd(left), right, NAME, nameEnd(right));
   }
 
-  static int keyStart(byte[] page, int index) {
-    return row(page, index) + ROW_HEADER;
-  }
-
-  static int keyLength(byte[] page, int index) {
-    return (char) CHAR.get(page, row(page, index));
-  }
-
-  /** The value follows the key directly. */
-  static int valueLength(byte[] page, int index) {
-    return get(page, row(page, index) + 2);
-  }
-
   static byte[] key(byte[] page, int index) {
-    int start = keyStart(page, index);
-    return Arrays.copyOfRange(page, start, start + keyLength(page, index));
+    int slot = slot(page, index);
+    long place = placeAt(page, slot);
+    int start = keyStart(slot, place);
+    return Arrays.copyOfRange(page, start, start + keyLength(place));
   }
 
   static byte[] value(byte[] page, int index) {
-    int start = keyStart(page, index) + keyLength(page, index);
-    return Arrays.copyOfRange(page, start, start + valueLength(page, index));
+    long place = placeAt(page, slot(page, index));
+    byte[] value = new byte[valueLength(place)];
+    System.arraycopy(page, valueStart(place), value, 0, value.length);
+    return value;
+  }
+
+  static void giveTo(byte[] page, int index, RowSource.Taker taker) {
+    int slot = slot(page, index);
+    long place = placeAt(page, slot);
+    taker.row(
+        page, keyStart(slot, place), keyLength(place), page, valueStart(place), valueLength(place));
   }
 
   /** Compares the key of a row with another key. */
   static int compare(byte[] page, int index, byte[] key) {
-    return compareKeys(page, keyStart(page, index), keyLength(page, index), key);
+    return compareAt(page, slot(page, index), prefix(key), key);
   }
 
-  static int compareKeys(byte[] bytes, int start, int length, byte[] key) {
-    if (length == Long.BYTES && key.length == Long.BYTES) {
-      return Long.compareUnsigned(
-          (long) ORDERED_LONG.get(bytes, start), (long) ORDERED_LONG.get(key, 0));
+  static int compareKeys(byte[] left, byte[] right) {
+    int order = Long.compareUnsigned(prefix(left), prefix(right));
+    return order != 0 ? order : Arrays.compareUnsigned(left, right);
+  }
+
+  private static int compareAt(byte[] page, int slot, long prefix, byte[] key) {
+    long own = (long) ORDERED_LONG.get(page, slot);
+    if (own != prefix) {
+      return own + Long.MIN_VALUE < prefix + Long.MIN_VALUE ? -1 : 1;
     }
-    return Arrays.compareUnsigned(bytes, start, start + length, key, 0, key.length);
+    long place = placeAt(page, slot);
+    int length = keyLength(place);
+    return length <= PREFIX || key.length <= PREFIX
+        ? length - key.length
+        : Arrays.compareUnsigned(page, row(place), row(place) + length, key, 0, key.length);
+  }
+
+  /** The first eight bytes, filled up with zeros. */
+  static long prefix(byte[] key) {
+    return key.length >= PREFIX ? word(key, 0) : shortPrefix(key);
+  }
+
+  static long word(byte[] bytes, int at) {
+    return (long) ORDERED_LONG.get(bytes, at);
+  }
+
+  private static long shortPrefix(byte[] key) {
+    long prefix = 0;
+    for (byte next : key) {
+      prefix = prefix << 8 | (next & 0xFF);
+    }
+    return prefix << 8 * (PREFIX - key.length);
   }
 
   /**
@@ -134,41 +172,69 @@ final class Page {
    * cold page is a cache miss.
    */
   static int find(byte[] page, byte[] key) {
-    int low = 0;
-    int high = count(page) - 1;
-    for (int probes = 0; low <= high; probes++) {
-      int probe = probes > 2 ? (low + high) >>> 1 : probes == 1 ? high : low;
-      int order = compare(page, probe, key);
+    long prefix = prefix(key);
+    int first = get(page, FIRST_SLOT);
+    int last = count(page) - 1;
+    int order = last < 0 ? 1 : compareAt(page, first, prefix, key);
+    if (order >= 0) {
+      return order == 0 ? 0 : ~0;
+    }
+    order = compareAt(page, first - last * SLOT, prefix, key);
+    if (order <= 0) {
+      return order == 0 ? last : ~(last + 1);
+    }
+    order = compareAt(page, first - SLOT, prefix, key);
+    if (order >= 0) {
+      return order == 0 ? 1 : ~1;
+    }
+    return search(page, 2, last - 1, key);
+  }
+
+  private static int search(byte[] page, int from, int through, byte[] key) {
+    long prefix = prefix(key);
+    int low = from;
+    int high = through;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      int order = compareAt(page, slot(page, middle), prefix, key);
       if (order == 0) {
-        return probe;
+        return middle;
       } else if (order < 0) {
-        low = probe + 1;
+        low = middle + 1;
       } else {
-        high = probe - 1;
+        high = middle - 1;
       }
     }
     return ~low;
   }
 
   /**
-   * Reads a byte wherever a queue's next turn will look, so that the cache misses of a cold page
-   * overlap instead of following one another. The caller must keep the sum, or no read is made.
+   * Reads the header and name into the processor's cache. Done for many pages in a row, the misses
+   * overlap. The caller must keep the sum, or no read is made.
    */
-  static int warm(byte[] page) {
-    int count = count(page);
-    if (count < 3) {
-      return 0;
-    }
-    int sum = page[row(page, 0)] + page[row(page, count - 1)];
-    for (int index = 16; index < Math.min(count, 128); index += 16) {
-      sum += page[slot(page, index)];
-    }
-    boolean growing = get(page, HOLE_END) == 0;
-    int next = growing ? get(page, ROWS_END) : row(page, 1);
-    for (int at = next; at < Math.min(page.length, next + 256); at += 64) {
-      sum += page[at];
-    }
-    return sum;
+  static int warmHeader(byte[] page) {
+    return page[NAME + SLOT - 1];
+  }
+
+  /** The next step: the slots that {@link #find} tries first. */
+  static int warmSlots(byte[] page) {
+    int first = get(page, FIRST_SLOT);
+    return page[first + SLOT - 1]
+        + page[Math.max(0, first - SLOT)]
+        + page[Math.max(0, first - count(page) * SLOT)];
+  }
+
+  /** The next step: the first row, and where a new one will go if the page grows, or turns. */
+  static int warmRows(byte[] page) {
+    int first = get(page, FIRST_SLOT);
+    int second = row(placeAt(page, Math.max(0, first - SLOT)));
+    int next = get(page, HOLE_END) == 0 ? get(page, ROWS_END) : second;
+    int end = page.length - 1;
+    return page[Math.min(end, row(placeAt(page, first)) + LINE / 2)]
+        + page[Math.min(end, next)]
+        + page[Math.min(end, next + LINE)]
+        + page[Math.min(end, next + 2 * LINE)]
+        + page[Math.min(end, next + 3 * LINE)];
   }
 
   /** Sets a row, given what {@link #find} said of its key. */
@@ -176,8 +242,9 @@ final class Page {
     if (found < 0) {
       return insert(page, ~found, key, value);
     }
-    if (valueLength(page, found) == value.length) {
-      System.arraycopy(value, 0, page, keyStart(page, found) + key.length, value.length);
+    long place = placeAt(page, slot(page, found));
+    if (valueLength(place) == value.length) {
+      System.arraycopy(value, 0, page, valueStart(place), value.length);
       return page;
     }
     unlink(page, found);
@@ -193,7 +260,7 @@ final class Page {
   static byte[] slice(byte[] page, int from, int to, int spare) {
     int room = spare;
     for (int index = from; index < to; index++) {
-      room += rowLength(page, row(page, index)) + SLOT;
+      room += rowLength(placeAt(page, slot(page, index))) + SLOT;
     }
     byte[] slice = empty(name(page), room, epoch(page));
     appendRows(page, from, to, slice);
@@ -212,10 +279,15 @@ final class Page {
     int count = count(target);
     int end = get(target, ROWS_END);
     for (int index = from; index < to; index++) {
-      int row = row(source, index);
-      int length = rowLength(source, row);
-      System.arraycopy(source, row, target, end, length);
-      set(target, slot(target, count++), end);
+      int slot = slot(source, index);
+      long place = placeAt(source, slot);
+      int length = rowLength(place);
+      System.arraycopy(source, row(place), target, end, length);
+      setSlot(
+          target,
+          slot(target, count++),
+          word(source, slot),
+          place(end, keyLength(place), valueLength(place)));
       end += length;
     }
     set(target, COUNT, count);
@@ -224,38 +296,75 @@ final class Page {
   }
 
   private static byte[] insert(byte[] old, int index, byte[] key, byte[] value) {
-    int length = ROW_HEADER + key.length + value.length;
-    int count = count(old);
-    int gap = old.length - count * SLOT - get(old, ROWS_END);
-    byte[] page = old;
-    int from = HOLE_START;
-    if (gap < SLOT || get(old, HOLE_END) - get(old, HOLE_START) < length) {
-      from = ROWS_END;
-      if (gap < length + SLOT) {
-        page = slice(old, 0, count, length + SLOT + spareFor(usedRoom(old) + length));
-      }
-    }
+    int keyRoom = keyRoom(key.length);
+    int length = keyRoom + value.length;
+    boolean inHole = get(old, HOLE_END) - get(old, HOLE_START) >= length;
+    int needed = inHole ? SLOT : SLOT + length;
+    byte[] page = gap(old) >= needed ? old : makeRoom(old, needed, length);
+    int from = inHole && page == old ? HOLE_START : ROWS_END;
     int row = get(page, from);
     set(page, from, row + length);
-    CHAR.set(page, row, (char) key.length);
-    set(page, row + 2, value.length);
-    System.arraycopy(key, 0, page, row + ROW_HEADER, key.length);
-    System.arraycopy(value, 0, page, row + ROW_HEADER + key.length, value.length);
-
-    int lastSlot = slot(page, count - 1);
-    System.arraycopy(page, lastSlot, page, lastSlot - SLOT, (count - index) * SLOT);
-    set(page, slot(page, index), row);
+    if (keyRoom > 0) {
+      System.arraycopy(key, 0, page, row, keyRoom);
+    }
+    System.arraycopy(value, 0, page, row + keyRoom, value.length);
+    int count = count(page);
+    if (index < count) {
+      openSlot(page, index);
+    }
+    setSlot(page, slot(page, index), prefix(key), place(row, key.length, value.length));
     set(page, COUNT, count + 1);
     set(page, ROW_BYTES, get(page, ROW_BYTES) + length);
     return page;
   }
 
-  private static void unlink(byte[] page, int index) {
-    int row = row(page, index);
-    int length = rowLength(page, row);
+  /** The free bytes between the rows and the last slot. */
+  private static int gap(byte[] page) {
+    return slot(page, count(page) - 1) - get(page, ROWS_END);
+  }
+
+  /** Moves the slots back to the end if that widens the gap for a while, or makes a new page. */
+  private static byte[] makeRoom(byte[] page, int needed, int rowLength) {
     int count = count(page);
-    int lastSlot = slot(page, count - 1);
-    System.arraycopy(page, lastSlot, page, lastSlot + SLOT, (count - 1 - index) * SLOT);
+    int unused = page.length - SLOT - get(page, FIRST_SLOT);
+    if (gap(page) + unused < needed || unused < count * SLOT / 8) {
+      return slice(page, 0, count, rowLength + SLOT + spareFor(usedRoom(page) + rowLength));
+    }
+    moveSlots(page, 0, count, unused);
+    set(page, FIRST_SLOT, page.length - SLOT);
+    return page;
+  }
+
+  private static void openSlot(byte[] page, int index) {
+    int first = get(page, FIRST_SLOT);
+    if (index < count(page) / 2 && first < page.length - SLOT) {
+      moveSlots(page, 0, index, SLOT);
+      set(page, FIRST_SLOT, first + SLOT);
+    } else {
+      moveSlots(page, index, count(page), -SLOT);
+    }
+  }
+
+  private static void moveSlots(byte[] page, int from, int to, int distance) {
+    int start = slot(page, to - 1);
+    if (to - from == 1) {
+      setSlot(page, start + distance, word(page, start), placeAt(page, start));
+    } else {
+      System.arraycopy(page, start, page, start + distance, (to - from) * SLOT);
+    }
+  }
+
+  private static void unlink(byte[] page, int index) {
+    long place = placeAt(page, slot(page, index));
+    int row = row(place);
+    int length = rowLength(place);
+    int count = count(page);
+    if (index < count / 2) {
+      moveSlots(page, 0, index, -SLOT);
+      set(page, FIRST_SLOT, get(page, FIRST_SLOT) - SLOT);
+    } else {
+      moveSlots(page, index + 1, count, SLOT);
+    }
     set(page, COUNT, count - 1);
     set(page, ROW_BYTES, get(page, ROW_BYTES) - length);
     if (row == get(page, HOLE_END)) {
@@ -281,15 +390,50 @@ final class Page {
   }
 
   private static int slot(byte[] page, int index) {
-    return page.length - (index + 1) * SLOT;
+    return get(page, FIRST_SLOT) - index * SLOT;
   }
 
-  private static int row(byte[] page, int index) {
-    return get(page, slot(page, index));
+  private static void setSlot(byte[] page, int slot, long prefix, long place) {
+    ORDERED_LONG.set(page, slot, prefix);
+    LONG.set(page, slot + PREFIX, place);
   }
 
-  private static int rowLength(byte[] page, int row) {
-    return ROW_HEADER + (char) CHAR.get(page, row) + get(page, row + 2);
+  /** In 24, 16 and 24 bits. A page is split before it holds a third row of the largest size. */
+  private static long place(int row, int keyLength, int valueLength) {
+    return (long) row << 40 | (long) keyLength << 24 | valueLength;
+  }
+
+  private static long placeAt(byte[] page, int slot) {
+    return (long) LONG.get(page, slot + PREFIX);
+  }
+
+  private static int row(long place) {
+    return (int) (place >>> 40);
+  }
+
+  private static int keyLength(long place) {
+    return (char) (place >>> 24);
+  }
+
+  private static int valueLength(long place) {
+    return (int) place & 0xFFFFFF;
+  }
+
+  /** What a key takes in its row. */
+  private static int keyRoom(int keyLength) {
+    return keyLength > PREFIX ? keyLength : 0;
+  }
+
+  private static int keyStart(int slot, long place) {
+    return keyLength(place) > PREFIX ? row(place) : slot;
+  }
+
+  private static int valueStart(long place) {
+    return row(place) + keyRoom(keyLength(place));
+  }
+
+  private static int rowLength(long place) {
+    return keyRoom(keyLength(place)) + valueLength(place);
   }
 
   private static int get(byte[] page, int at) {

@@ -47,7 +47,7 @@ final class PagedGroup {
     for (int probes = 0; low < high; probes++) {
       int probe = probes == 0 ? high : probes == 1 ? 1 : (low + high + 1) >>> 1;
       byte[] floor = paged.floors.get(probe);
-      if (Page.compareKeys(floor, 0, floor.length, key) <= 0) {
+      if (Page.compareKeys(floor, key) <= 0) {
         low = probe;
       } else {
         high = probe - 1;

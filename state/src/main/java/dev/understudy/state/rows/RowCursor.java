@@ -46,9 +46,7 @@ public final class RowCursor {
   }
 
   void giveTo(RowSource.Taker taker) {
-    int start = Page.keyStart(page, index);
-    int keyLength = Page.keyLength(page, index);
-    taker.row(page, start, keyLength, page, start + keyLength, Page.valueLength(page, index));
+    Page.giveTo(page, index, taker);
   }
 
   private void turnPage() {
