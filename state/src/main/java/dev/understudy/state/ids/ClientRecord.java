@@ -86,21 +86,36 @@ final class ClientRecord {
     return null;
   }
 
-  /** Raises the floor. A confirmed result behind an unconfirmed one goes when that one does. */
-  static void confirm(byte[] record, long below) {
+  /** What a result adds to the weight. */
+  static int weightOf(byte[] result) {
+    return RESULT + result.length;
+  }
+
+  /**
+   * Raises the floor, and returns the weight that went. A confirmed result behind an unconfirmed
+   * one goes when that one does.
+   */
+  static int confirm(byte[] record, long below) {
     long floor = Math.max(floor(record), below);
     LONG.set(record, FLOOR, floor);
-    int head = getInt(record, HEAD);
+    int oldHead = getInt(record, HEAD);
+    int head = oldHead;
     int tail = getInt(record, TAIL);
     while (head < tail && getLong(record, head + SEQUENCE) < floor) {
       head = next(record, head);
     }
-    INT.set(record, HEAD, head);
+    if (head - HEADER >= 4 * (tail - head)) {
+      // Staying near the front keeps a busy client in a few cache lines.
+      moveToFront(record, head, tail - head, record);
+    } else {
+      INT.set(record, HEAD, head);
+    }
+    return head - oldHead;
   }
 
   /** Adds a result, and returns the record, which may be a new array. */
   static byte[] add(byte[] old, long sequence, long issued, int elapsed, byte[] result) {
-    int length = RESULT + result.length;
+    int length = weightOf(result);
     byte[] record = old.length - getInt(old, TAIL) < length ? repack(old, length) : old;
     int at = getInt(record, TAIL);
     LONG.set(record, at + SEQUENCE, sequence);
@@ -178,10 +193,16 @@ final class ClientRecord {
       record = new byte[(wanted + live + 7) & ~7];
       System.arraycopy(old, 0, record, 0, HEADER);
     }
-    System.arraycopy(old, head, record, HEADER, live);
-    INT.set(record, HEAD, HEADER);
-    INT.set(record, TAIL, HEADER + live);
+    moveToFront(old, head, live, record);
     return record;
+  }
+
+  private static void moveToFront(byte[] source, int head, int live, byte[] target) {
+    if (live > 0) {
+      System.arraycopy(source, head, target, HEADER, live);
+    }
+    INT.set(target, HEAD, HEADER);
+    INT.set(target, TAIL, HEADER + live);
   }
 
   private static int next(byte[] record, int at) {

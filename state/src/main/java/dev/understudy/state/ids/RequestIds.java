@@ -87,9 +87,7 @@ public final class RequestIds {
     slot = slotOf(write.client());
     byte[] record = table[slot];
     if (record != null) {
-      weight -= ClientRecord.weight(record);
-      ClientRecord.confirm(record, confirmedBelow(write));
-      weight += ClientRecord.weight(record);
+      weight -= ClientRecord.confirm(record, confirmedBelow(write));
       if (ClientRecord.result(record, write.sequence()) != null) {
         return Verdict.REPEATED;
       }
@@ -118,12 +116,11 @@ public final class RequestIds {
     if (record == null) {
       record = ClientRecord.create(write.client(), 0);
       ClientRecord.confirm(record, confirmedBelow(write));
-    } else {
-      weight -= ClientRecord.weight(record);
+      weight += ClientRecord.weight(record);
     }
     record =
         ClientRecord.add(record, write.sequence(), write.issuedMillis(), elapsedMillis, result);
-    weight += ClientRecord.weight(record);
+    weight += ClientRecord.weightOf(result);
     if (record != old) {
       table[slot] = record;
     }
@@ -132,8 +129,14 @@ public final class RequestIds {
     }
   }
 
-  /** Reads where the client's next write will look. The caller must keep the sum. */
+  /** Reads where the client's next write will look first. The caller must keep the sum. */
   public int warm(long client) {
+    byte[] record = table[homeOf(client)];
+    return record == null ? 0 : ClientRecord.weight(record);
+  }
+
+  /** Reads where it will look next. */
+  public int warmResults(long client) {
     byte[] record = table[slotOf(client)];
     return record == null ? 0 : ClientRecord.warm(record);
   }
@@ -221,10 +224,14 @@ public final class RequestIds {
     }
   }
 
+  private int homeOf(long client) {
+    return (int) ((client * 0x9E3779B97F4A7C15L) >>> Long.numberOfLeadingZeros(table.length - 1));
+  }
+
   /** The slot of a client, or the free slot in which it belongs. */
   private int slotOf(long client) {
     int mask = table.length - 1;
-    int at = (int) ((client * 0x9E3779B97F4A7C15L) >>> Long.numberOfLeadingZeros(mask));
+    int at = homeOf(client);
     for (byte[] record = table[at]; record != null; record = table[at]) {
       if (ClientRecord.client(record) == client) {
         break;

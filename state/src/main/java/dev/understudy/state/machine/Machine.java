@@ -77,7 +77,10 @@ public final class Machine {
     }
     index = entry.index();
     term = entry.term();
-    status = Status.OK;
+    if (status != Status.OK) {
+      // Storing a reference costs a memory fence in G1, even if it is the same one.
+      status = Status.OK;
+    }
     Write write = entry.write();
     if (entry.idWindowMillis() > 0) {
       idWindowMillis = entry.idWindowMillis();
@@ -110,9 +113,17 @@ public final class Machine {
     };
   }
 
-  /** Reads a client's ids into the processor's cache. The caller must keep the sum. */
+  /** Reads what a client's write needs into the processor's cache. The caller must keep the sum. */
   public int warm(long client) {
-    return ids == null ? 0 : ids.warm(client);
+    if (ids == null || instance == null || store == null) {
+      return 0;
+    }
+    return ids.warm(client) + instance.warm() + (store.isWritable() ? 1 : 0);
+  }
+
+  /** The next step: the results that are remembered for the client. */
+  public int warmResults(long client) {
+    return ids == null ? 0 : ids.warmResults(client);
   }
 
   /** The status of the entry applied last. */

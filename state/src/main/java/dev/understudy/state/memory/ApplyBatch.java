@@ -4,8 +4,8 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.engine.Host;
+import dev.understudy.state.machine.Machine;
 import dev.understudy.state.rows.GroupTable;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
  * and only wastes time if a service does not name its groups after its keys.
  */
 final class ApplyBatch {
-  private static final int FULL = 48;
+  private static final int FULL = 64;
   private static final int WORTH_WARMING = 4;
 
   private final Host host;
-  private final ArrayDeque<Job> jobs = new ArrayDeque<>(0);
   private final Runnable endTurn = this::endTurn;
+  private @Nullable Jobs jobs;
   private boolean endDue;
 
   /** The sum of what was read ahead. Unless it is kept, the compiler drops the reads. */
@@ -30,15 +30,26 @@ final class ApplyBatch {
 
   private record Job(MemoryState state, Contents contents, Entry entry, @Nullable Answer answer) {}
 
+  /** Made anew for each batch: storing a reference in an old object costs a memory fence in G1. */
+  private static final class Jobs {
+    final Job[] all = new Job[FULL];
+    int count;
+    int applied;
+  }
+
   ApplyBatch(Host host) {
     this.host = host;
   }
 
   void add(MemoryState state, Contents contents, Entry entry, @Nullable Answer answer) {
-    jobs.add(new Job(state, contents, entry, answer));
-    if (jobs.size() >= FULL) {
+    if (jobs != null && jobs.count == FULL) {
       finish();
-    } else if (!endDue) {
+    }
+    if (jobs == null) {
+      jobs = new Jobs();
+    }
+    jobs.all[jobs.count++] = new Job(state, contents, entry, answer);
+    if (!endDue) {
       endDue = true;
       host.env().atEndOfTurn(endTurn);
     }
@@ -46,11 +57,18 @@ final class ApplyBatch {
 
   /** Applies all that waits. It must come before any other use of a partition's contents. */
   void finish() {
-    if (jobs.size() >= WORTH_WARMING && host.service().usesStore()) {
-      warm(jobs.toArray(new Job[0]));
-    }
-    for (Job job = jobs.poll(); job != null; job = jobs.poll()) {
-      job.state.applyNow(job.entry, job.answer);
+    // An answer may add work, or call this again.
+    for (Jobs batch = jobs; batch != null; batch = jobs) {
+      if (batch.applied == 0 && batch.count >= WORTH_WARMING && host.service().usesStore()) {
+        warm(batch);
+      }
+      while (batch.applied < batch.count) {
+        Job job = batch.all[batch.applied++];
+        job.state.applyNow(job.entry, job.answer);
+      }
+      if (jobs == batch) {
+        jobs = null;
+      }
     }
   }
 
@@ -59,30 +77,38 @@ final class ApplyBatch {
     finish();
   }
 
-  private void warm(Job[] batch) {
-    int count = batch.length;
-    Write[] writes = new Write[count];
-    GroupTable[] tables = new GroupTable[count];
+  private void warm(Jobs batch) {
+    Write[] writes = new Write[batch.count];
+    Machine[] machines = new Machine[batch.count];
+    GroupTable[] tables = new GroupTable[batch.count];
+    int count = 0;
+    for (int i = 0; i < batch.count; i++) {
+      Job job = batch.all[i];
+      Write write = job.entry.write();
+      if (write != null) {
+        writes[count] = write;
+        machines[count] = job.contents.machine;
+        tables[count++] = job.contents.get();
+      }
+    }
     int sum = 0;
     for (int i = 0; i < count; i++) {
-      Write write = batch[i].entry.write();
-      if (write == null) {
-        return;
-      }
-      writes[i] = write;
-      tables[i] = batch[i].contents.get();
+      byte[] bytes = writes[i].bytes();
+      int start = writes[i].offset();
+      int last = writes[i].length() - 1;
+      sum += last < 0 ? 0 : bytes[start + last / 3] + bytes[start + last / 3 * 2] + bytes[start + last];
     }
     for (int i = 0; i < count; i++) {
-      sum += (int) tables[i].memoryBytes();
+      sum += machines[i].warm(writes[i].client());
     }
     for (int i = 0; i < count; i++) {
-      sum += batch[i].contents.machine.warm(writes[i].client());
+      sum += machines[i].warmResults(writes[i].client());
     }
     byte[][] names = new byte[count][];
     for (int i = 0; i < count; i++) {
-      names[i] =
-          host.service().likelyGroup(writes[i].bytes(), writes[i].offset(), writes[i].length());
+      Write write = writes[i];
+      names[i] = host.service().likelyGroup(write.bytes(), write.offset(), write.length());
     }
-    warmth += sum + GroupTable.warm(tables, names);
+    warmth += sum + GroupTable.warm(tables, names, count);
   }
 }

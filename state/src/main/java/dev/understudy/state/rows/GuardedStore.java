@@ -24,6 +24,10 @@ public final class GuardedStore implements Store {
     this.writable = writable;
   }
 
+  public boolean isWritable() {
+    return writable;
+  }
+
   @Override
   public Rows rows(String group) {
     return new GuardedRows(groups.rows(encode(group)));
