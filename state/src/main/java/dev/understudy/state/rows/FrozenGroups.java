@@ -10,6 +10,7 @@ final class FrozenGroups implements RowSource {
   private static final byte[] LOWEST = {};
 
   private final @Nullable Object[] slots;
+  private final byte[] word = new byte[Long.BYTES];
   private @Nullable Iterator<Object> groups;
   private @Nullable RowCursor cursor;
   private byte[] name = {};
@@ -29,12 +30,12 @@ final class FrozenGroups implements RowSource {
           return false;
         }
         Object group = groups.next();
-        name = Page.name(PagedGroup.page(group, 0));
+        name = PagedGroup.page(group, 0).name();
         cursor = new RowCursor(group, LOWEST, false);
       }
       taker.group(name);
       do {
-        cursor.giveTo(taker);
+        cursor.giveTo(taker, word);
         cursor.advance();
       } while (cursor.hasRow() && !taker.isFull());
     }
@@ -49,7 +50,7 @@ final class FrozenGroups implements RowSource {
         all.add(group);
       }
     }
-    all.sort((a, b) -> Page.compareNames(PagedGroup.page(a, 0), PagedGroup.page(b, 0)));
+    all.sort((a, b) -> PagedGroup.page(a, 0).compareNames(PagedGroup.page(b, 0)));
     return all;
   }
 }

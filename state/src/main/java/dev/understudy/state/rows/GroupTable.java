@@ -20,7 +20,7 @@ public final class GroupTable implements Groups {
   private int groups;
   private long pageBytes;
 
-  /** Changes whenever a group may have moved to another slot. */
+  /** Changes whenever a group may have moved to another slot, or become another object. */
   private int layout;
 
   private int epoch;
@@ -38,7 +38,7 @@ public final class GroupTable implements Groups {
 
   /** About the heap that the rows take. */
   public long memoryBytes() {
-    return pageBytes + 16L * groups + 8L * slots.length;
+    return pageBytes + 8L * slots.length;
   }
 
   /** The rows as they are now, until the matching {@link #thaw}. */
@@ -73,13 +73,13 @@ public final class GroupTable implements Groups {
       groups[i] = tables[i].likelyGroup(hashes[i]);
     }
     for (Object group : groups) {
-      sum += group instanceof byte[] page ? Page.warmHeader(page) : 0;
+      sum += group instanceof Page page ? page.count() : 0;
     }
     for (Object group : groups) {
-      sum += group instanceof byte[] page ? Page.warmSlots(page) : 0;
+      sum += group instanceof Page page ? page.warmSlots() : 0;
     }
     for (Object group : groups) {
-      sum += group instanceof byte[] page ? Page.warmRows(page) : 0;
+      sum += group instanceof Page page ? page.warmRows() : 0;
     }
     return sum;
   }
@@ -100,9 +100,9 @@ public final class GroupTable implements Groups {
   }
 
   private int hash(byte[] name) {
-    long hash = mix(seed + name.length, Page.prefix(name));
+    long hash = mix(seed + name.length, Words.prefix(name));
     for (int at = Long.BYTES; at < name.length; at += Long.BYTES) {
-      hash = mix(hash, Page.word(name, Math.min(at, name.length - Long.BYTES)));
+      hash = mix(hash, Words.get(name, Math.min(at, name.length - Long.BYTES)));
     }
     return (int) ((hash * 0xBF58476D1CE4E5B9L) >>> 32);
   }
@@ -118,17 +118,16 @@ public final class GroupTable implements Groups {
     int mask = slots.length - 1;
     for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
       Object group = slots[slot];
-      if (group == null
-          || (hashes[slot] == hash && Page.isNamed(PagedGroup.page(group, 0), name))) {
+      if (group == null || (hashes[slot] == hash && PagedGroup.page(group, 0).isNamed(name))) {
         return slot;
       }
     }
   }
 
-  private void add(int slot, int hash, byte[] page) {
+  private void add(int slot, int hash, Page page) {
     slots[slot] = page;
     hashes[slot] = hash;
-    pageBytes += page.length;
+    pageBytes += page.memoryBytes();
     layout++;
     if (++groups > slots.length / 4 * 3) {
       resize(slots.length * 2);
@@ -175,23 +174,24 @@ public final class GroupTable implements Groups {
     private final byte[] name;
     private final int hash;
     private int slot;
+    private @Nullable Object group;
     private int layoutSeen;
 
     private Group(byte[] name) {
       this.name = name;
       hash = hash(name);
-      layoutSeen = layout - 1;
+      look();
     }
 
     /** Makes a group without rows, which must get some next, with room for so many bytes. */
     public void reserve(int rows, int bytes) {
       if (group() == null) {
-        create(Math.min(Page.SPLIT_BYTES, Page.roomFor(rows, bytes)));
+        create(Math.min(Page.MAX_ROWS, rows), Math.min(Page.SPLIT_BYTES, bytes));
       }
     }
 
-    private Object create(int room) {
-      add(slot, hash, Page.empty(name, room, epoch));
+    private Object create(int rows, int bytes) {
+      add(slot, hash, new Page(name, rows, bytes, epoch));
       return Objects.requireNonNull(group());
     }
 
@@ -201,32 +201,42 @@ public final class GroupTable implements Groups {
       if (group == null) {
         return null;
       }
-      byte[] page = PagedGroup.page(group, PagedGroup.locate(group, key));
-      int found = Page.find(page, key);
-      return found < 0 ? null : Page.value(page, found);
+      Page page = PagedGroup.page(group, PagedGroup.locate(group, key));
+      int found = page.find(Words.prefix(key), key);
+      return found < 0 ? null : page.value(found);
     }
 
     public boolean contains(byte[] key) {
       Object group = group();
       return group != null
-          && Page.find(PagedGroup.page(group, PagedGroup.locate(group, key)), key) >= 0;
+          && PagedGroup.page(group, PagedGroup.locate(group, key)).find(Words.prefix(key), key)
+              >= 0;
     }
 
     @Override
     public void put(byte[] key, byte[] value) {
       Object group = group();
       if (group == null) {
-        group = create(Page.roomFor(key, value));
+        group = create(1, Page.keyRoom(key.length) + value.length);
       }
       int position = PagedGroup.locate(group, key);
-      byte[] old = PagedGroup.page(group, position);
-      int found = Page.find(old, key);
-      byte[] page = Page.put(writable(old), found, key, value);
-      if (page != old) {
-        replace(position, old, page);
+      Page page = writable(position, PagedGroup.page(group, position));
+      long prefix = Words.prefix(key);
+      int found = page.find(prefix, key);
+      if (found >= 0 && page.overwrite(found, value)) {
+        return;
       }
-      if (Page.usedRoom(page) > Page.SPLIT_BYTES && Page.count(page) > 1) {
-        pageBytes += paged().split(position, ~found == Page.count(page) - 1);
+      int before = page.memoryBytes();
+      if (found < 0) {
+        page.insert(~found, prefix, key, value);
+      } else {
+        page.remove(found);
+        page.insert(found, prefix, key, value);
+        page.shrinkIfSparse();
+      }
+      pageBytes += page.memoryBytes() - before;
+      if (page.usedRoom() > Page.SPLIT_BYTES && page.count() > 1) {
+        pageBytes += paged().split(position, ~found == page.count() - 1);
       }
     }
 
@@ -237,26 +247,31 @@ public final class GroupTable implements Groups {
         return;
       }
       int position = PagedGroup.locate(group, key);
-      byte[] old = PagedGroup.page(group, position);
-      int found = Page.find(old, key);
+      Page old = PagedGroup.page(group, position);
+      int found = old.find(Words.prefix(key), key);
       if (found < 0) {
         return;
       }
-      if (group == old && Page.count(old) == 1) {
-        pageBytes -= old.length;
+      int before = old.memoryBytes();
+      if (group == old && old.count() == 1) {
+        pageBytes -= before;
         remove(slot);
         return;
       }
-      byte[] page = Page.remove(writable(old), found);
-      if (page != old) {
-        replace(position, old, page);
-      }
+      Page page = writable(position, old);
+      page.remove(found);
+      page.shrinkIfSparse();
+      pageBytes += page.memoryBytes() - before;
       if (group != old) {
-        PagedGroup paged = paged();
-        pageBytes += paged.mergeIfSmall(position);
-        if (PagedGroup.pageCount(paged) == 1) {
-          slots[slot] = PagedGroup.page(paged, 0);
-        }
+        mergeIfSmall(position);
+      }
+    }
+
+    private void mergeIfSmall(int position) {
+      PagedGroup paged = paged();
+      pageBytes += paged.mergeIfSmall(position);
+      if (PagedGroup.pageCount(paged) == 1) {
+        become(PagedGroup.page(paged, 0));
       }
     }
 
@@ -284,35 +299,45 @@ public final class GroupTable implements Groups {
 
     private @Nullable Object group() {
       if (layoutSeen != layout) {
-        slot = slotOf(name, hash);
-        layoutSeen = layout;
+        look();
       }
-      return slots[slot];
+      return group;
     }
 
-    private byte[] writable(byte[] page) {
-      return frozenViews > 0 && Page.epoch(page) != epoch ? Page.copy(page, epoch) : page;
+    private void look() {
+      slot = slotOf(name, hash);
+      group = slots[slot];
+      layoutSeen = layout;
     }
 
-    private void replace(int position, byte[] old, byte[] page) {
-      pageBytes += page.length - old.length;
-      if (slots[slot] instanceof PagedGroup) {
-        paged().set(position, page);
+    private void become(Object other) {
+      slots[slot] = other;
+      group = other;
+      layoutSeen = ++layout;
+    }
+
+    private Page writable(int position, Page page) {
+      if (frozenViews == 0 || page.epoch == epoch) {
+        return page;
+      }
+      Page copy = page.copy(epoch);
+      if (group == page) {
+        become(copy);
       } else {
-        slots[slot] = page;
+        paged().set(position, copy);
       }
+      return copy;
     }
 
     /** This group as a list of pages that may be changed. */
     private PagedGroup paged() {
-      Object group = Objects.requireNonNull(slots[slot]);
-      PagedGroup paged =
-          group instanceof PagedGroup list ? list : new PagedGroup((byte[]) group, epoch);
+      Object old = Objects.requireNonNull(group);
+      PagedGroup paged = old instanceof PagedGroup list ? list : new PagedGroup((Page) old, epoch);
       if (frozenViews > 0 && paged.epoch != epoch) {
         paged = paged.copy(epoch);
       }
-      if (paged != group) {
-        slots[slot] = paged;
+      if (paged != old) {
+        become(paged);
       }
       return paged;
     }

@@ -8,16 +8,16 @@ final class PagedGroup {
   private static final byte[] LOWEST = {};
 
   final int epoch;
-  private final ArrayList<byte[]> pages;
+  private final ArrayList<Page> pages;
 
   /** For each page, the lowest key that belongs in it. The first is ignored. */
   private final ArrayList<byte[]> floors;
 
-  PagedGroup(byte[] page, int epoch) {
+  PagedGroup(Page page, int epoch) {
     this(List.of(page), List.of(LOWEST), epoch);
   }
 
-  private PagedGroup(List<byte[]> pages, List<byte[]> floors, int epoch) {
+  private PagedGroup(List<Page> pages, List<byte[]> floors, int epoch) {
     this.pages = new ArrayList<>(pages);
     this.floors = new ArrayList<>(floors);
     this.epoch = epoch;
@@ -33,8 +33,8 @@ final class PagedGroup {
     return group instanceof PagedGroup paged ? paged.pages.size() : 1;
   }
 
-  static byte[] page(Object group, int position) {
-    return group instanceof PagedGroup paged ? paged.pages.get(position) : (byte[]) group;
+  static Page page(Object group, int position) {
+    return group instanceof PagedGroup paged ? paged.pages.get(position) : (Page) group;
   }
 
   /** The position of the page in which a key belongs. */
@@ -47,7 +47,7 @@ final class PagedGroup {
     for (int probes = 0; low < high; probes++) {
       int probe = probes == 0 ? high : probes == 1 ? 1 : (low + high + 1) >>> 1;
       byte[] floor = paged.floors.get(probe);
-      if (Page.compareKeys(floor, key) <= 0) {
+      if (Words.compare(floor, key) <= 0) {
         low = probe;
       } else {
         high = probe - 1;
@@ -56,7 +56,7 @@ final class PagedGroup {
     return low;
   }
 
-  void set(int position, byte[] page) {
+  void set(int position, Page page) {
     pages.set(position, page);
   }
 
@@ -67,44 +67,44 @@ final class PagedGroup {
    *     keys leave full pages behind.
    */
   long split(int position, boolean appended) {
-    byte[] page = pages.get(position);
-    int count = Page.count(page);
-    if (count < 2 || Page.usedRoom(page) <= Page.SPLIT_BYTES) {
+    Page page = pages.get(position);
+    int count = page.count();
+    if (count < 2 || page.usedRoom() <= Page.SPLIT_BYTES) {
       return 0;
     }
     boolean atEnd = appended && position == pages.size() - 1;
     int middle = atEnd ? count - 1 : count / 2;
-    byte[] lower = Page.slice(page, 0, middle, 0);
-    byte[] upper = Page.slice(page, middle, count, 0);
+    Page lower = page.slice(0, middle);
+    Page upper = page.slice(middle, count);
     pages.set(position, lower);
     pages.add(position + 1, upper);
-    floors.add(position + 1, Page.key(upper, 0));
-    long added = (long) lower.length + upper.length - page.length;
+    floors.add(position + 1, upper.key(0));
+    long added = (long) lower.memoryBytes() + upper.memoryBytes() - page.memoryBytes();
     return added + split(position + 1, false) + split(position, false);
   }
 
   /** Joins a nearly empty page with a neighbour if they fit, and returns the change in memory. */
   long mergeIfSmall(int position) {
-    byte[] page = pages.get(position);
-    if (Page.count(page) == 0) {
+    Page page = pages.get(position);
+    if (page.count() == 0) {
       pages.remove(position);
       floors.remove(position);
-      return -page.length;
+      return -page.memoryBytes();
     }
-    if (Page.usedRoom(page) > Page.SPLIT_BYTES / 8) {
+    if (page.usedRoom() > Page.SPLIT_BYTES / 8) {
       return 0;
     }
     for (int upper = Math.max(position, 1);
         upper <= position + 1 && upper < pages.size();
         upper++) {
-      byte[] left = pages.get(upper - 1);
-      byte[] right = pages.get(upper);
-      if (Page.usedRoom(left) + Page.usedRoom(right) <= Page.SPLIT_BYTES / 2) {
-        byte[] joined = Page.join(left, right, epoch);
+      Page left = pages.get(upper - 1);
+      Page right = pages.get(upper);
+      if (left.usedRoom() + right.usedRoom() <= Page.SPLIT_BYTES / 2) {
+        Page joined = Page.join(left, right, epoch);
         pages.set(upper - 1, joined);
         pages.remove(upper);
         floors.remove(upper);
-        return (long) joined.length - left.length - right.length;
+        return (long) joined.memoryBytes() - left.memoryBytes() - right.memoryBytes();
       }
     }
     return 0;

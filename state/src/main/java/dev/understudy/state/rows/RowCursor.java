@@ -4,12 +4,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks one group's rows in either direction. The group must not change meanwhile. */
 public final class RowCursor {
-  private static final byte[] NO_ROWS = Page.empty(new byte[0], 0, 0);
+  private static final Page NO_ROWS = new Page(new byte[0], 0, 0, 0);
 
   private final Object group;
   private final int step;
   private int position;
-  private byte[] page;
+  private Page page;
   private int index;
 
   /** Starts at a key, or at the nearest row beyond it. */
@@ -18,26 +18,26 @@ public final class RowCursor {
     step = descending ? -1 : 1;
     position = PagedGroup.locate(this.group, start);
     page = PagedGroup.page(this.group, position);
-    int found = Page.find(page, start);
+    int found = page.find(Words.prefix(start), start);
     index = found >= 0 ? found : descending ? ~found - 1 : ~found;
     turnPage();
   }
 
   public boolean hasRow() {
-    return index >= 0 && index < Page.count(page);
+    return index >= 0 && index < page.count();
   }
 
   /** Negative if the cursor meets its row before that key, and zero if they are the same. */
   public int compareTo(byte[] key) {
-    return step * Integer.signum(Page.compare(page, index, key));
+    return step * Integer.signum(page.compare(index, key));
   }
 
   public byte[] key() {
-    return Page.key(page, index);
+    return page.key(index);
   }
 
   public byte[] value() {
-    return Page.value(page, index);
+    return page.value(index);
   }
 
   public void advance() {
@@ -45,8 +45,8 @@ public final class RowCursor {
     turnPage();
   }
 
-  void giveTo(RowSource.Taker taker) {
-    Page.giveTo(page, index, taker);
+  void giveTo(RowSource.Taker taker, byte[] word) {
+    page.giveTo(index, taker, word);
   }
 
   private void turnPage() {
@@ -54,7 +54,7 @@ public final class RowCursor {
     if (!hasRow() && next >= 0 && next < PagedGroup.pageCount(group)) {
       position = next;
       page = PagedGroup.page(group, next);
-      index = step > 0 ? 0 : Page.count(page) - 1;
+      index = step > 0 ? 0 : page.count() - 1;
     }
   }
 }
