@@ -6,6 +6,7 @@ import dev.understudy.cli.server.NodeRole;
 import dev.understudy.cli.server.Server;
 import dev.understudy.cli.server.ServerOptions;
 import dev.understudy.cli.support.Ranges;
+import dev.understudy.env.Environment;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.rocks.RocksStore;
@@ -93,19 +94,25 @@ final class NodeCommand implements Callable<Integer> {
             IntStream.range(0, loops).mapToObj(loop -> "loop-" + loop).toList(),
             RuntimeOptions.DEFAULT_MAX_CONNECTIONS,
             (env, loop, directory) ->
-                new NodeRole(env, options.get(loop), bound, onDisk ? openStore(directory) : null));
+                new NodeRole(
+                    env, options.get(loop), bound, onDisk ? openStore(env, directory) : null));
   }
 
   /**
    * Left to itself, RocksDB would leave a copy of its library in /tmp each time a node is killed.
+   * The worker unpacks it while the loop recovers the log, and before it opens the store.
    */
-  private static RocksStore openStore(Path directory) {
+  private static RocksStore openStore(Environment env, Path directory) {
+    env.offload(() -> loadRocksDb(directory.resolveSibling("native")), loaded -> {});
+    return new RocksStore(directory.resolve("store"));
+  }
+
+  private static Path loadRocksDb(Path directory) {
     try {
-      NativeLibraryLoader.getInstance()
-          .loadLibrary(Files.createDirectories(directory.resolveSibling("native")).toString());
+      NativeLibraryLoader.getInstance().loadLibrary(Files.createDirectories(directory).toString());
+      return directory;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    return new RocksStore(directory.resolve("store"));
   }
 }

@@ -226,8 +226,14 @@ final class Primary {
     if (index < firstIndex
         || index <= replica.commitIndex()
         || !hasSecondCopy()
-        || awaitsStandIn()
-        || !hasOutwaitedGrace()) {
+        || awaitsStandIn()) {
+      return;
+    }
+    if (!hasOutwaitedGrace()) {
+      // The grace only keeps results from being seen. No caller waits here for an earlier term's
+      // entry, so every replica can apply those meanwhile: after a restart, that is its replay.
+      replica.commit(firstIndex - 1);
+      followers.onCommitted();
       return;
     }
     if (phase == Phase.LEADING) {

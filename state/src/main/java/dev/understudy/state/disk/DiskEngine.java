@@ -48,7 +48,7 @@ public final class DiskEngine implements Engine {
     env = host.env();
     tableSeed = env.random().nextLong();
     writeBack = new WriteBack(store, host.settings().writeBackBytes());
-    queue = new WorkQueue(env, writeBack::afterBatch, this::onBatch);
+    queue = new WorkQueue(env, writeBack, this::onBatch);
     flusher = new Flusher(this);
   }
 

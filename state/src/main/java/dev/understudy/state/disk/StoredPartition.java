@@ -25,6 +25,9 @@ final class StoredPartition {
   /** The total of applied bytes when the first change since the last write-back was made, or -1. */
   long changedAt = -1;
 
+  /** When that change was made. */
+  long changedNanos;
+
   /** The part of the cache that this partition is charged with. */
   long chargedBytes;
 

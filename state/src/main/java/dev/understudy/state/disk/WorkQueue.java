@@ -18,7 +18,7 @@ final class WorkQueue {
   private static final long FULL_BYTES = 16 << 20;
 
   private final Environment env;
-  private final Supplier<WriteBack.Report> afterBatch;
+  private final WriteBack writeBack;
   private final Consumer<WriteBack.Report> onBatch;
   private final ArrayDeque<Task> waiting = new ArrayDeque<>();
   private final long fullBytes;
@@ -38,10 +38,9 @@ final class WorkQueue {
     int weightBytes();
   }
 
-  WorkQueue(
-      Environment env, Supplier<WriteBack.Report> afterBatch, Consumer<WriteBack.Report> onBatch) {
+  WorkQueue(Environment env, WriteBack writeBack, Consumer<WriteBack.Report> onBatch) {
     this.env = env;
-    this.afterBatch = afterBatch;
+    this.writeBack = writeBack;
     this.onBatch = onBatch;
     fullBytes = env.rarely("disk store has a tiny queue") ? 2048 : FULL_BYTES;
   }
@@ -102,15 +101,17 @@ final class WorkQueue {
     sendDue = false;
     Task[] batch = new Task[Math.min(waiting.size(), BATCH_TASKS)];
     Arrays.setAll(batch, unused -> waiting.remove());
+    long now = env.nanos();
     if (batchesOut++ == 0) {
-      progressNanos = env.nanos();
+      progressNanos = now;
     }
     env.offload(
         () -> {
+          writeBack.beforeBatch(now);
           for (Task task : batch) {
             task.run();
           }
-          return afterBatch.get();
+          return writeBack.afterBatch();
         },
         report -> finish(batch, report));
     sendSoon();

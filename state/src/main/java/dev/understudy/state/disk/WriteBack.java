@@ -23,6 +23,12 @@ final class WriteBack {
   /** In a large store, replaying an entry costs mostly its reads, so they bring a flush nearer. */
   private static final long READ_WEIGHT_BYTES = 4096;
 
+  /**
+   * Changes gather so that a row is written once for many of them, which matters only near peak
+   * load. Below it they go to the store after this long, and a restart has less to replay.
+   */
+  private static final long AGED_NANOS = 1_500_000_000L;
+
   private final DiskStore store;
   private final long limitBytes;
 
@@ -34,6 +40,7 @@ final class WriteBack {
   private final LinkedHashSet<StoredPartition> warm = new LinkedHashSet<>();
   private long hotBytes;
   private long memoryBytes;
+  private long nowNanos;
   private long appliedBytes;
   private long appliedBytesAtFlush;
 
@@ -52,9 +59,14 @@ final class WriteBack {
     this.limitBytes = limitBytes;
   }
 
+  void beforeBatch(long nanos) {
+    nowNanos = nanos;
+  }
+
   void onApplied(StoredPartition partition, int entryBytes, int storeReads) {
     if (partition.changedAt < 0) {
       partition.changedAt = appliedBytes;
+      partition.changedNanos = nowNanos;
       changed.add(partition);
     }
     appliedBytes += entryBytes + READ_WEIGHT_BYTES * storeReads;
@@ -82,7 +94,9 @@ final class WriteBack {
     long agedBytes = 0;
     while (failure == null && !changed.isEmpty()) {
       StoredPartition oldest = changed.iterator().next();
-      boolean aged = appliedBytes - oldest.changedAt > 2 * limitBytes;
+      boolean aged =
+          appliedBytes - oldest.changedAt
+              > (nowNanos - oldest.changedNanos > AGED_NANOS ? limitBytes / 8 : 2 * limitBytes);
       if (memoryBytes <= limitBytes && !(aged && agedBytes < AGED_BYTES_A_BATCH)) {
         break;
       }
