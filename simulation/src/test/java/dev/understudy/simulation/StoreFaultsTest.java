@@ -25,7 +25,7 @@ class StoreFaultsTest {
       int stalled = story.primary();
       long version = story.config().version();
       String other = userLedByAnother(story);
-      store(story, stalled).slow(ofMillis(2500).toNanos());
+      store(story, stalled).slow(Duration.ofDays(1).toNanos());
       StoryClient.Pending waiting = story.client.send("list", Story.USER, 5);
       long heartbeats = story.count("node:" + stalled + " send Heartbeat");
       for (long id = 1; id <= 20; id++) {
@@ -37,7 +37,7 @@ class StoreFaultsTest {
       }
       assertNull(waiting.outcome);
       assertTrue(story.count("node:" + stalled + " send Heartbeat") >= heartbeats + 2 * 15);
-      store(story, stalled).slow(0);
+      endStall(story, stalled);
       assertEquals(5, ((List<?>) waiting.result()).size());
       assertEquals(version, story.config().version());
     }
@@ -52,8 +52,7 @@ class StoreFaultsTest {
       assertEquals(messages(40), story.client.bodies());
       assertNotEquals(stalled, story.primary());
       story.client.append(message(40));
-      store(story, stalled).slow(0);
-      story.node(stalled).unblockWorker();
+      endStall(story, stalled);
       story.awaitWhole(3);
       assertEquals(0, story.count("received a full copy"));
     }
@@ -102,6 +101,11 @@ class StoreFaultsTest {
         .filter(user -> story.config(user).primary().node() != story.primary())
         .findFirst()
         .orElseThrow();
+  }
+
+  private static void endStall(Story story, int node) {
+    store(story, node).slow(0);
+    story.node(node).unblockWorker();
   }
 
   private static StoreFaults store(Story story, int node) {
