@@ -323,11 +323,7 @@ final class Primary {
   void resign() {
     phase = Phase.RESIGNED;
     // The successor hears first, so that it is ready for the clients that are sent to it.
-    int successor = replica.config().primary().node();
-    replica.node.links.tell(successor, replica.news());
-    if (outwaitedGrace) {
-      replica.node.links.tell(successor, new PeerMessage.Resigned(replica.partition, term));
-    }
+    replica.onResigned(outwaitedGrace ? term : 0);
     for (Follower follower : followers) {
       follower.detach();
     }

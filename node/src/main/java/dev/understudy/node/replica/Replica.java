@@ -29,6 +29,7 @@ final class Replica {
   private @Nullable Backup backup;
   private long commitIndex;
   private long followedTerm;
+  private long resignedTerm;
   private long graceEndNanos;
   private boolean owesGraceOfEarlierBoot = true;
   private boolean retaining;
@@ -82,6 +83,9 @@ final class Replica {
     peersOf(previous).forEach(peer -> node.links.to(peer).release());
     node.parts.managers().withdraw(partition);
     if (next.term() != previous.term()) {
+      if (resignedTerm != 0) {
+        onResigned(resignedTerm);
+      }
       endRoles();
     }
     onConfigured(next.term() != previous.term());
@@ -206,6 +210,20 @@ final class Replica {
       deposed.resign();
     }
     announce("idle");
+  }
+
+  /**
+   * Tells the successor, or remembers to if there is none yet.
+   *
+   * @param term the term in which this node reads no more, or 0 if an earlier primary still may
+   */
+  void onResigned(long term) {
+    int successor = config.primary().node();
+    resignedTerm = successor == NodeIds.NONE || successor == node.self.node() ? term : 0;
+    node.links.tell(successor, news());
+    if (term != 0) {
+      node.links.tell(successor, new PeerMessage.Resigned(partition, term));
+    }
   }
 
   /**
