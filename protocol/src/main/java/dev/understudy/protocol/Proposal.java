@@ -23,6 +23,7 @@ public record Proposal(int partition, long version, Kind kind, List<Member> subj
     STAND_IN_READY,
     /**
      * Each subject is a member or stand-in that cannot follow this log, or a learner that is mute.
+     * One whose log was seen to lack committed entries has {@link Member#LOST} as its boot.
      */
     DROP,
     /** The primary has stopped serving in its term for good. The subject should succeed it. */

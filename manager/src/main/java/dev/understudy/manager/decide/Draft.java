@@ -25,7 +25,7 @@ final class Draft {
   final List<Member> formers;
   final List<Integer> heirs;
 
-  /** Restarted members that the primary gave up on in this batch. Their logs may be old images. */
+  /** Those that the primary gave up on in this batch because their logs are old images. */
   final List<Integer> disinherited = new ArrayList<>(0);
 
   /** Whether no primary can have committed or read since the heirs left. */

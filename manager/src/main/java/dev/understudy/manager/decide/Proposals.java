@@ -32,7 +32,7 @@ final class Proposals {
     switch (proposal.kind()) {
       case ADMIT -> registered(proposal).forEach(subject -> admit(draft, subject));
       case STAND_IN_READY -> registered(proposal).forEach(subject -> ready(draft, subject));
-      case DROP -> proposal.subjects().forEach(subject -> drop(draft, subject.node()));
+      case DROP -> proposal.subjects().forEach(subject -> drop(draft, subject));
       case RELEASE -> passOn(draft, proposal, true);
       case YIELD -> {
         standing.agenda.reached("manager: a primary yields");
@@ -84,7 +84,8 @@ final class Proposals {
         && !Draft.isLost(draft.standIn.member());
   }
 
-  private void drop(Draft draft, int node) {
+  private void drop(Draft draft, Member subject) {
+    int node = subject.node();
     if (draft.hasHeir() || node == draft.primary().node() || !draft.isHolder(node)) {
       return;
     }
@@ -98,8 +99,7 @@ final class Proposals {
     } else {
       draft.removeLearner(node);
     }
-    Member former = Draft.on(node, draft.formers);
-    if (former != null && !standing.isVerified(former)) {
+    if (Draft.isLost(subject)) {
       draft.disinherited.add(node);
     }
   }

@@ -60,6 +60,7 @@ final class Follower {
   private long nextIndex;
   private long ackedIndex = -1;
   private boolean fit;
+  private boolean behindCommits;
   private long liveAtIndex;
   private long sentCommitIndex;
   private boolean commitNoticeDue;
@@ -90,6 +91,11 @@ final class Follower {
 
   boolean isUnusable() {
     return stage == Stage.UNUSABLE;
+  }
+
+  /** Whether its log was last seen to lack committed entries. */
+  boolean lacksCommits() {
+    return isUnusable() || behindCommits;
   }
 
   boolean isLive() {
@@ -166,7 +172,6 @@ final class Follower {
       return;
     }
     Opened theirs = opened();
-    opened = null;
     Config config = replica.config();
     long common = log.summary().commonIndex(theirs.log());
     boolean conflicts =
@@ -175,16 +180,28 @@ final class Follower {
       stage = Stage.UNUSABLE;
       sendAlign(Alignment.CONFLICT, log.baseIndex());
     } else if (!conflicts && common >= 0 && (theirs.log().lastIndex() > 0 || hasBeenMember())) {
+      behindCommits = common < replica.commitIndex();
       sendAlign(Alignment.CONTINUE, common);
       startAfter(common);
     } else if (role == Role.MEMBER) {
       // A member must never be without state, so it is dropped first and returns as a learner.
       stage = Stage.UNUSABLE;
+    } else if (mayBeNeededAsHeir(config)) {
+      replica.node.parts.env().reached("a former keeps its state until the stand-in has one");
+      return;
     } else {
       long base = newBase();
       sendAlign(Alignment.RESET, base);
       startAfter(base);
     }
+    opened = null;
+  }
+
+  /** While the stand-in is still copying, formers hold the only other copies of the state (R7). */
+  private boolean mayBeNeededAsHeir(Config config) {
+    return role == Role.LEARNER
+        && config.standIn() != null
+        && config.formers().stream().anyMatch(f -> f.sameDisk(member) && f.boot() != Member.LOST);
   }
 
   private boolean hasBeenMember() {
@@ -241,6 +258,7 @@ final class Follower {
     noteProgress();
     ackedIndex = Math.min(ack.index(), nextIndex - 1);
     fit = ack.fit();
+    behindCommits = behindCommits && ackedIndex < replica.commitIndex();
     if (stage == Stage.CATCHING_UP && ackedIndex == nextIndex - 1 && !reading && !queued) {
       replica.node.catchUps.leave(this);
       joinQueue();

@@ -134,6 +134,9 @@ final class Primary {
   void onConfigured() {
     proposer.onConfigured();
     followers.configure(replica.config());
+    if (isLeading()) {
+      followers.forEach(Follower::align);
+    }
     replica.node.watch(this);
     advance();
   }

@@ -98,7 +98,9 @@ final class Proposer {
     for (Follower follower : primary.followers) {
       if (follower.isRequired()
           && (follower.overdueNanos() > patienceNanos || follower.isUnusable())) {
-        dropped.add(follower.member);
+        Member life = follower.member;
+        dropped.add(
+            follower.lacksCommits() ? new Member(life.node(), life.disk(), Member.LOST) : life);
       }
     }
     // A log that may be incomplete cannot do without the others.
