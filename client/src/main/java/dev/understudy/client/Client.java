@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +85,11 @@ public final class Client {
   /** Asks for the schema again, which grows when a new version has reached every node. */
   public void refreshSchema() {
     directory.wantOverview();
+  }
+
+  /** Sets who hears, of each attempt that an overloaded node refuses, how many ns that took. */
+  public void onOverload(LongConsumer listener) {
+    dispatcher.overloadListener = listener;
   }
 
   /** An id that can be written down, and retried from any process until it expires. */

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class Dispatcher implements Link.Listener {
   private static final int KEPT_LANE_SLOTS = 4096;
 
   final TimeSurvey survey;
+  LongConsumer overloadListener = nanos -> {};
 
   private final Environment env;
   private final ClientSettings settings;
@@ -227,7 +229,10 @@ final class Dispatcher implements Link.Listener {
     switch (response.status()) {
       case INVALID -> giveUp(call, new String(response.body(), StandardCharsets.UTF_8));
       case EXPIRED -> onExpired(call, link, response.body());
-      case OVERLOADED -> retry(call, true, "it is overloaded");
+      case OVERLOADED -> {
+        overloadListener.accept(env.nanos() - call.sentNanos);
+        retry(call, true, "it is overloaded");
+      }
       default -> {
         lane.doubtsRoute = true;
         lane.relayChoice++;

@@ -85,6 +85,12 @@ final class Caller {
     this.clock = clock;
     this.draw = draw;
     origin = clock.getAsLong();
+    client.onOverload(
+        nanos -> {
+          if (clock.getAsLong() >= windowStart) {
+            measurements.onOverload(nanos);
+          }
+        });
   }
 
   /** Requests that are due in this window are measured. */

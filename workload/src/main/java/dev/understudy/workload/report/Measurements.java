@@ -9,6 +9,7 @@ public final class Measurements {
 
   final Histogram writeMicros = new Histogram(DIGITS);
   final Histogram readMicros = new Histogram(DIGITS);
+  final Histogram overloadMicros = new Histogram(DIGITS);
   long ackedWrites;
   long writesInWindow;
   long readsInWindow;
@@ -42,9 +43,15 @@ public final class Measurements {
     refused++;
   }
 
+  /** Notes how long a node took to refuse an attempt, which the client will repeat. */
+  public void onOverload(long nanos) {
+    overloadMicros.recordValue(Math.max(0, nanos / 1000));
+  }
+
   public void add(Measurements other) {
     writeMicros.add(other.writeMicros);
     readMicros.add(other.readMicros);
+    overloadMicros.add(other.overloadMicros);
     ackedWrites += other.ackedWrites;
     writesInWindow += other.writesInWindow;
     readsInWindow += other.readsInWindow;

@@ -30,6 +30,7 @@ public final class Report {
           "writes_over_1s",
           "unanswered",
           "refused",
+          "overloads",
           "requests_checked",
           "undecided_keys");
 
@@ -62,10 +63,14 @@ public final class Report {
 
   private static final String LONGEST = "longest_write_wait_ms";
 
+  /** Of parts, the worst is reported. */
+  private static final List<String> OF_OVERLOADS = List.of("overload_p50_ms", "overload_p99_ms");
+
   /** The names that {@code [expect]} may use. */
   public static final List<String> NUMBERS =
       Stream.of(
               SUMMED,
+              OF_OVERLOADS,
               OF_CLUSTER,
               List.of(LONGEST, "write_p50_ms", "write_p99_ms", "write_p999_ms", "read_p99_ms"),
               OF_EMULATOR)
@@ -113,6 +118,9 @@ public final class Report {
     values.put("writes_over_1s", measured.writesOverSecond);
     values.put("unanswered", measured.unanswered);
     values.put("refused", measured.refused);
+    values.put("overloads", measured.overloadMicros.getTotalCount());
+    put(values, "overload_p50_ms", percentile(measured.overloadMicros, 50, Double.MAX_VALUE));
+    put(values, "overload_p99_ms", percentile(measured.overloadMicros, 99, Double.MAX_VALUE));
     OF_CLUSTER.forEach(values::putNull);
     return new Report(
         values,
@@ -260,7 +268,8 @@ public final class Report {
         all.writeMicros,
         all.readMicros,
         Objects.requireNonNullElse(combine(parts, LONGEST, Math::max), 0.0));
-    OF_CLUSTER.forEach(name -> put(values, name, combine(parts, name, Math::max)));
+    Stream.concat(OF_OVERLOADS.stream(), OF_CLUSTER.stream())
+        .forEach(name -> put(values, name, combine(parts, name, Math::max)));
     List<String> broken = parts.stream().flatMap(part -> part.broken.stream()).toList();
     return new Report(values, broken, parts.get(0).expect, all.writeMicros, all.readMicros, true);
   }
