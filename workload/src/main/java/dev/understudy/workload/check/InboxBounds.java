@@ -2,6 +2,7 @@ package dev.understudy.workload.check;
 
 import dev.understudy.workload.check.InboxCall.Op;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -14,6 +15,9 @@ final class InboxBounds {
   private final InboxFacts facts;
   private final Marks surelyRead;
   private final Marks possiblyRead;
+
+  /** By id: the highest that can have been read while it was the newest. */
+  private final int[] mostReadAt;
 
   /** The highest id that calls of markRead had reached by each time. */
   private static final class Marks {
@@ -43,6 +47,7 @@ final class InboxBounds {
     marks.removeIf(call -> call.op != Op.MARK_READ);
     surelyRead = new Marks(marks, mark -> mark.end, mark -> facts.surelyAppended(mark.start));
     possiblyRead = new Marks(marks, mark -> mark.start, mark -> facts.possiblyAppended(mark.end));
+    mostReadAt = mostReadAt(facts, marks);
   }
 
   void check() throws Contradiction {
@@ -97,6 +102,10 @@ final class InboxBounds {
             "P1/P2 lost write or stale read: message " + id + " is back after its deletion",
             list,
             delete);
+      }
+      if (delete.start <= list.end) {
+        delete.shownBy = delete.shownBy.isEmpty() ? new ArrayList<>() : delete.shownBy;
+        delete.shownBy.add(list);
       }
     }
     if (list.wasRead(position)
@@ -161,12 +170,38 @@ final class InboxBounds {
               .formatted(least, most),
           call);
     }
-    // A full inbox drops a message for each new one, which keeps its count from growing.
-    int floorId = (int) Math.min(possibly, possiblyRead.before(call.end + 1));
-    int deletable = facts.deletableAbove(possibly) - facts.deletableAbove(floorId);
-    if (possibly - floorId <= facts.keep || call.result < facts.keep - deletable) {
-      call.lastFittingId = lastIdWithAtMost((int) call.result, floorId);
+    call.lastFittingId = lastIdWithUnread(call, surely, possibly);
+  }
+
+  private int lastIdWithUnread(InboxCall call, int surely, int possibly) throws Contradiction {
+    int read = possiblyRead.before(call.end + 1);
+    int id = possibly;
+    while (id >= surely) {
+      int floor = Math.max(Math.min(read, mostReadAt[id]), id - facts.keep);
+      int least = id - floor - (facts.deletableAbove(id) - facts.deletableAbove(floor));
+      if (least <= call.result) {
+        return id;
+      }
+      // One message less lowers the count by one at most.
+      id -= least - (int) call.result;
     }
+    throw new Contradiction("P1/P2 lost write or stale read: the unread count is too low", call);
+  }
+
+  /** A mark that left so many unread cannot have run before there were so many above it. */
+  private static int[] mostReadAt(InboxFacts facts, List<InboxCall> marks) {
+    int[] most = new int[facts.appends.length];
+    for (InboxCall mark : marks) {
+      int upTo = (int) Math.max(0, Math.min(mark.argument, most.length));
+      long first =
+          Math.max(facts.surelyAppended(mark.start), mark.result > 0 ? upTo + mark.result : 0);
+      if (first < most.length) {
+        most[(int) first] = Math.max(most[(int) first], upTo);
+      }
+    }
+    Arrays.setAll(most, id -> id == 0 ? most[0] : Math.max(most[id - 1], most[id]));
+    Arrays.setAll(most, id -> Math.min(most[id], id));
+    return most;
   }
 
   /** The highest id up to which, from the floor on, no more than so many are never deleted. */

@@ -43,6 +43,9 @@ final class InboxCall {
   /** The call cannot have run once a higher id than this existed. */
   int lastFittingId = Integer.MAX_VALUE;
 
+  /** For a delete: the lists that show its message, and so came first. */
+  List<InboxCall> shownBy = List.of();
+
   /** The next call that may have deleted the same message. */
   @Nullable InboxCall nextDeleter;
 

@@ -42,8 +42,12 @@ final class InboxJudge implements Judge {
         return null;
       }
       new InboxBounds(facts).check();
-      OrderSearch<InboxPrefix> search =
-          new OrderSearch<>(new InboxPrefix(facts), SPARE_WORK + 2000L * calls.size());
+      long work = SPARE_WORK + 2000L * calls.size();
+      if (new OrderSearch<>(new InboxPrefix(facts, true), work).run()
+          == OrderSearch.Verdict.ORDERED) {
+        return null;
+      }
+      OrderSearch<InboxPrefix> search = new OrderSearch<>(new InboxPrefix(facts, false), work);
       return Finding.of(search.run(), () -> requests.get(search.furthest().mostUrgent().source));
     } catch (Contradiction found) {
       return Finding.of(

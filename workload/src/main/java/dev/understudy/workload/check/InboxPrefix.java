@@ -7,7 +7,16 @@ import java.util.List;
 
 /** The inbox after some of its calls, in five numbers: messages are read and dropped in order. */
 final class InboxPrefix extends Prefix<InboxPrefix> {
+  /** So many later appends refill a full inbox, whenever a delete made room in it. */
+  private static final int APPENDS_TO_REFILL = 20;
+
   private final InboxFacts facts;
+
+  /**
+   * Whether deletes that hardly anything can see are placed at once, as reads are. Each would
+   * otherwise double the states to keep. It can miss an order, so a dead end then proves nothing.
+   */
+  private final boolean hasty;
 
   /** Shared between prefixes, so it is replaced and never changed. */
   private BitSet guessed = new BitSet(0);
@@ -27,19 +36,21 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
   private boolean doomed;
 
   /** The empty inbox. */
-  InboxPrefix(InboxFacts facts) {
+  InboxPrefix(InboxFacts facts, boolean hasty) {
     super(
         new Placed(
             new Timeline(
                 facts.answered.stream().mapToLong(call -> call.start).toArray(),
                 facts.answered.stream().mapToLong(call -> call.end).toArray())));
     this.facts = facts;
+    this.hasty = hasty;
     placeReads();
   }
 
   private InboxPrefix(InboxPrefix shorter, InboxCall write, long writeEnd) {
     super(new Placed(shorter.placed));
     facts = shorter.facts;
+    hasty = shorter.hasty;
     guessed = shorter.guessed;
     ambiguous = shorter.ambiguous;
     newest = shorter.newest;
@@ -56,8 +67,8 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
       case DELETE -> delete(write);
       default -> markRead(write);
     }
-    fingerprint = scramble(scramble(scramble(writesHash + newest) + readUpTo) + droppedUpTo);
     placeReads();
+    fingerprint = scramble(scramble(scramble(writesHash + newest) + readUpTo) + droppedUpTo);
   }
 
   @Override
@@ -178,6 +189,8 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
       work++;
       if (!mayWrite(call) && fits(call)) {
         placed.add(i);
+      } else if (hasty && isUnseenDelete(call)) {
+        delete(call);
       } else if (isMissed(call)) {
         doomed = true;
         return;
@@ -185,8 +198,19 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
     }
   }
 
+  private boolean isUnseenDelete(InboxCall call) {
+    return call.mayHaveDeleted()
+        && call.argument <= readUpTo
+        && holds(call.argument)
+        && call.shownBy.stream().allMatch(list -> placed.has(list.number))
+        && facts.possiblyAppended(call.end) + APPENDS_TO_REFILL < facts.appends.length;
+  }
+
   private boolean isMissed(InboxCall call) {
     if (newest > call.lastFittingId) {
+      return true;
+    }
+    if (call.op != Op.DELETE && call.result > 0 && call.result > call.lastFittingId - readUpTo) {
       return true;
     }
     if (call.messages() > 0 && call.id(call.messages() - 1) <= droppedUpTo) {

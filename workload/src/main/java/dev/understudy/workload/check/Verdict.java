@@ -59,6 +59,9 @@ public record Verdict(long requests, List<Finding> findings) {
         .filter(finding -> !finding.certain())
         .limit(MOST_SHOWN)
         .forEach(finding -> lines.add(finding.toString()));
+    if (undecidedKeys() > 0) {
+      lines.add("UNDECIDED: " + undecidedKeys() + " keys were only partly checked");
+    }
     lines.add((ok() ? "ok: " : "FAILED: ") + requests + " requests checked");
     return String.join("\n", lines);
   }

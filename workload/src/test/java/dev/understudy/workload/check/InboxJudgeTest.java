@@ -97,6 +97,17 @@ class InboxJudgeTest {
     assertNull(new InboxJudge(1000).judge(histories.make(1)));
   }
 
+  @Test
+  void ordersAKeyThatAlwaysHasAHundredMixedRequestsOpen() {
+    histories.requests = 20_000;
+    histories.clients = 88;
+    histories.delay = 200_000;
+    histories.jitter = 20_000;
+    for (int seed = 0; seed < 10; seed++) {
+      assertNull(new InboxJudge(histories.keep).judge(histories.make(seed)), "seed " + seed);
+    }
+  }
+
   private void overlap() {
     histories.requests = 6000;
     histories.stalled = 4000;
