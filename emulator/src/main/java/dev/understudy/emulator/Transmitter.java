@@ -29,6 +29,10 @@ abstract class Transmitter {
   private long burstBytes;
   private long burstEndsAt;
   private long lastArrival;
+
+  /** Frames that have waited together share a segment, and so its fate. */
+  private long segmentRoomBytes;
+
   private int failures;
   private boolean lostInPassing;
 
@@ -95,6 +99,7 @@ abstract class Transmitter {
   }
 
   private void pump() {
+    segmentRoomBytes = -1;
     while (timer == null && powerLosses == machine.powerLosses) {
       Packet first = head != null && mayLeave(head) ? head : null;
       if (first == null && creditOwed < burstLimit()) {
@@ -128,9 +133,14 @@ abstract class Transmitter {
     if (loss == 0 || machine == remote) {
       return false;
     }
+    if (packet.bytes <= segmentRoomBytes) {
+      segmentRoomBytes -= packet.bytes;
+      return false;
+    }
     // A retransmission resends only the segment that was lost.
     long segments = failures > 0 ? 1 : 1 + Math.min(packet.bytes, burstLimit()) / SEGMENT_BYTES;
     if (machine.random.nextDouble() < StrictMath.pow(Math.max(0, 1 - loss), (double) segments)) {
+      segmentRoomBytes = SEGMENT_BYTES - packet.bytes % SEGMENT_BYTES;
       return false;
     }
     lostInPassing = failures == 0 && peer != null;

@@ -74,11 +74,18 @@ class NetworkTest {
   void lossDelaysButKeepsOrder() {
     Connection connection = connected();
     a.machine.degradeNetwork(0.3, ofMillis(2));
-    List<String> sent = IntStream.range(0, 200).mapToObj(i -> "m" + i).toList();
+    List<String> sent = IntStream.range(0, 200).mapToObj(i -> "m".repeat(1000) + i).toList();
     sent.forEach(text -> say(connection, text));
     world.await(() -> b.heard.size() == sent.size(), ofSeconds(100));
     assertEquals(sent, b.heard);
     assertTrue(world.nanos() > 200_000_000);
+  }
+
+  /** Real Linux keeps up with this, in at most 2.6 s. Losing each frame by itself would not. */
+  @Test
+  void smallFramesThatWaitShareASegment() {
+    List<Long> trips = LossFigures.roundTrips(1_000_000, 0.1, 1000, 1);
+    assertTrue(LossFigures.millis(trips, 1) < 15_000);
   }
 
   @Test
