@@ -37,6 +37,9 @@ public final class Replicas implements Links.Listener {
   private static final int BUSIEST_REPORTED = 8;
   private static final long PROBE_INTERVAL_NANOS = 1_000_000_000L;
 
+  /** An idle node would otherwise learn of a hung disk only by holding up its next write. */
+  private static final long IDLE_PROBE_INTERVAL_NANOS = 4_000_000_000L;
+
   final NodeParts parts;
   final Member self;
   final long bootNanos;
@@ -275,10 +278,13 @@ public final class Replicas implements Links.Listener {
   public void onTick(PeerMessage.Health health) {
     saturated = health == PeerMessage.Health.SATURATED;
     links.onTick(health);
+    long now = parts.env().nanos();
+    if (now - probedNanos >= IDLE_PROBE_INTERVAL_NANOS) {
+      probeDisk(now);
+    }
     if (watched.isEmpty()) {
       return;
     }
-    long now = parts.env().nanos();
     List<Primary> due = watched;
     watched = new ArrayList<>();
     for (Primary primary : due) {
