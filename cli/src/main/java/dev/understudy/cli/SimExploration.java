@@ -63,6 +63,7 @@ final class SimExploration {
       boolean ok,
       long seeds,
       long endedEarly,
+      long undecided,
       List<Saved> failures,
       Map<String, Long> coverage,
       List<String> neverReached,
@@ -121,6 +122,7 @@ final class SimExploration {
             failures.isEmpty(),
             findings.seeds(),
             coverage.getOrDefault(Result.ENDED_EARLY, 0L),
+            coverage.getOrDefault(Result.UNDECIDED, 0L),
             failures,
             coverage,
             never,
@@ -173,6 +175,8 @@ final class SimExploration {
         + summary.failures().size()
         + ", ended early: "
         + summary.endedEarly()
+        + ", undecided: "
+        + summary.undecided()
         + ", in "
         + summary.wallS()
         + " s";

@@ -1,7 +1,6 @@
 package dev.understudy.emulator;
 
 import dev.understudy.env.Completion;
-import dev.understudy.env.Disk;
 import dev.understudy.env.Work;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -17,7 +16,6 @@ final class DiskLane extends Event {
 
   private final EmulatedProcess process;
   private final Machine machine;
-  private final Disk.Lane lane;
   private final ArrayDeque<Operation> queue = new ArrayDeque<>(2);
 
   /** One operation. What has not begun when the process dies never happens. */
@@ -45,8 +43,7 @@ final class DiskLane extends Event {
     }
   }
 
-  DiskLane(EmulatedProcess process, Disk.Lane lane) {
-    this.lane = lane;
+  DiskLane(EmulatedProcess process) {
     this.process = process;
     machine = process.machine;
   }
@@ -91,7 +88,7 @@ final class DiskLane extends Event {
     }
     Operation operation = queue.element();
     if (machine.drive().isStalled()) {
-      machine.drive().whenMoving(lane, machine.shard.now, () -> machine.schedule(0, this));
+      machine.drive().whenMoving(() -> machine.schedule(0, this));
     } else if (operation.bytes > 0) {
       machine.schedule(nextSliceNanos(operation), this);
     } else {

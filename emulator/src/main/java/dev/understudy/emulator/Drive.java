@@ -1,6 +1,5 @@
 package dev.understudy.emulator;
 
-import dev.understudy.env.Disk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +18,6 @@ public final class Drive {
   private final SeededRandom random;
   private final List<Runnable> hung = new ArrayList<>();
   private long syncNanos;
-  private long logHangsSince = Long.MAX_VALUE;
   private @Nullable StoredFile lastLogFile;
   private long lastLogStart;
   private long lastLogEnd;
@@ -54,13 +52,7 @@ public final class Drive {
     if (!stall) {
       hung.forEach(Runnable::run);
       hung.clear();
-      logHangsSince = Long.MAX_VALUE;
     }
-  }
-
-  /** Whether the lane that writers wait for has been hanging since that true time, or longer. */
-  public boolean hangsSince(long nanos) {
-    return logHangsSince <= nanos;
   }
 
   /** While full, a write that would make a file longer fails. */
@@ -164,10 +156,7 @@ public final class Drive {
     return stalled;
   }
 
-  void whenMoving(Disk.Lane lane, long now, Runnable action) {
-    if (lane == Disk.Lane.LOG) {
-      logHangsSince = Math.min(logHangsSince, now);
-    }
+  void whenMoving(Runnable action) {
     hung.add(action);
   }
 

@@ -20,8 +20,8 @@ final class EmulatedDisk implements Disk {
     machine = process.machine;
     drive = machine.drive();
     filesAtStart = drive.list();
-    log = new DiskLane(process, Lane.LOG);
-    bulk = new DiskLane(process, Lane.BULK);
+    log = new DiskLane(process);
+    bulk = new DiskLane(process);
   }
 
   @Override

@@ -218,7 +218,7 @@ final class Cluster implements Targets.View, Conditions {
     for (int id = 0; id < running.length; id++) {
       Manager manager = running[id];
       if (manager != null
-          && !managers.get(id).isOut(managers.get(id).loops.get(0))
+          && !managers.get(id).isOut()
           && managers.get(id).isRunning()
           && manager.isLeader()) {
         lastLeader = id;
@@ -245,7 +245,7 @@ final class Cluster implements Targets.View, Conditions {
 
   @Override
   public boolean isOut(int node) {
-    return node(node).isOut(machine(node));
+    return node(node).isOut();
   }
 
   @Override

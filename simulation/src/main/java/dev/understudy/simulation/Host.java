@@ -22,8 +22,8 @@ final class Host {
   private static final int MAX_RESTART_DOUBLINGS = 5;
   private static final Duration LEAVE_LIMIT = Duration.ofSeconds(30);
 
-  /** Nobody can know that a disk has stalled until the log has waited for it a while. */
-  private static final long NOTICED_HANG_NANOS = 5_000_000_000L;
+  /** A process waits 10 s for its handovers. */
+  private static final Duration HEALTHY_LEAVE_LIMIT = Duration.ofSeconds(12);
 
   final String name;
   final List<Machine> loops;
@@ -77,7 +77,7 @@ final class Host {
   }
 
   /** A planned stop, which ends in a hold: at once, if something else stops the process first. */
-  void leave(Runnable then) {
+  void leave(Runnable then, Runnable onSlow) {
     if (!isRunning() || afterLeaving != null) {
       hold(Machine::kill);
       then.run();
@@ -92,6 +92,14 @@ final class Host {
           }
         };
     world.after(LEAVE_LIMIT, stop);
+    long askedAt = world.nanos();
+    world.after(
+        HEALTHY_LEAVE_LIMIT,
+        () -> {
+          if (life == leavingLife && healthySince() <= askedAt) {
+            onSlow.run();
+          }
+        });
     int[] staying = {loops.size()};
     Runnable onLeft =
         () -> {
@@ -148,12 +156,11 @@ final class Host {
     return life;
   }
 
-  /** A stalled disk takes out only the loops that have had something to write. */
-  boolean isOut(Machine loop) {
+  boolean isOut() {
     return (!isRunning() && halts == 0)
         || has(Kind.PAUSE)
         || has(Kind.ISOLATE)
-        || loop.drive().hangsSince(world.nanos() - NOTICED_HANG_NANOS);
+        || has(Kind.STALL_DISK);
   }
 
   private boolean has(Kind kind) {

@@ -3,7 +3,6 @@ package dev.understudy.simulation;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.operations.OperatorMessage;
-import dev.understudy.state.disk.StoreFaults;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import dev.understudy.workload.scenario.Target;
@@ -31,6 +30,11 @@ final class Injector {
     void onFault(Fault fault, List<Host> hit);
 
     void onUndone(Fault fault, List<Host> hit);
+
+    /** A fault has taken a new turn: a process has stopped or started, or met its damage. */
+    void onDisturbance();
+
+    void onSlowToStop(Host host);
   }
 
   Injector(World world, Cluster cluster, Targets targets, Rollbacks rollbacks, Listener listener) {
@@ -57,6 +61,10 @@ final class Injector {
   private void fire(Fault fault) {
     List<Host> hit = resolve(fault.target());
     listener.onFault(fault, hit);
+    if (fault.kind() == Kind.RESTART) {
+      restart(fault, hit);
+      return;
+    }
     List<Runnable> undo = new ArrayList<>();
     if (fault.kind() == Kind.CUT) {
       undo.add(cut(fault, hit, resolve(fault.from())));
@@ -64,14 +72,41 @@ final class Injector {
       hit.forEach(
           host -> undo.add(cluster.isClient(host) ? hitClient(fault, host) : hit(fault, host)));
     }
-    boolean endsByItself = fault.kind() == Kind.RESTART;
-    if (fault.forNanos() != Fault.NEVER || endsByItself) {
+    if (fault.forNanos() != Fault.NEVER) {
       world.after(
-          Duration.ofNanos(Math.max(0, fault.forNanos())),
+          Duration.ofNanos(fault.forNanos()),
           () -> {
             undo.forEach(Runnable::run);
             listener.onUndone(fault, hit);
           });
+    }
+  }
+
+  /** A process takes its time to hand over, and its absence counts from when it has stopped. */
+  private void restart(Fault fault, List<Host> hit) {
+    int[] away = {hit.size()};
+    Consumer<Runnable> afterAbsence =
+        comeBack -> {
+          listener.onDisturbance();
+          world.after(
+              Duration.ofNanos(Math.max(0, fault.forNanos())),
+              () -> {
+                comeBack.run();
+                listener.onDisturbance();
+                if (--away[0] == 0) {
+                  listener.onUndone(fault, hit);
+                }
+              });
+        };
+    if (hit.isEmpty()) {
+      listener.onUndone(fault, hit);
+    }
+    for (Host host : hit) {
+      if (cluster.isClient(host)) {
+        afterAbsence.accept(hitClient(fault, host));
+      } else {
+        host.leave(() -> afterAbsence.accept(host::release), () -> listener.onSlowToStop(host));
+      }
     }
   }
 
@@ -86,17 +121,18 @@ final class Injector {
       case POWER_LOSS -> stop(host, Machine::powerLoss);
       case WIPE -> stop(damage(host), Machine::wipe);
       case ROLLBACK -> stop(damage(host), machine -> rollbacks.rollBack(machine, fault.toNanos()));
-      case RESTART -> {
-        Duration absence = Duration.ofNanos(Math.max(0, fault.forNanos()));
-        host.leave(() -> world.after(absence, host::release));
-        yield () -> {};
-      }
+      case RESTART -> throw new IllegalStateException("a restart ends in its own time");
       case CORRUPT_DISK -> {
         damage(host).loops.forEach(this::corrupt);
         yield host::revive;
       }
       case CORRUPT_STORE -> {
-        damage(host).stores.forEach(StoreFaults::damageABlock);
+        damage(host);
+        for (int loop = 0; loop < host.loops.size(); loop++) {
+          // Damage that lies unread is no failure yet.
+          Machine machine = host.loops.get(loop);
+          host.stores.get(loop).damageABlock(() -> machine.tell(listener::onDisturbance));
+        }
         yield () -> {};
       }
       case CLOCK_JUMP -> {

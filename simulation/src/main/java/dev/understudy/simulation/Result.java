@@ -14,4 +14,7 @@ public record Result(
   /** The one reason for which a run ends early and passes. The coverage counts such runs. */
   public static final String ENDED_EARLY =
       "writes were lost with a disk whose rollback nobody could have witnessed";
+
+  /** The coverage counts the runs with a key for which the search for an order gave up. */
+  public static final String UNDECIDED = "the history of some key was left undecided";
 }

@@ -129,6 +129,9 @@ final class Run implements Injector.Listener {
       report = report.with("ended_early", Result.ENDED_EARLY);
       coverage.count(Result.ENDED_EARLY, 1);
     }
+    if (!Objects.equals(report.number("undecided_keys"), 0.0)) {
+      coverage.count(Result.UNDECIDED, 1);
+    }
     if (options.weighs) {
       report = Scales.weigh(world, cluster, meter.addWorkTo(report));
     }
@@ -277,8 +280,14 @@ final class Run implements Injector.Listener {
         };
   }
 
+  @Override
+  public void onSlowToStop(Host host) {
+    watch.verdicts.broken("stop", -1, host.name + " is healthy, yet has not stopped as planned");
+  }
+
   /** P4 is judged 15 s on, unless something else has happened by then. */
-  private void onDisturbance() {
+  @Override
+  public void onDisturbance() {
     int disturbance = ++disturbances;
     disturbedAt = world.nanos();
     BackInTime back = watch.checkers.backInTime();

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
@@ -201,7 +202,7 @@ class KnownFaultsTest {
       int old = story.primary();
       StoryClient.Probe probe = story.client.probe(old);
       assertEquals(Status.OK, probe.ask());
-      story.cluster.nodes.get(old).leave(() -> {});
+      story.cluster.nodes.get(old).leave(() -> {}, () -> fail("slow to stop"));
       story.awaitEvent("node:" + old + " p0 is released");
       // It hears no more news, and the leases that it was granted have not run out.
       story.world.cutOneWay(story.managers(), List.of(story.node(old)));

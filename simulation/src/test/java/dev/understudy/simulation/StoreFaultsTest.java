@@ -64,7 +64,7 @@ class StoreFaultsTest {
     try (Story story = storyWithStoredMessages(seed)) {
       int damaged = story.primary();
       story.cluster.nodes.get(damaged).mayHalt = true;
-      IntStream.range(0, 8).forEach(block -> store(story, damaged).damageABlock());
+      IntStream.range(0, 8).forEach(block -> store(story, damaged).damageABlock(() -> {}));
       assertEquals(messages(40), story.client.bodies());
       assertNotEquals(damaged, story.primary());
       story.awaitWhole(3);

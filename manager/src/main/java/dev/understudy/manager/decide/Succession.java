@@ -85,7 +85,9 @@ final class Succession {
       if (able.isEmpty()) {
         return;
       }
-      able = Standing.prefer(able, standing::isVerified);
+      // The other way round is what a verified member's back-off leads to.
+      boolean restartedFirst = standing.agenda.rarely("manager: a restarted member is preferred");
+      able = Standing.prefer(able, each -> standing.isVerified(each) != restartedFirst);
       if (!standing.isVerified(able.get(0))) {
         // After a restart of everything, this keeps the primaries as evenly spread as they were.
         able = Standing.prefer(able, each -> each.node() == draft.primary().node());

@@ -140,6 +140,10 @@ public final class Agenda {
     env.reached(branch);
   }
 
+  public boolean rarely(String branch) {
+    return env.rarely(branch);
+  }
+
   /** See {@link Environment#did}. */
   public void did(Work work) {
     env.did(work);

@@ -4,6 +4,7 @@ import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.LogSummary;
+import dev.understudy.protocol.Member;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +23,11 @@ final class Takeover {
     this.primary = primary;
     this.replica = primary.replica;
     this.log = replica.log;
+    // Only one of the members, or they could pass the role round for ever.
+    List<Member> members = replica.config().members();
     yields =
-        replica.config().members().size() > 1
-            && replica.config().members().contains(replica.node.self)
+        members.size() > 1
+            && members.get(members.size() - 1).equals(replica.node.self)
             && replica.node.parts.env().rarely("a new primary yields for no reason");
   }
 

@@ -37,6 +37,10 @@ final class AllowedLosses {
     allowed[partition] = true;
   }
 
+  boolean isUnderWay(int partition) {
+    return allowed[partition] || atStake[partition] != null || tookWritesOf(partition);
+  }
+
   boolean tookWrites() {
     return !robbed.isEmpty();
   }

@@ -76,7 +76,28 @@ public final class BackInTime {
         return true;
       }
     }
-    return false;
+    return hasIntactHeir(config, conditions);
+  }
+
+  /**
+   * R7: a partition outlives its last member if an heir and the stand-in that followed it are
+   * intact, or if that member is the only failure and an heir has all that was committed.
+   */
+  private boolean hasIntactHeir(Config config, Conditions conditions) {
+    int partition = config.partition();
+    Estate estate = configurations.estate(partition);
+    if (estate == null) {
+      return false;
+    }
+    int standIn = estate.firstStandIn();
+    boolean hasStandIn = standIn != NodeIds.NONE && conditions.isIntact(standIn);
+    boolean onlyFailure = conditions.areAllIntactBut(config.members().get(0).node());
+    long index = primaries.committedIndex(partition);
+    long term = primaries.newestTerm(partition);
+    return estate.heirs().stream()
+        .filter(heir -> heir != standIn && conditions.isIntact(heir))
+        .anyMatch(
+            heir -> hasStandIn || (onlyFailure && saved.covers(partition, heir, index, term)));
   }
 
   private @Nullable String obstacle(Config config, Conditions conditions) {

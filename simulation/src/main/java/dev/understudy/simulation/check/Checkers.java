@@ -92,6 +92,17 @@ public final class Checkers {
     return new Feed(node, machine);
   }
 
+  /** A member that lacks a commit does harm only if it then has to lead, which few runs come to. */
+  private void requireWholeMembers(Config config) {
+    int partition = config.partition();
+    if (primaries.committedIndex(partition) > 0
+        && config.forcedAt() <= primaries.newestTerm(partition)
+        && !losses.isUnderWay(partition)) {
+      saved.requireOfMembers(
+          config, primaries.committedIndex(partition), primaries.newestTerm(partition));
+    }
+  }
+
   private void onTermOpened(int partition, Entry entry) {
     Config config = configurations.of(partition);
     if (config != null
@@ -115,7 +126,12 @@ public final class Checkers {
 
     @Override
     public void onConfigured(Config config) {
-      machine.tell(() -> configurations.onConfigured(config));
+      machine.tell(
+          () -> {
+            if (configurations.onConfigured(config)) {
+              requireWholeMembers(config);
+            }
+          });
     }
 
     @Override

@@ -3,6 +3,8 @@ package dev.understudy.simulation.check;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,7 @@ public final class Configurations {
   private final LongSupplier clock;
   private final Verdicts verdicts;
   private final BitSet changed = new BitSet();
-  private final BitSet alone = new BitSet();
+  private final Map<Integer, Estate> estates = new HashMap<>();
   private Consumer<Config> listener = config -> {};
   private long changes;
   private int underReplicated;
@@ -38,9 +40,7 @@ public final class Configurations {
       return false;
     }
     newest[config.partition()] = config;
-    alone.set(
-        config.partition(),
-        config.alone() || (config.members().size() == 1 && hasBeenAlone(config.partition())));
+    estates.compute(config.partition(), (key, estate) -> Estate.after(estate, known, config));
     listener.accept(config);
     if (known != null) {
       changes++;
@@ -73,9 +73,8 @@ public final class Configurations {
     return changed.get(partition);
   }
 
-  /** Whether its last member has had leave to commit alone since it last had company. */
-  boolean hasBeenAlone(int partition) {
-    return alone.get(partition);
+  @Nullable Estate estate(int partition) {
+    return estates.get(partition);
   }
 
   /** Tells of each new configuration once. */

@@ -61,6 +61,19 @@ final class SavedEverywhere {
     }
   }
 
+  /** R3: nobody becomes a member without all that has been committed. */
+  void requireOfMembers(Config config, long index, long term) {
+    for (Member member : config.members()) {
+      if (member.boot() != Member.LOST && !covers(config.partition(), member.node(), index, term)) {
+        verdicts.broken(
+            "R3",
+            config.partition(),
+            "%s became a member without the committed entry %s"
+                .formatted(NodeIds.processName(member.node()), index));
+      }
+    }
+  }
+
   private void require(Member member, Config used, long index, long term) {
     if (member.boot() != Member.LOST && !covers(used.partition(), member.node(), index, term)) {
       verdicts.broken(

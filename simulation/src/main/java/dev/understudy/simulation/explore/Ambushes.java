@@ -24,8 +24,18 @@ final class Ambushes {
     start = startMillis * MILLIS;
   }
 
-  static List<Fault> draw(Dice dice, Fleet fleet, long startMillis, boolean mayDamageDisk) {
+  static List<Fault> draw(
+      Dice dice,
+      Fleet fleet,
+      long startMillis,
+      boolean mayDamageDisk,
+      boolean leaseOutlastsSuspicion) {
     Ambushes ambush = new Ambushes(dice, fleet, startMillis);
+    if (leaseOutlastsSuspicion && dice.oneIn(2)) {
+      // With any other timing, a lease has run out before a successor is named.
+      ambush.backupsForgetTheirGrants();
+      return ambush.faults;
+    }
     switch (dice.below(mayDamageDisk ? 7 : 5)) {
       case 0 -> ambush.deafAfterHandover();
       case 1 -> ambush.delayedProposal();

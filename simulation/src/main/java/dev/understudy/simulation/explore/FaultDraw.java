@@ -1,5 +1,7 @@
 package dev.understudy.simulation.explore;
 
+import dev.understudy.node.Timing;
+import dev.understudy.simulation.Tuning;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import dev.understudy.workload.scenario.Fleet;
@@ -26,6 +28,7 @@ final class FaultDraw {
   private final Dice dice;
   private final Fleet fleet;
   private final int clients;
+  private final boolean leaseOutlastsSuspicion;
   private final long stormMillis;
   private final List<Kind> kinds = new ArrayList<>();
   private final List<Fault> faults = new ArrayList<>();
@@ -41,6 +44,8 @@ final class FaultDraw {
     this.stormMillis = stormMillis;
     fleet = scenario.fleet();
     clients = scenario.workload().clients();
+    Timing timing = Tuning.timing(scenario.settings());
+    leaseOutlastsSuspicion = timing.leaseNanos() > timing.suspicionNanos();
     boolean ownFaults = !scenario.faults().isEmpty();
     nodeDisksLeft = ownFaults ? 0 : fleet.replicas() - 1;
     managerDisksLeft = ownFaults || fleet.managers() < 3 ? 0 : 1;
@@ -82,7 +87,7 @@ final class FaultDraw {
                 fault.forNanos() != Fault.NEVER
                     && fault.atNanos() < (start + Ambushes.LONGEST_MILLIS) * MILLIS);
       }
-      faults.addAll(Ambushes.draw(dice, fleet, start, nodeDisksLeft > 0));
+      faults.addAll(Ambushes.draw(dice, fleet, start, nodeDisksLeft > 0, leaseOutlastsSuspicion));
     }
     faults.sort(Comparator.comparingLong(Fault::atNanos));
     return faults;

@@ -41,8 +41,9 @@ final class ScenarioDraw {
     List<Fault> faults = new ArrayList<>(drawn.faults());
     faults.addAll(new FaultDraw(draw.dice, drawn, stormMillis).faults());
     // A file's limits are for its own faults. The promises hold under any.
+    Map<String, Double> expect = inbox && base == null ? Map.of("undecided_keys", 0.0) : Map.of();
     return new Scenario(
-        drawn.fleet(), drawn.workload(), drawn.settings(), drawn.bursts(), faults, Map.of());
+        drawn.fleet(), drawn.workload(), drawn.settings(), drawn.bursts(), faults, expect);
   }
 
   private void fleet() {

@@ -25,6 +25,7 @@ public final class StoreFaults {
   /** The keys of the rows that cannot be read. */
   final TreeSet<byte[]> unreadable = new TreeSet<>(Arrays::compareUnsigned);
 
+  private Runnable onFound = () -> {};
   private long accessNanos;
   private int blocksToDamage;
   private int flushesUntilFound = NEVER;
@@ -40,7 +41,8 @@ public final class StoreFaults {
   }
 
   /** Damages a block. Which one is drawn when the store is next used and has rows. */
-  public void damageABlock() {
+  public void damageABlock(Runnable onFirstFound) {
+    onFound = onFirstFound;
     blocksToDamage++;
   }
 
@@ -74,7 +76,9 @@ public final class StoreFaults {
     flushesUntilFound = NEVER;
   }
 
-  static DiskStore.Failure badChecksum() {
+  DiskStore.Failure badChecksum() {
+    onFound.run();
+    onFound = () -> {};
     return new DiskStore.Failure(true, new IOException("a block's checksum is wrong"));
   }
 }
