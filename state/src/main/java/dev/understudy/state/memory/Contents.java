@@ -4,6 +4,7 @@ import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.Machine;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.GroupTable;
+import dev.understudy.state.rows.Slabs;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ final class Contents implements Supplier<GroupTable> {
   final Machine machine;
   private final long tableSeed;
   private @Nullable GroupTable table;
+  private @Nullable Slabs slabs;
 
   /** The empty state. */
   Contents(Host host, long tableSeed) {
@@ -31,7 +33,25 @@ final class Contents implements Supplier<GroupTable> {
   public GroupTable get() {
     if (table == null) {
       table = new GroupTable(tableSeed);
+      if (slabs != null) {
+        table.use(slabs);
+      }
     }
     return table;
+  }
+
+  /** Hands these contents to the loop that has those slabs, which must {@link #end} them. */
+  Contents keptIn(Slabs shared) {
+    slabs = shared;
+    if (table != null) {
+      table.use(shared);
+    }
+    return this;
+  }
+
+  void end() {
+    if (table != null) {
+      table.clear();
+    }
   }
 }

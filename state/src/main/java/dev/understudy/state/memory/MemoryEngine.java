@@ -6,6 +6,7 @@ import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.rows.Slabs;
 import java.io.IOException;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -24,6 +25,7 @@ public final class MemoryEngine implements Engine {
   final CheckpointFiles files;
   final Turns saves = new Turns(SAVES_AT_ONCE);
   final Turns loads = new Turns(LOADS_AT_ONCE);
+  final Slabs slabs = new Slabs();
   final long tableSeed;
   private boolean failing;
 

@@ -36,7 +36,7 @@ final class MemoryState implements LiveState {
   MemoryState(MemoryEngine engine, int partition, Position position) {
     this(engine, partition, position, null, 0);
     if (position.index() == 0) {
-      contents = new Contents(engine.host, engine.tableSeed);
+      contents = new Contents(engine.host, engine.tableSeed).keptIn(engine.slabs);
     } else {
       held = new ArrayDeque<>(0);
       engine.loads.take(this::load);
@@ -51,7 +51,7 @@ final class MemoryState implements LiveState {
       long checkpointBytes) {
     this.engine = engine;
     this.partition = partition;
-    this.contents = contents;
+    this.contents = contents == null ? null : contents.keptIn(engine.slabs);
     this.checkpointBytes = checkpointBytes;
     appliedIndex = position.index();
     durable = position;
@@ -156,6 +156,9 @@ final class MemoryState implements LiveState {
   public void close() {
     engine.applies.finish();
     closed = true;
+    if (contents != null) {
+      contents.end();
+    }
     contents = null;
     resume();
   }
@@ -225,7 +228,7 @@ final class MemoryState implements LiveState {
           public void onLoaded(Contents loaded, long fileBytes) {
             engine.loads.release();
             if (!closed) {
-              contents = loaded;
+              contents = loaded.keptIn(engine.slabs);
               checkpointBytes = fileBytes;
               engine.host.events().onDurable(partition, durable, fileBytes);
               resume();

@@ -1,6 +1,8 @@
 package dev.understudy.state.rows;
 
 import dev.understudy.api.Rows;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class GroupTable implements Groups {
   private static final int FIRST_CAPACITY = 8;
 
+  Slabs slabs = Slabs.NONE;
+
   private final long seed;
   private @Nullable Object[] slots = new Object[FIRST_CAPACITY];
   private int[] hashes = new int[FIRST_CAPACITY];
@@ -25,6 +29,9 @@ public final class GroupTable implements Groups {
 
   private int epoch;
   private int frozenViews;
+
+  /** Pages that only frozen views hold. */
+  private @Nullable List<Page> retired;
 
   /** The seed keeps chosen names from colliding. Nothing observable depends on it. */
   public GroupTable(long seed) {
@@ -48,8 +55,56 @@ public final class GroupTable implements Groups {
     return new FrozenGroups(slots.clone());
   }
 
+  /** Ends a frozen view, which nothing may read from now on. */
   public void thaw() {
-    frozenViews--;
+    if (--frozenViews == 0 && retired != null) {
+      retired.forEach(page -> page.release(slabs));
+      retired = null;
+    }
+  }
+
+  /**
+   * Takes room for pages from those slabs from now on. The table then belongs to their thread, and
+   * must be {@link #clear}ed at its end.
+   */
+  public void use(Slabs shared) {
+    slabs = shared;
+  }
+
+  /** Removes all rows. Frozen views stay as they are. */
+  public void clear() {
+    for (Object group : slots) {
+      for (int page = 0; group != null && page < PagedGroup.pageCount(group); page++) {
+        drop(PagedGroup.page(group, page));
+      }
+    }
+    slots = new Object[FIRST_CAPACITY];
+    hashes = new int[FIRST_CAPACITY];
+    groups = 0;
+    layout++;
+  }
+
+  /** Takes note of a new page. */
+  Page count(Page page) {
+    pageBytes += page.memoryBytes();
+    return page;
+  }
+
+  /** Takes note that a page has left the table. */
+  void drop(Page page) {
+    pageBytes -= page.memoryBytes();
+    if (!isFrozen(page)) {
+      page.release(slabs);
+    } else if (slabs != Slabs.NONE) {
+      if (retired == null) {
+        retired = new ArrayList<>();
+      }
+      retired.add(page);
+    }
+  }
+
+  private boolean isFrozen(Page page) {
+    return frozenViews > 0 && page.epoch != epoch;
   }
 
   /**
@@ -125,9 +180,8 @@ public final class GroupTable implements Groups {
   }
 
   private void add(int slot, int hash, Page page) {
-    slots[slot] = page;
+    slots[slot] = count(page);
     hashes[slot] = hash;
-    pageBytes += page.memoryBytes();
     layout++;
     if (++groups > slots.length / 4 * 3) {
       resize(slots.length * 2);
@@ -191,7 +245,7 @@ public final class GroupTable implements Groups {
     }
 
     private Object create(int rows, int bytes) {
-      add(slot, hash, new Page(name, rows, bytes, epoch));
+      add(slot, hash, new Page(name, rows, bytes, epoch, slabs));
       return Objects.requireNonNull(group());
     }
 
@@ -228,15 +282,15 @@ public final class GroupTable implements Groups {
       }
       int before = page.memoryBytes();
       if (found < 0) {
-        page.insert(~found, prefix, key, value);
+        page.insert(~found, prefix, key, value, slabs);
       } else {
         page.remove(found);
-        page.insert(found, prefix, key, value);
-        page.shrinkIfSparse();
+        page.insert(found, prefix, key, value, slabs);
+        page.shrinkIfSparse(slabs);
       }
       pageBytes += page.memoryBytes() - before;
       if (page.usedRoom() > Page.SPLIT_BYTES && page.count() > 1) {
-        pageBytes += paged().split(position, ~found == page.count() - 1);
+        paged().split(position, ~found == page.count() - 1, GroupTable.this);
       }
     }
 
@@ -252,15 +306,15 @@ public final class GroupTable implements Groups {
       if (found < 0) {
         return;
       }
-      int before = old.memoryBytes();
       if (group == old && old.count() == 1) {
-        pageBytes -= before;
+        drop(old);
         remove(slot);
         return;
       }
       Page page = writable(position, old);
+      int before = page.memoryBytes();
       page.remove(found);
-      page.shrinkIfSparse();
+      page.shrinkIfSparse(slabs);
       pageBytes += page.memoryBytes() - before;
       if (group != old) {
         mergeIfSmall(position);
@@ -269,7 +323,7 @@ public final class GroupTable implements Groups {
 
     private void mergeIfSmall(int position) {
       PagedGroup paged = paged();
-      pageBytes += paged.mergeIfSmall(position);
+      paged.mergeIfSmall(position, GroupTable.this);
       if (PagedGroup.pageCount(paged) == 1) {
         become(PagedGroup.page(paged, 0));
       }
@@ -317,10 +371,11 @@ public final class GroupTable implements Groups {
     }
 
     private Page writable(int position, Page page) {
-      if (frozenViews == 0 || page.epoch == epoch) {
+      if (!isFrozen(page)) {
         return page;
       }
-      Page copy = page.copy(epoch);
+      Page copy = count(page.copy(epoch, slabs));
+      drop(page);
       if (group == page) {
         become(copy);
       } else {

@@ -3,7 +3,8 @@ package dev.understudy.state.rows;
 import java.util.Arrays;
 
 /**
- * Sorted rows in two arrays, so that the collector sees three objects however many rows there are.
+ * Sorted rows in two arrays, so that the collector sees at most three objects however many rows
+ * there are.
  *
  * <p>One holds the group's name and then the rows, in no particular order. A removed row leaves a
  * hole. One hole is remembered and filled first, which lets a queue of rows turn in place like a
@@ -22,8 +23,9 @@ final class Page {
 
   static final int MAX_ROWS = SPLIT_BYTES / (SLOT * Long.BYTES);
 
-  private static final int OBJECT_BYTES = 80;
+  private static final int OBJECT_BYTES = 88;
   private static final int LINE = 64;
+  private static final byte[] NO_ROWS = {};
 
   /** Most groups stay tiny, so up to these sizes a page gets no spare room. */
   private static final int EXACT_BYTES = 384;
@@ -33,7 +35,12 @@ final class Page {
   final int epoch;
   private final char nameLength;
   private long[] slots;
-  private byte[] rows;
+
+  /** The page has a part of this array. Its places are counted from the base. */
+  private byte[] rows = NO_ROWS;
+
+  private int base;
+  private int capacity;
 
   /** The slots in use, as positions in their array. */
   private char first;
@@ -46,16 +53,29 @@ final class Page {
   private int holeEnd;
 
   /** An empty page, with room for so many rows and bytes. */
-  Page(byte[] name, int count, int bytes, int epoch) {
-    this(Arrays.copyOf(name, name.length + bytes), name.length, new long[count * SLOT], epoch);
+  Page(byte[] name, int count, int bytes, int epoch, Slabs slabs) {
+    this(name.length, new long[count * SLOT], epoch);
+    slabs.house(this, nameLength + bytes);
+    System.arraycopy(name, 0, rows, base, nameLength);
   }
 
-  private Page(byte[] rows, int nameLength, long[] slots, int epoch) {
-    this.rows = rows;
+  private Page(int nameLength, long[] slots, int epoch) {
     this.nameLength = (char) nameLength;
     this.slots = slots;
     this.epoch = epoch;
     rowsEnd = nameLength;
+  }
+
+  void moveInto(byte[] array, int from, int to) {
+    rows = array;
+    base = from;
+    capacity = to - from;
+  }
+
+  /** Ends this page, which no frozen view may hold. */
+  void release(Slabs slabs) {
+    slabs.release(rows, base, base + capacity);
+    moveInto(NO_ROWS, 0, 0);
   }
 
   /** What a key takes in its row. */
@@ -63,8 +83,10 @@ final class Page {
     return keyLength > Long.BYTES ? keyLength : 0;
   }
 
-  Page copy(int newEpoch) {
-    Page copy = new Page(rows.clone(), nameLength, slots.clone(), newEpoch);
+  Page copy(int newEpoch, Slabs slabs) {
+    Page copy = new Page(nameLength, slots.clone(), newEpoch);
+    slabs.house(copy, capacity);
+    System.arraycopy(rows, base, copy.rows, copy.base, rowsEnd);
     copy.first = first;
     copy.end = end;
     copy.rowsEnd = rowsEnd;
@@ -83,29 +105,30 @@ final class Page {
   }
 
   int memoryBytes() {
-    return OBJECT_BYTES + rows.length + slots.length * Long.BYTES;
+    return OBJECT_BYTES + capacity + slots.length * Long.BYTES;
   }
 
   byte[] name() {
-    return Arrays.copyOf(rows, nameLength);
+    return Arrays.copyOfRange(rows, base, base + nameLength);
   }
 
   boolean isNamed(byte[] name) {
-    return Arrays.equals(rows, 0, nameLength, name, 0, name.length);
+    return Arrays.equals(rows, base, base + nameLength, name, 0, name.length);
   }
 
   /** Shorter names first, which is also the order of the disk store's keys. */
   int compareNames(Page other) {
     return nameLength != other.nameLength
         ? nameLength - other.nameLength
-        : Arrays.compareUnsigned(rows, 0, nameLength, other.rows, 0, nameLength);
+        : Arrays.compareUnsigned(
+            rows, base, base + nameLength, other.rows, other.base, other.base + nameLength);
   }
 
   byte[] key(int index) {
     long place = placeOf(index);
     int length = keyLength(place);
     if (length > Long.BYTES) {
-      return Arrays.copyOfRange(rows, row(place), row(place) + length);
+      return Arrays.copyOfRange(rows, keyStart(place), keyStart(place) + length);
     }
     byte[] word = new byte[Long.BYTES];
     Words.set(word, slots[first + index * SLOT]);
@@ -124,10 +147,10 @@ final class Page {
     long place = placeOf(index);
     int length = keyLength(place);
     if (length > Long.BYTES) {
-      taker.row(rows, row(place), length, rows, valueStart(place), valueLength(place));
+      taker.row(rows, keyStart(place), length, rows, valueStart(place), valueLength(place));
     } else {
       Words.set(word, slots[first + index * SLOT]);
-      taker.row(word, 0, length, rows, row(place), valueLength(place));
+      taker.row(word, 0, length, rows, valueStart(place), valueLength(place));
     }
   }
 
@@ -145,7 +168,8 @@ final class Page {
     int length = keyLength(place);
     return length <= Long.BYTES || key.length <= Long.BYTES
         ? length - key.length
-        : Arrays.compareUnsigned(rows, row(place), row(place) + length, key, 0, key.length);
+        : Arrays.compareUnsigned(
+            rows, keyStart(place), keyStart(place) + length, key, 0, key.length);
   }
 
   /**
@@ -191,22 +215,23 @@ final class Page {
    * for many pages in a row, the misses overlap. The caller must keep the sum, or no read is made.
    */
   int warmSlots() {
-    return rows.length + (int) (slots[first] + slots[secondPlace()] + slots[end - 1]);
+    int name = nameLength == 0 ? 0 : rows[base];
+    return name + (int) (slots[first] + slots[secondPlace()] + slots[end - 1]);
   }
 
   /** The next step: the first row, and where a new one will go if the page grows, or turns. */
   int warmRows() {
-    int last = rows.length - 1;
+    int last = capacity - 1;
     if (last < 0) {
       return 0;
     }
     int second = row(slots[secondPlace()]);
     int next = holeEnd == 0 ? rowsEnd : second;
-    return rows[Math.min(last, row(slots[first + 1]) + LINE / 2)]
-        + rows[Math.min(last, next)]
-        + rows[Math.min(last, next + LINE)]
-        + rows[Math.min(last, next + 2 * LINE)]
-        + rows[Math.min(last, next + 3 * LINE)];
+    return rows[base + Math.min(last, row(slots[first + 1]) + LINE / 2)]
+        + rows[base + Math.min(last, next)]
+        + rows[base + Math.min(last, next + LINE)]
+        + rows[base + Math.min(last, next + 2 * LINE)]
+        + rows[base + Math.min(last, next + 3 * LINE)];
   }
 
   private int secondPlace() {
@@ -223,26 +248,26 @@ final class Page {
     return true;
   }
 
-  void insert(int index, long prefix, byte[] key, byte[] value) {
+  void insert(int index, long prefix, byte[] key, byte[] value, Slabs slabs) {
     int keyRoom = keyRoom(key.length);
-    int row = allocate(keyRoom + value.length);
+    int row = allocate(keyRoom + value.length, slabs);
     if (keyRoom > 0) {
-      System.arraycopy(key, 0, rows, row, keyRoom);
+      System.arraycopy(key, 0, rows, base + row, keyRoom);
     }
-    System.arraycopy(value, 0, rows, row + keyRoom, value.length);
+    System.arraycopy(value, 0, rows, base + row + keyRoom, value.length);
     int slot = openSlot(index);
     slots[slot] = prefix;
     slots[slot + 1] = place(row, key.length, value.length);
   }
 
-  private int allocate(int length) {
+  private int allocate(int length, Slabs slabs) {
     if (holeEnd - holeStart >= length) {
       rowBytes += length;
       holeStart += length;
       return holeStart - length;
     }
-    if (rows.length - rowsEnd < length) {
-      repack(length + spareFor(rowBytes + length));
+    if (capacity - rowsEnd < length) {
+      repack(length + spareFor(rowBytes + length), slabs);
     }
     rowBytes += length;
     rowsEnd += length;
@@ -307,9 +332,9 @@ final class Page {
     }
   }
 
-  void shrinkIfSparse() {
+  void shrinkIfSparse(Slabs slabs) {
     if (memoryBytes() - OBJECT_BYTES - nameLength > 4 * usedRoom() + EXACT_BYTES) {
-      repack(spareFor(rowBytes));
+      repack(spareFor(rowBytes), slabs);
       moveSlotsTo(newSlots(count()));
     }
   }
@@ -318,46 +343,49 @@ final class Page {
     return used <= EXACT_BYTES ? 0 : Math.min(used / 2, SPLIT_BYTES / 4);
   }
 
-  /** Moves the rows to a new array with no holes, and that much spare room. */
-  private void repack(int spare) {
+  /** Moves the rows to new room with no holes, and that much to spare. */
+  private void repack(int spare, Slabs slabs) {
     byte[] old = rows;
-    rows = new byte[nameLength + rowBytes + spare];
+    int oldBase = base;
+    int oldCapacity = capacity;
+    slabs.house(this, nameLength + rowBytes + spare);
     if (rowsEnd == nameLength + rowBytes) {
-      System.arraycopy(old, 0, rows, 0, rowsEnd);
+      System.arraycopy(old, oldBase, rows, base, rowsEnd);
     } else {
-      System.arraycopy(old, 0, rows, 0, nameLength);
+      System.arraycopy(old, oldBase, rows, base, nameLength);
       rowsEnd = nameLength;
       for (int slot = first; slot < end; slot += SLOT) {
-        slots[slot + 1] = copyRow(old, slots[slot + 1]);
+        slots[slot + 1] = copyRow(old, oldBase, slots[slot + 1]);
       }
     }
     holeStart = 0;
     holeEnd = 0;
+    slabs.release(old, oldBase, oldBase + oldCapacity);
   }
 
   /** Copies a row to the end of this page's, and returns its new place. */
-  private long copyRow(byte[] source, long place) {
-    System.arraycopy(source, row(place), rows, rowsEnd, rowLength(place));
+  private long copyRow(byte[] source, int sourceBase, long place) {
+    System.arraycopy(source, sourceBase + row(place), rows, base + rowsEnd, rowLength(place));
     long moved = place(rowsEnd, keyLength(place), valueLength(place));
     rowsEnd += rowLength(place);
     return moved;
   }
 
   /** A new page with the rows from one index up to another. */
-  Page slice(int from, int to) {
+  Page slice(int from, int to, Slabs slabs) {
     int bytes = 0;
     for (int index = from; index < to; index++) {
       bytes += rowLength(placeOf(index));
     }
-    Page slice = new Page(name(), to - from, bytes, epoch);
+    Page slice = new Page(name(), to - from, bytes, epoch, slabs);
     slice.append(this, from, to);
     return slice;
   }
 
   /** A new page with the rows of two neighbours. */
-  static Page join(Page lower, Page upper, int epoch) {
+  static Page join(Page lower, Page upper, int epoch, Slabs slabs) {
     int count = lower.count() + upper.count();
-    Page joined = new Page(lower.name(), count, lower.rowBytes + upper.rowBytes, epoch);
+    Page joined = new Page(lower.name(), count, lower.rowBytes + upper.rowBytes, epoch, slabs);
     joined.append(lower, 0, lower.count());
     joined.append(upper, 0, upper.count());
     return joined;
@@ -366,7 +394,7 @@ final class Page {
   private void append(Page source, int from, int to) {
     for (int index = from; index < to; index++) {
       slots[end++] = source.slots[source.first + index * SLOT];
-      slots[end++] = copyRow(source.rows, source.placeOf(index));
+      slots[end++] = copyRow(source.rows, source.base, source.placeOf(index));
     }
     rowBytes = rowsEnd - nameLength;
   }
@@ -392,8 +420,12 @@ final class Page {
     return (int) place & 0xFFFFFF;
   }
 
-  private static int valueStart(long place) {
-    return row(place) + keyRoom(keyLength(place));
+  private int keyStart(long place) {
+    return base + row(place);
+  }
+
+  private int valueStart(long place) {
+    return keyStart(place) + keyRoom(keyLength(place));
   }
 
   private static int rowLength(long place) {

@@ -61,38 +61,38 @@ final class PagedGroup {
   }
 
   /**
-   * Splits a page until its parts are small enough, and returns how much memory that added.
+   * Splits a page until its parts are small enough.
    *
    * @param appended whether its last row is the new one. That row then goes alone, so that rising
    *     keys leave full pages behind.
    */
-  long split(int position, boolean appended) {
+  void split(int position, boolean appended, GroupTable table) {
     Page page = pages.get(position);
     int count = page.count();
     if (count < 2 || page.usedRoom() <= Page.SPLIT_BYTES) {
-      return 0;
+      return;
     }
     boolean atEnd = appended && position == pages.size() - 1;
     int middle = atEnd ? count - 1 : count / 2;
-    Page lower = page.slice(0, middle);
-    Page upper = page.slice(middle, count);
-    pages.set(position, lower);
+    Page upper = table.count(page.slice(middle, count, table.slabs));
+    pages.set(position, table.count(page.slice(0, middle, table.slabs)));
     pages.add(position + 1, upper);
     floors.add(position + 1, upper.key(0));
-    long added = (long) lower.memoryBytes() + upper.memoryBytes() - page.memoryBytes();
-    return added + split(position + 1, false) + split(position, false);
+    table.drop(page);
+    split(position + 1, false, table);
+    split(position, false, table);
   }
 
-  /** Joins a nearly empty page with a neighbour if they fit, and returns the change in memory. */
-  long mergeIfSmall(int position) {
+  /** Joins a nearly empty page with a neighbour if they fit. */
+  void mergeIfSmall(int position, GroupTable table) {
     Page page = pages.get(position);
     if (page.count() == 0) {
-      pages.remove(position);
+      table.drop(pages.remove(position));
       floors.remove(position);
-      return -page.memoryBytes();
+      return;
     }
     if (page.usedRoom() > Page.SPLIT_BYTES / 8) {
-      return 0;
+      return;
     }
     for (int upper = Math.max(position, 1);
         upper <= position + 1 && upper < pages.size();
@@ -100,13 +100,13 @@ final class PagedGroup {
       Page left = pages.get(upper - 1);
       Page right = pages.get(upper);
       if (left.usedRoom() + right.usedRoom() <= Page.SPLIT_BYTES / 2) {
-        Page joined = Page.join(left, right, epoch);
-        pages.set(upper - 1, joined);
+        pages.set(upper - 1, table.count(Page.join(left, right, epoch, table.slabs)));
         pages.remove(upper);
         floors.remove(upper);
-        return (long) joined.memoryBytes() - left.memoryBytes() - right.memoryBytes();
+        table.drop(left);
+        table.drop(right);
+        return;
       }
     }
-    return 0;
   }
 }

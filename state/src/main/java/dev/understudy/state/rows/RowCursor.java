@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks one group's rows in either direction. The group must not change meanwhile. */
 public final class RowCursor {
-  private static final Page NO_ROWS = new Page(new byte[0], 0, 0, 0);
+  private static final Page NO_ROWS = new Page(new byte[0], 0, 0, 0, Slabs.NONE);
 
   private final Object group;
   private final int step;

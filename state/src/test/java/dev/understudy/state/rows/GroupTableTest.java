@@ -23,6 +23,9 @@ class GroupTableTest {
     for (int seed = 0; seed < 6; seed++) {
       Random random = new Random(seed);
       GroupTable table = new GroupTable(seed);
+      if (seed % 3 > 0) {
+        table.use(new Slabs());
+      }
       TreeMap<String, String> model = new TreeMap<>();
       for (int putShare : new int[] {90, 50, 5, 70, 0}) {
         RowSource frozen = table.freeze();
@@ -52,7 +55,9 @@ class GroupTableTest {
   void keysOfAnyLengthKeepTheirOrderInQueuesAndAtRandom() {
     for (int seed = 0; seed < 40; seed++) {
       Random random = new Random(seed);
-      Rows rows = new GroupTable(seed).rows(NAME);
+      GroupTable table = new GroupTable(seed);
+      table.use(new Slabs());
+      Rows rows = table.rows(NAME);
       TreeMap<byte[], String> model = new TreeMap<>(Arrays::compareUnsigned);
       int limit = 1 + random.nextInt(400);
       for (int step = 0; step < 4000; step++) {
@@ -107,6 +112,38 @@ class GroupTableTest {
       rows.delete(Rows.key(row * 0x9E3779B97F4A7C15L));
     }
     assertEquals(empty, table.memoryBytes());
+  }
+
+  @Test
+  void slabsWasteLittleWhileGroupsGrowAndAreGivenUpOnceNoViewHoldsThem() {
+    Slabs slabs = new Slabs();
+    GroupTable kept = new GroupTable(1);
+    GroupTable ended = new GroupTable(2);
+    kept.use(slabs);
+    ended.use(slabs);
+    Random random = new Random(1);
+    for (long row = 0; row < 100_000; row++) {
+      ended.rows(Rows.key(random.nextInt(2000))).put(Rows.key(row), filled(row));
+    }
+    assertTrue(slabs.totalBytes() < 1.3 * ended.memoryBytes(), "took " + slabs.totalBytes());
+
+    Map<String, String> before = contents(ended.freeze());
+    RowSource frozen = ended.freeze();
+    ended.thaw();
+    ended.clear();
+    for (long row = 0; row < 20_000; row++) {
+      kept.rows(Rows.key(random.nextInt(100))).put(Rows.key(row), filled(-row));
+    }
+    assertEquals(before, contents(frozen));
+    ended.thaw();
+    kept.clear();
+    assertTrue(slabs.totalBytes() < 4 << 20, "kept " + slabs.totalBytes());
+  }
+
+  private static byte[] filled(long number) {
+    byte[] value = new byte[200];
+    Arrays.fill(value, (byte) number);
+    return value;
   }
 
   @Test
