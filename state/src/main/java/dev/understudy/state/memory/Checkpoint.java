@@ -1,6 +1,7 @@
 package dev.understudy.state.memory;
 
 import dev.understudy.state.machine.Position;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One snapshot of one partition, which is on the disk or on its way there. */
@@ -15,7 +16,7 @@ final class Checkpoint {
   long bytes;
 
   /** Whether it is durable, and its partition's newest. */
-  boolean current;
+  private boolean current;
 
   /** Whether the state has ended, so that no head may list it any more. */
   boolean erased;
@@ -23,5 +24,18 @@ final class Checkpoint {
   Checkpoint(int partition, Position position) {
     this.partition = partition;
     this.position = position;
+  }
+
+  boolean isCurrent() {
+    return current;
+  }
+
+  void setCurrent(boolean now) {
+    if (now != current) {
+      Pack home = Objects.requireNonNull(pack);
+      home.currents += now ? 1 : -1;
+      home.currentBytes += now ? bytes : -bytes;
+      current = now;
+    }
   }
 }

@@ -68,7 +68,7 @@ final class CheckpointFiles {
 
   private @Nullable Checkpoint currentIfAny(int partition) {
     for (Checkpoint checkpoint : known.getOrDefault(partition, List.of())) {
-      if (checkpoint.current) {
+      if (checkpoint.isCurrent()) {
         return checkpoint;
       }
     }
@@ -133,9 +133,9 @@ final class CheckpointFiles {
   private void onDurable(Checkpoint checkpoint) {
     Checkpoint before = currentIfAny(checkpoint.partition);
     if (before == null || before.position.index() <= checkpoint.position.index()) {
-      checkpoint.current = true;
+      checkpoint.setCurrent(true);
       if (before != null) {
-        before.current = false;
+        before.setCurrent(false);
         packs.review(Objects.requireNonNull(before.pack));
       }
     }
@@ -146,7 +146,7 @@ final class CheckpointFiles {
     Pack pack = moving > 0 ? null : packs.sparsest(SaveQueue.PACK_BYTES);
     if (pack != null) {
       env.reached("checkpoints are moved out of a sparse file");
-      pack.listed.stream().filter(each -> each.current).forEach(each -> move(pack, each));
+      pack.listed.stream().filter(Checkpoint::isCurrent).forEach(each -> move(pack, each));
     }
   }
 
@@ -190,7 +190,7 @@ final class CheckpointFiles {
     List<Checkpoint> all = known.remove(partition);
     for (Checkpoint checkpoint : all == null ? List.<Checkpoint>of() : all) {
       checkpoint.erased = true;
-      checkpoint.current = false;
+      checkpoint.setCurrent(false);
       if (checkpoint.pack != null && checkpoint.pack.listed.contains(checkpoint)) {
         packs.unlist(checkpoint.pack, checkpoint);
       }

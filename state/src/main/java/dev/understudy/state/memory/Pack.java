@@ -28,6 +28,11 @@ public final class Pack {
 
   long fileBytes;
 
+  /** How many of its checkpoints are current, and what they take. */
+  int currents;
+
+  long currentBytes;
+
   /** Reads and writes in progress, which keep the file from being used for something else. */
   int users;
 
@@ -67,16 +72,8 @@ public final class Pack {
     checkpoint.pack = this;
   }
 
-  long currentBytes() {
-    long bytes = 0;
-    for (Checkpoint checkpoint : listed) {
-      bytes += checkpoint.current ? checkpoint.bytes : 0;
-    }
-    return bytes;
-  }
-
   boolean isNeeded() {
-    return users > 0 || listed.stream().anyMatch(checkpoint -> checkpoint.current);
+    return users > 0 || currents > 0;
   }
 
   byte[] encodeHead() {

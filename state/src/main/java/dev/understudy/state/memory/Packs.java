@@ -173,11 +173,9 @@ final class Packs {
     long most = 0;
     long total = 0;
     for (Pack pack : inUse) {
-      long current = pack.currentBytes();
+      long current = pack.currentBytes;
       boolean sparse =
-          early
-              ? pack.listed.stream().anyMatch(checkpoint -> !checkpoint.current)
-              : pack.fileBytes > 4 * current + SLACK_BYTES;
+          early ? pack.currents < pack.listed.size() : pack.fileBytes > 4 * current + SLACK_BYTES;
       if (sparse && current <= maxCurrentBytes && pack.users == 0 && !pack.unreadable) {
         long waste = pack.fileBytes - current;
         total += waste;
