@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param version grows with each change, across all partitions: the Raft term, then the Raft index
  * @param term the version that appointed the primary
  * @param primary the life that was appointed, or {@link Member#NOBODY}. One that is not among the
- *     members is an heir taking over from the stand-in: it serves only once it has been admitted.
+ *     members is an heir, which takes over from the stand-in or is the stand-in: it serves only
+ *     once it has been admitted.
  * @param members those that hold every committed write, the primary included. Never empty.
  * @param standIn named exactly when one member is left and another node is alive
  * @param learners those that the primary should bring up to date and propose

@@ -117,6 +117,24 @@ class HeirTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aStandInThatHasItsCopyNeedsNoFormerMember(long seed) {
+    try (Story story = new Story(seed, "fleet.replicas", 2, "fleet.ballast", "100MB")) {
+      int last = story.primary();
+      story.client.append("in the copy");
+      story.stop(story.backups().get(0), Machine::powerLoss);
+      story.client.append("in the log");
+      int standIn = standIn(story);
+      story.world.cut(List.of(story.node(last)), story.managers());
+      story.awaitEvent("received a full copy");
+      story.stop(last, Machine::powerLoss);
+
+      assertEquals(List.of("in the copy", "in the log"), story.client.bodies());
+      assertEquals(standIn, story.primary());
+    }
+  }
+
   private static int standIn(Story story) {
     return Objects.requireNonNull(story.config().standIn()).member().node();
   }

@@ -121,7 +121,13 @@ final class Draft {
     return former != null && !isLost(former);
   }
 
-  /** Whether the primary is a former member that has yet to be admitted. */
+  /** Whether the node has a log that could make it the only member, with the stand-in's help. */
+  boolean mayInherit(int node) {
+    return isIntactFormer(node)
+        || (standIn != null && isStandIn(node) && !isLost(standIn.member()));
+  }
+
+  /** Whether the primary is a former member, or the stand-in, that has yet to be admitted. */
   boolean hasHeir() {
     return primary.node() != NodeIds.NONE && !isMember(primary.node());
   }
@@ -156,7 +162,6 @@ final class Draft {
     members.sort(Comparator.comparingInt(Member::node));
     formers.removeIf(former -> former.node() == life.node());
     removeLearner(life.node());
-    heirs.remove((Integer) life.node());
     if (isStandIn(life.node())) {
       standIn = null;
     }

@@ -2,6 +2,7 @@ package dev.understudy.manager.decide;
 
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,9 +54,15 @@ final class Heirs {
         || !standing.isTrusted(standIn.member(), draft)) {
       return;
     }
+    List<Member> candidates = new ArrayList<>(draft.formers);
+    if (standIn.cover() == Config.Cover.READY) {
+      // Once it has the state, its log may no longer reach back to any former's.
+      candidates.removeIf(standIn.member()::sameDisk);
+      candidates.add(standIn.member());
+    }
     List<Member> able =
         Standing.those(
-            draft.formers,
+            candidates,
             former ->
                 (standIn.cover() == Config.Cover.READY || draft.heirs.contains(former.node()))
                     && isFit(former, draft)
@@ -67,6 +74,7 @@ final class Heirs {
     if (!able.isEmpty()) {
       standing.agenda.reached("manager: an heir is appointed");
       able = Standing.prefer(able, former -> draft.heirs.contains(former.node()));
+      able = Standing.prefer(able, former -> draft.isIntactFormer(former.node()));
       Member heir = standing.choosePrimary(draft, able);
       draft.removeLearner(heir.node());
       draft.appoint(heir, false);
@@ -103,7 +111,7 @@ final class Heirs {
   private boolean isFit(Member heir, Draft draft) {
     return draft.standIn != null
         && !Draft.isLost(draft.standIn.member())
-        && draft.isIntactFormer(heir.node())
+        && draft.mayInherit(heir.node())
         && standing.view(heir).health().isAlive();
   }
 }

@@ -1,5 +1,6 @@
 package dev.understudy.manager.decide;
 
+import dev.understudy.manager.state.Health;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Proposal;
@@ -52,7 +53,7 @@ final class Proposals {
   private void admit(Draft draft, Member subject) {
     int node = subject.node();
     if (draft.hasHeir()) {
-      if (subject.equals(draft.primary()) && draft.isIntactFormer(node)) {
+      if (subject.equals(draft.primary()) && draft.mayInherit(node)) {
         standing.agenda.reached("manager: an heir is admitted");
         Member last = draft.members.get(0);
         draft.admit(subject);
@@ -65,10 +66,15 @@ final class Proposals {
     boolean learner =
         draft.learners.stream()
             .anyMatch(each -> each.node() == node && each.disk() == subject.disk());
+    Health health = standing.view(subject).health();
+    // A stand-in that is leaving would be dropped again at once, and so never count for anything.
     boolean joins =
-        (learner || isSoundStandIn(draft, subject)) && standing.view(subject).health().isAlive();
+        health.isAlive()
+            && (learner || (isSoundStandIn(draft, subject) && health != Health.LEAVING));
     if (member == null ? joins : !Draft.isLost(member)) {
       draft.admit(subject);
+    } else {
+      ready(draft, subject);
     }
   }
 

@@ -48,6 +48,7 @@ final class StandIns {
   /** Keeps track of who holds every committed write for as long as no stand-in is ready. */
   private static void noteHeirs(Draft draft) {
     Config before = draft.base;
+    draft.heirs.removeIf(draft::isMember);
     if (!isAwaited(draft.standIn)) {
       // Only a member serves, so an heir's takeover alone changes nothing.
       draft.heirsAreCurrent &= draft.standIn != null && !draft.isMember(draft.primary().node());
@@ -108,6 +109,25 @@ final class StandIns {
     }
   }
 
+  /** A former that has missed too much would have to discard its state in order to stand in. */
+  private static boolean mayHoldLastState(Draft draft, int node) {
+    return draft.base.members().size() == 1
+        && draft.isIntactFormer(node)
+        && !(draft.heirsAreCurrent && draft.heirs.contains(node));
+  }
+
+  private @Nullable NodeView nearest(Draft draft, Predicate<NodeView> sound) {
+    // A learner or former is already part of the way to being a member.
+    for (int node : draft.config().nodes()) {
+      if ((draft.isLearner(node) || draft.isIntactFormer(node)) && sound.test(fleet.view(node))) {
+        return fleet.view(node);
+      }
+    }
+    int[] last = {draft.members.get(0).node()};
+    int placed = standing.state.placement().chooseHolder(last, n -> sound.test(fleet.view(n)));
+    return placed == NodeIds.NONE ? null : fleet.view(placed);
+  }
+
   private @Nullable NodeView choose(Draft draft, boolean mayBeAlone) {
     int last = draft.members.get(0).node();
     Predicate<NodeView> possible =
@@ -125,16 +145,10 @@ final class StandIns {
                     && standing.agenda.now() >= standing.mayLearnAtNanos(draft, view)
                     && !fleet.isMute(view)
                     && !suspicions.isAccused(view));
-    // A learner or former is already part of the way to being a member.
-    for (int node : draft.config().nodes()) {
-      if ((draft.isLearner(node) || draft.isIntactFormer(node)) && sound.test(fleet.view(node))) {
-        return fleet.view(node);
-      }
-    }
-    int placed =
-        standing.state.placement().chooseHolder(new int[] {last}, n -> sound.test(fleet.view(n)));
-    if (placed != NodeIds.NONE) {
-      return fleet.view(placed);
+    NodeView chosen = nearest(draft, sound.and(view -> !mayHoldLastState(draft, view.node())));
+    chosen = chosen == null ? nearest(draft, sound) : chosen;
+    if (chosen != null) {
+      return chosen;
     }
     return fleet.views().stream()
         .filter(possible)

@@ -108,6 +108,10 @@ final class Replica {
     }
     if (newTerm && config.primary().equals(node.self)) {
       boolean member = config.member(node.self.node()) != null;
+      if (state.exists() && state.appliedIndex() <= log.lastIndex()) {
+        // A stand-in's copy may have outrun the news of commits, which nobody is left to send.
+        commitIndex = Math.max(commitIndex, state.appliedIndex());
+      }
       primary = new Primary(this, member ? followedTerm : 0);
       followedTerm = 0;
     }
@@ -130,7 +134,8 @@ final class Replica {
   private boolean isCountedOn() {
     List<Member> trusted = new ArrayList<>(config.members());
     // A stand-in, present or dismissed, is counted on for its log alone.
-    if (log.isDamaged() || config.learners().stream().anyMatch(l -> l.node() == node.self.node())) {
+    boolean learns = config.learners().stream().anyMatch(each -> each.node() == node.self.node());
+    if (log.isDamaged() || (learns && config.standIn() == null)) {
       trusted.addAll(config.formers());
     }
     if (config.standIn() != null && log.isDamaged()) {
