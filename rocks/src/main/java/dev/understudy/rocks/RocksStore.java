@@ -204,6 +204,7 @@ public final class RocksStore implements DiskStore {
     closeDatabase();
     if (tuning != null) {
       tuning.close();
+      tuning = null;
     }
   }
 

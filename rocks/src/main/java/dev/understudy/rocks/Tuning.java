@@ -3,11 +3,13 @@ package dev.understudy.rocks;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.WriteOptions;
@@ -17,7 +19,20 @@ final class Tuning implements AutoCloseable {
   private static final long MEMTABLE_BYTES = 48 << 20;
   private static final long CACHE_BYTES = 64 << 20;
 
-  private final LRUCache cache = new LRUCache(CACHE_BYTES, 2);
+  /**
+   * A scan that misses the cache waits for each block in turn, and the index shrinks as they grow.
+   */
+  private static final long BLOCK_BYTES = 16 << 10;
+
+  /** The part of the cache in which rows cannot displace indexes and filters. */
+  private static final double INDEX_SHARE = 0.75;
+
+  /** RocksDB runs the second only when one falls behind. */
+  private static final int COMPACTIONS = 2;
+
+  private static int openStores;
+
+  private final LRUCache cache = new LRUCache(CACHE_BYTES, 2, false, INDEX_SHARE);
   private final BloomFilter filter = new BloomFilter(10);
 
   final Options options =
@@ -35,7 +50,7 @@ final class Tuning implements AutoCloseable {
           .setLevel0SlowdownWritesTrigger(32)
           .setLevel0StopWritesTrigger(64)
           .setMaxBytesForLevelBase(512 << 20)
-          .setMaxBackgroundJobs(2)
+          .setMaxBackgroundJobs(1 + COMPACTIONS)
           .setMaxFileOpeningThreads(2)
           .setMaxOpenFiles(2048)
           .setSkipStatsUpdateOnDbOpen(true)
@@ -58,10 +73,24 @@ final class Tuning implements AutoCloseable {
   final FlushOptions startFlush =
       new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
 
+  Tuning() {
+    countStores(1);
+  }
+
+  /** A process's stores share RocksDB's threads, of which it would start enough for one. */
+  private static synchronized void countStores(int change) {
+    openStores += change;
+    int stores = Math.max(1, openStores);
+    Env.getDefault()
+        .setBackgroundThreads(stores, Priority.HIGH)
+        .setBackgroundThreads(COMPACTIONS * stores, Priority.LOW);
+  }
+
   /** Indexes and filters are cut into blocks and cached, so memory does not grow with the data. */
   private BlockBasedTableConfig tables() {
     return new BlockBasedTableConfig()
         .setBlockCache(cache)
+        .setBlockSize(BLOCK_BYTES)
         .setFilterPolicy(filter)
         .setIndexType(IndexType.kTwoLevelIndexSearch)
         .setPartitionFilters(true)
@@ -79,5 +108,6 @@ final class Tuning implements AutoCloseable {
     options.close();
     filter.close();
     cache.close();
+    countStores(-1);
   }
 }
