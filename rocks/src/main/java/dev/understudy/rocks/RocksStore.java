@@ -33,6 +33,7 @@ public final class RocksStore implements DiskStore {
   private @Nullable Environment env;
   private @Nullable Tuning tuning;
   private @Nullable RocksDB db;
+  private ReadAhead readAhead = new ReadAhead();
   private long loads;
 
   /** Keeps the database from being closed under a view that is read beside the worker. */
@@ -164,10 +165,42 @@ public final class RocksStore implements DiskStore {
   @Override
   public byte @Nullable [] get(byte[] key) {
     try {
-      return db().get(key);
+      return timedGet(db(), readAhead, key);
     } catch (RocksDBException e) {
       throw Failures.of(e);
     }
+  }
+
+  private static byte @Nullable [] timedGet(RocksDB db, ReadAhead judge, byte[] key)
+      throws RocksDBException {
+    long start = System.nanoTime();
+    byte[] value = db.get(key);
+    judge.onLookup(System.nanoTime() - start);
+    return value;
+  }
+
+  @Override
+  public boolean isCold() {
+    return readAhead.isCold();
+  }
+
+  @Override
+  public void readAhead(byte[] key) {
+    RocksDB open = db();
+    ReadAhead threads = readAhead;
+    threads.start(() -> timedGet(open, threads, key));
+  }
+
+  @Override
+  public void readAhead(byte[] from, byte[] to, boolean descending, int rows) {
+    RocksDB open = db();
+    readAhead.start(
+        () -> {
+          int[] left = {rows};
+          try (ReadOptions options = new ReadOptions()) {
+            RangeScan.run(open, options, from, to, descending, (key, value) -> --left[0] > 0);
+          }
+        });
   }
 
   @Override
@@ -210,6 +243,8 @@ public final class RocksStore implements DiskStore {
 
   private void closeDatabase() {
     if (db != null) {
+      readAhead.stop();
+      readAhead = new ReadAhead();
       synchronized (closing) {
         db.close();
       }

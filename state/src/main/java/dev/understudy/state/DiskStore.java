@@ -27,6 +27,15 @@ public interface DiskStore extends AutoCloseable {
   /** Visits the keys with {@code from <= key < to}. The visitor may read this store. */
   void scan(byte[] from, byte[] to, boolean descending, Rows.Visitor visitor);
 
+  /** Whether reads have been waiting for the disk, so that reading ahead would pay. */
+  boolean isCold();
+
+  /** Starts bringing a row into the cache, and returns at once. It may do nothing. */
+  default void readAhead(byte[] key) {}
+
+  /** The same for the first rows of a scan. */
+  default void readAhead(byte[] from, byte[] to, boolean descending, int rows) {}
+
   /** Applies all of the changes, or none. */
   void write(Consumer<Batch> changes);
 

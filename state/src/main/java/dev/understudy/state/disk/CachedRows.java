@@ -27,6 +27,7 @@ final class CachedRows implements Groups {
   DiskStore.@Nullable Failure failure;
 
   private final DiskStore store;
+  private final LookAhead lookAhead;
   private final int partition;
   private final long tableSeed;
   private GroupTable changes;
@@ -37,8 +38,9 @@ final class CachedRows implements Groups {
   /** Until then, the store may hold rows of an earlier life of the partition. */
   private boolean stored;
 
-  CachedRows(DiskStore store, int partition, long tableSeed, boolean stored) {
+  CachedRows(DiskStore store, LookAhead lookAhead, int partition, long tableSeed, boolean stored) {
     this.store = store;
+    this.lookAhead = lookAhead;
     this.partition = partition;
     this.tableSeed = tableSeed;
     this.stored = stored;
@@ -49,6 +51,19 @@ final class CachedRows implements Groups {
 
   long memoryBytes() {
     return changes.memoryBytes() + highestStored.memoryBytes();
+  }
+
+  GroupTable changes() {
+    return changes;
+  }
+
+  boolean isStored() {
+    return stored;
+  }
+
+  /** Whether a read of that row would not go to the store. */
+  boolean isOnHeap(byte[] name, byte[] key) {
+    return changes.rows(name).contains(key) || hot.group(name).contains(key);
   }
 
   /** Adds the changes to a batch, in key order, which the store takes much faster. */
@@ -129,6 +144,7 @@ final class CachedRows implements Groups {
     private final byte[] name;
     private GroupTable table;
     private GroupTable.Group changed;
+    private int gets;
 
     Group(byte[] name) {
       this.name = name;
@@ -138,6 +154,7 @@ final class CachedRows implements Groups {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
+      gets++;
       byte[] change = changed().get(key);
       if (change != null) {
         return Slot.value(change);
@@ -149,6 +166,9 @@ final class CachedRows implements Groups {
       }
       byte[] value = null;
       if (stored) {
+        if (gets == 1) {
+          lookAhead.onFirstRead(key);
+        }
         value = storedValue(Keys.row(Keys.group(partition, name), key));
       }
       HotRows.keep(hotGroup, key, Slot.of(value));
@@ -213,6 +233,7 @@ final class CachedRows implements Groups {
             DiskStore.after(Keys.row(group, to)),
             descending,
             (row, value) -> merge.stored(Arrays.copyOfRange(row, group.length, row.length), value));
+        lookAhead.onScan(descending, merge.storedRows);
       }
       merge.changesThrough(descending ? from : to);
     }
@@ -232,6 +253,7 @@ final class CachedRows implements Groups {
     private final RowCursor changes;
     private final Rows.Visitor visitor;
     private boolean wanted = true;
+    int storedRows;
 
     Merge(RowCursor changes, Rows.Visitor visitor) {
       this.changes = changes;
@@ -239,6 +261,7 @@ final class CachedRows implements Groups {
     }
 
     boolean stored(byte[] key, byte[] value) {
+      storedRows++;
       boolean replaced = changesThrough(key);
       if (wanted && !replaced) {
         wanted = visitor.visit(key, value);

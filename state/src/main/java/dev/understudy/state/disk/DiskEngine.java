@@ -30,6 +30,9 @@ public final class DiskEngine implements Engine {
   /** For the worker only. */
   final WriteBack writeBack;
 
+  /** For the worker only. */
+  final LookAhead lookAhead;
+
   private final Environment env;
 
   /** Every partition that may have something in the store, other than an unfinished import. */
@@ -48,7 +51,8 @@ public final class DiskEngine implements Engine {
     env = host.env();
     tableSeed = env.random().nextLong();
     writeBack = new WriteBack(store, host.settings().writeBackBytes());
-    queue = new WorkQueue(env, writeBack, this::onBatch);
+    lookAhead = new LookAhead(host.service(), store);
+    queue = new WorkQueue(env, writeBack, lookAhead, this::onBatch);
     flusher = new Flusher(this);
   }
 

@@ -2,6 +2,7 @@ package dev.understudy.state.disk;
 
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.copy.Snapshots;
@@ -25,8 +26,7 @@ final class DiskState implements LiveState {
   DiskState(DiskEngine engine, int partition, Position position) {
     this.engine = engine;
     this.partition = partition;
-    stored =
-        new StoredPartition(this, partition, position, engine.host, engine.store, engine.tableSeed);
+    stored = new StoredPartition(this, partition, position, engine);
     appliedIndex = position.index();
     durable = position;
   }
@@ -107,6 +107,16 @@ final class DiskState implements LiveState {
     }
 
     @Override
+    public void announce(LookAhead.Calls coming) {
+      Write write = entry == null ? null : entry.write();
+      if (write == null) {
+        coming.add(stored, command, 0, command.length, true);
+      } else {
+        coming.add(stored, write.bytes(), write.offset(), write.length(), false);
+      }
+    }
+
+    @Override
     public void run() {
       try {
         if (stored.damage == null) {
@@ -124,6 +134,12 @@ final class DiskState implements LiveState {
     }
 
     private void call(Machine machine) {
+      Write write = entry == null ? null : entry.write();
+      if (write != null && write.length() > 0) {
+        engine.lookAhead.onCall(write.bytes()[write.offset()]);
+      } else if (command.length > 0) {
+        engine.lookAhead.onCall(command[0]);
+      }
       int readsBefore = stored.storeReads();
       result = entry == null ? machine.read(command) : machine.apply(entry);
       stored.requireReadsSucceeded();

@@ -227,6 +227,11 @@ public final class EmulatedStore implements DiskStore {
   }
 
   @Override
+  public boolean isCold() {
+    return faults.isSlow();
+  }
+
+  @Override
   public void write(Consumer<Batch> changes) {
     onAccess();
     if (faults.hasCompactionFailed()) {

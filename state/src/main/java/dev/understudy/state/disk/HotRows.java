@@ -22,6 +22,10 @@ final class HotRows {
     return rows.memoryBytes();
   }
 
+  GroupTable table() {
+    return rows;
+  }
+
   GroupTable.Group group(byte[] name) {
     return rows.rows(name);
   }

@@ -60,6 +60,10 @@ public final class StoreFaults {
     }
   }
 
+  boolean isSlow() {
+    return accessNanos > 0;
+  }
+
   void onFlush() {
     if (flushesUntilFound > 0 && flushesUntilFound != NEVER) {
       flushesUntilFound--;

@@ -1,7 +1,6 @@
 package dev.understudy.state.disk;
 
 import dev.understudy.state.DiskStore;
-import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.Machine;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
@@ -15,9 +14,7 @@ final class StoredPartition {
   final DiskState state;
 
   final int partition;
-  private final Host host;
-  private final DiskStore store;
-  private final long tableSeed;
+  private final DiskEngine engine;
   private Position written;
   private @Nullable CachedRows rows;
   private @Nullable Machine machine;
@@ -37,19 +34,11 @@ final class StoredPartition {
   /** Why the state is of no more use, if it is not. */
   @Nullable String damage;
 
-  StoredPartition(
-      DiskState state,
-      int partition,
-      Position written,
-      Host host,
-      DiskStore store,
-      long tableSeed) {
+  StoredPartition(DiskState state, int partition, Position written, DiskEngine engine) {
     this.state = state;
     this.partition = partition;
     this.written = written;
-    this.host = host;
-    this.store = store;
-    this.tableSeed = tableSeed;
+    this.engine = engine;
   }
 
   /** The position that the store has, though perhaps not yet durably. */
@@ -59,11 +48,11 @@ final class StoredPartition {
 
   Machine machine() {
     if (machine == null) {
-      byte[] ids = written.index() == 0 ? NO_IDS : store.get(Keys.ids(partition));
+      byte[] ids = written.index() == 0 ? NO_IDS : engine.store.get(Keys.ids(partition));
       if (ids == null) {
         throw new DiskStore.Failure(true, new IOException("its request ids are missing"));
       }
-      machine = host.machine(this::rows, written, ids);
+      machine = engine.host.machine(this::rows, written, ids);
     }
     return machine;
   }
@@ -103,9 +92,11 @@ final class StoredPartition {
     rows().onWrittenBack();
   }
 
-  private CachedRows rows() {
+  CachedRows rows() {
     if (rows == null) {
-      rows = new CachedRows(store, partition, tableSeed, written.index() > 0);
+      rows =
+          new CachedRows(
+              engine.store, engine.lookAhead, partition, engine.tableSeed, written.index() > 0);
     }
     return rows;
   }

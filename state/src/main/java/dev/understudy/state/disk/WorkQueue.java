@@ -19,6 +19,7 @@ final class WorkQueue {
 
   private final Environment env;
   private final WriteBack writeBack;
+  private final LookAhead lookAhead;
   private final Consumer<WriteBack.Report> onBatch;
   private final ArrayDeque<Task> waiting = new ArrayDeque<>();
   private final long fullBytes;
@@ -29,6 +30,9 @@ final class WorkQueue {
 
   /** Work with a half on each thread. */
   interface Task {
+    /** Says what it will read. Runs on the worker, shortly before {@link #run}. */
+    default void announce(LookAhead.Calls coming) {}
+
     /** Runs on the worker. */
     void run();
 
@@ -38,9 +42,14 @@ final class WorkQueue {
     int weightBytes();
   }
 
-  WorkQueue(Environment env, WriteBack writeBack, Consumer<WriteBack.Report> onBatch) {
+  WorkQueue(
+      Environment env,
+      WriteBack writeBack,
+      LookAhead lookAhead,
+      Consumer<WriteBack.Report> onBatch) {
     this.env = env;
     this.writeBack = writeBack;
+    this.lookAhead = lookAhead;
     this.onBatch = onBatch;
     fullBytes = env.rarely("disk store has a tiny queue") ? 2048 : FULL_BYTES;
   }
@@ -108,13 +117,26 @@ final class WorkQueue {
     env.offload(
         () -> {
           writeBack.beforeBatch(now);
-          for (Task task : batch) {
-            task.run();
+          for (int from = 0; from < batch.length; from += LookAhead.CALLS) {
+            run(batch, from, Math.min(batch.length, from + LookAhead.CALLS));
           }
           return writeBack.afterBatch();
         },
         report -> finish(batch, report));
     sendSoon();
+  }
+
+  private void run(Task[] batch, int from, int to) {
+    if (to - from > 1) {
+      LookAhead.Calls coming = lookAhead.new Calls();
+      for (int at = from; at < to; at++) {
+        batch[at].announce(coming);
+      }
+      coming.warm();
+    }
+    for (int at = from; at < to; at++) {
+      batch[at].run();
+    }
   }
 
   private void finish(Task[] batch, WriteBack.Report report) {

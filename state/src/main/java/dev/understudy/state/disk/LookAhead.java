@@ -1,0 +1,101 @@
+package dev.understudy.state.disk;
+
+import dev.understudy.service.Service;
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.rows.GroupTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches what the next calls will probably read, all at once. The worker runs one call at a time,
+ * so it would otherwise wait for each miss in turn, of the processor's cache or of the disk's.
+ *
+ * <p>A call's group is guessed from its key, and its rows from what the last call of that method
+ * read. A wrong guess only wastes time. It belongs to the worker.
+ */
+final class LookAhead {
+  static final int CALLS = 64;
+
+  private static final int MOST_ROWS = 100;
+
+  private final Service service;
+  private final DiskStore store;
+
+  /** By a command's first byte, which is part of its method's number. */
+  private final @Nullable Habit[] habits = new Habit[256];
+
+  private Habit running = new Habit();
+
+  /** The sum of what was read ahead. Unless it is kept, the compiler drops the reads. */
+  @SuppressWarnings("UnusedVariable")
+  private int warmth;
+
+  /** What the calls of one method ask of the store. */
+  private static final class Habit {
+    byte @Nullable [] firstKey;
+    int scannedRows;
+    boolean descending;
+  }
+
+  /** Made anew each time: storing a reference in an old object costs a memory fence in G1. */
+  final class Calls {
+    private final boolean cold = store.isCold();
+    private final GroupTable[] changed = new GroupTable[CALLS];
+    private final GroupTable[] hot = new GroupTable[CALLS];
+    private final byte[][] names = new byte[CALLS][];
+    private int count;
+
+    void add(StoredPartition partition, byte[] bytes, int offset, int length, boolean read) {
+      if (length == 0) {
+        return;
+      }
+      byte[] name = service.likelyGroup(bytes, offset, length);
+      CachedRows rows = partition.rows();
+      changed[count] = rows.changes();
+      hot[count] = rows.hot.table();
+      names[count++] = name;
+      if (cold && name.length > 0 && name.length <= Character.MAX_VALUE && rows.isStored()) {
+        Habit habit = habitOf(bytes[offset]);
+        byte[] group = Keys.group(partition.partition, name);
+        if (habit.firstKey != null && !rows.isOnHeap(name, habit.firstKey)) {
+          store.readAhead(Keys.row(group, habit.firstKey));
+        }
+        if (read && habit.scannedRows > 0) {
+          store.readAhead(group, Keys.afterGroup(group), habit.descending, habit.scannedRows);
+        }
+      }
+    }
+
+    void warm() {
+      warmth += GroupTable.warm(changed, names, count) + GroupTable.warm(hot, names, count);
+    }
+  }
+
+  LookAhead(Service service, DiskStore store) {
+    this.service = service;
+    this.store = store;
+  }
+
+  /** The reads that follow are this command's. */
+  void onCall(byte firstByte) {
+    running = habitOf(firstByte);
+  }
+
+  void onFirstRead(byte[] key) {
+    running.firstKey = key.clone();
+  }
+
+  void onScan(boolean descending, int rows) {
+    running.descending = descending;
+    running.scannedRows = Math.min(rows, MOST_ROWS);
+  }
+
+  private Habit habitOf(byte firstByte) {
+    int slot = firstByte & 0xFF;
+    Habit habit = habits[slot];
+    if (habit == null) {
+      habit = new Habit();
+      habits[slot] = habit;
+    }
+    return habit;
+  }
+}
