@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -43,14 +44,14 @@ public final class StandInFleet {
   /** The racks that fail in turn. Each has a loop of its own, which is silenced by blocking it. */
   private static final List<Integer> DOOMED = List.of(17, 43);
 
-  private static final long TICK_NANOS = 50_000_000;
+  private static final long SPREAD_NANOS = 50_000_000;
   private static final long SUSPICION_MILLIS = 700;
 
   private final List<RealEnvironment> loops = new ArrayList<>();
   private final List<StandIn> nodes = new ArrayList<>();
-  private final Set<Integer> silentRacks = new HashSet<>();
-  private final Set<Integer> stalled = new HashSet<>();
-  private CompletableFuture<Long> resumedNanos = new CompletableFuture<>();
+  private final Set<Integer> silentRacks = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> stalled = ConcurrentHashMap.newKeySet();
+  private volatile CompletableFuture<Long> resumedNanos = new CompletableFuture<>();
 
   public static void main(String[] args) throws Exception {
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> Halt.process(failure));
@@ -101,11 +102,10 @@ public final class StandInFleet {
 
   private void fail(int rack, String what, List<String> pids, Runnable alsoFails)
       throws Exception {
-    RealEnvironment survivors = loops.get(0);
     loops.get(DOOMED.indexOf(rack) + 1).execute(Waiting::forever);
     alsoFails.run();
     long complaintNanos = System.nanoTime() + SUSPICION_MILLIS * 1_000_000;
-    int affected = survivors.call(() -> silence(rack, complaintNanos)).join();
+    int affected = silence(rack, complaintNanos);
     Waiting.until(complaintNanos);
     List<Long> before = loopMillis(pids);
     long nanos = resumedNanos.get(20, TimeUnit.SECONDS) - complaintNanos;
@@ -135,14 +135,11 @@ public final class StandInFleet {
   private int silence(int rack, long complaintNanos) {
     silentRacks.add(rack);
     resumedNanos = new CompletableFuture<>();
-    for (StandIn node : nodes) {
-      if (!silentRacks.contains(node.self.node() % RACKS)) {
-        node.configs.values().stream()
-            .filter(this::isStalled)
-            .forEach(config -> stalled.add(config.partition()));
-        node.complainAt(complaintNanos);
-      }
-    }
+    nodes.stream()
+        .filter(node -> !silentRacks.contains(node.self.node() % RACKS))
+        .map(node -> node.loop.call(() -> node.complainAt(complaintNanos)))
+        .toList()
+        .forEach(affected -> stalled.addAll(affected.join()));
     return stalled.size();
   }
 
@@ -153,7 +150,7 @@ public final class StandInFleet {
   private final class StandIn implements Managers.Listener {
     final Member self;
     final Map<Integer, Config> configs = new HashMap<>();
-    private final RealEnvironment loop;
+    final RealEnvironment loop;
     private final Managers managers;
     private long cluster;
     private boolean complaining;
@@ -196,16 +193,19 @@ public final class StandInFleet {
       return loop.schedule(0, done);
     }
 
-    /** Real nodes notice a silence at their next tick. */
-    void complainAt(long nanos) {
-      if (!suspicions().isEmpty()) {
+    /** Peers last heard the rack at different times. Returns the partitions that wait. */
+    List<Integer> complainAt(long nanos) {
+      List<Integer> affected =
+          configs.values().stream().filter(each -> isStalled(each)).map(Config::partition).toList();
+      if (!affected.isEmpty()) {
         loop.schedule(
-            nanos - loop.nanos() + loop.random().nextLong(TICK_NANOS),
+            nanos - loop.nanos() + loop.random().nextLong(SPREAD_NANOS),
             () -> {
               complaining = true;
               managers.suspect(suspicions());
             });
       }
+      return affected;
     }
 
     private List<Suspicion> suspicions() {
