@@ -274,7 +274,7 @@ public final class Planner {
     for (int waiting = slots.nextToTry(); waiting >= 0; waiting = slots.nextToTry()) {
       review(round.draft(waiting));
     }
-    if (policy.rebalance()) {
+    if (policy.rebalance() && !agenda.isRushed()) {
       balancer.act(round, this::track);
     }
   }

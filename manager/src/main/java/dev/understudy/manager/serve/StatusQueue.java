@@ -44,7 +44,7 @@ public final class StatusQueue {
 
   /** Writes may be waiting for the decisions that are due, so those go first for a while. */
   private void answerWhenIdle(int yields) {
-    if (yields > 0 && agenda.hasDue()) {
+    if (yields > 0 && agenda.isRushed()) {
       agenda.after(YIELD_NANOS, () -> answerWhenIdle(yields - 1));
     } else {
       answerAll();

@@ -19,12 +19,18 @@ public final class Agenda {
   private static final long SLOT_NANOS = 20_000_000L;
   private static final int MAX_EVENTS_PER_BATCH = 1000;
 
+  /** This many reviews at once make a rush, which lasts until their outcome has been pushed. */
+  private static final int RUSH_PARTITIONS = 500;
+
+  private static final long RUSH_NANOS = 150_000_000L;
+
   private final Environment env;
   private final Set<Integer> due = new LinkedHashSet<>();
   private final Set<Integer> followUps = new LinkedHashSet<>();
   private final Map<Long, Set<Integer>> later = new HashMap<>();
   private final List<Event> events = new ArrayList<>();
   private Runnable decide = () -> {};
+  private long rushEndNanos;
   private boolean awake;
   private boolean ended;
 
@@ -86,6 +92,9 @@ public final class Agenda {
 
   /** Takes up to that many partitions to review, oldest first. */
   public List<Integer> takeDue(int limit) {
+    if (due.size() >= RUSH_PARTITIONS) {
+      rushEndNanos = now() + RUSH_NANOS;
+    }
     return take(due, limit);
   }
 
@@ -100,6 +109,11 @@ public final class Agenda {
       each.remove();
     }
     return taken;
+  }
+
+  /** Whether a large failure is being handled, so that work which can wait should. */
+  public boolean isRushed() {
+    return now() < rushEndNanos;
   }
 
   public boolean hasDue() {
