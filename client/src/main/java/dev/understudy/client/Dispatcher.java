@@ -209,7 +209,9 @@ final class Dispatcher implements Link.Listener {
     Lane lane = call.lane;
     if (response.status() == CallMessage.Status.OK) {
       lane.onSuccess(call, links.recentNanos);
-      links.pace.onAnswered(links.recentNanos - call.sentNanos);
+      long tookNanos = links.recentNanos - call.sentNanos;
+      links.pace.onAnswered(tookNanos);
+      link.outbox.onAnswered(tookNanos, links.recentNanos);
       finish(call, Outcome.OK, response.body());
       if (lane.hasUnsent() && lane.turn == null) {
         advance(lane, env.nanos());

@@ -8,11 +8,8 @@ import java.util.PriorityQueue;
  * failure no call waits for a backlog that is younger than itself.
  */
 final class Outbox {
-  /** Enough to keep a node busy, and little enough that it answers them within tens of ms. */
-  static final int WINDOW_CALLS = 4096;
-
   /** A lane may run this many serials ahead of the next, since a node works faster on runs. */
-  private static final int RUN_SERIALS = 1024;
+  private static final int RUN_SERIALS = 512;
 
   /** The calls at the node, less those of stalled lanes, which must not hold up the others. */
   int movingCalls;
@@ -20,6 +17,12 @@ final class Outbox {
   boolean isDue;
 
   private final PriorityQueue<Turn> turns = new PriorityQueue<>(1);
+  private final Window window = new Window();
+
+  /**
+   * How many were moving when the link last sent. Answers come in batches, so it is less between.
+   */
+  private int inUse;
 
   /** A lane's place in the queue. It is void once the lane no longer holds it. */
   record Turn(long serial, Lane lane) implements Comparable<Turn> {
@@ -37,13 +40,17 @@ final class Outbox {
     }
   }
 
+  void onAnswered(long tookNanos, long now) {
+    window.onAnswered(tookNanos, inUse, now);
+  }
+
   boolean isEmpty() {
     return turns.isEmpty();
   }
 
   @SuppressWarnings("ReferenceEquality") // An equal turn may be on another link.
   void send(Link link, long now) {
-    while (movingCalls < WINDOW_CALLS && !turns.isEmpty()) {
+    while (movingCalls < window.calls() && !turns.isEmpty()) {
       Turn turn = turns.remove();
       Lane lane = turn.lane;
       if (lane.turn == turn) {
@@ -53,12 +60,13 @@ final class Outbox {
         while (lane.hasUnsent()
             && lane.firstUnsentSerial() <= last
             && lane.maySend(now)
-            && movingCalls < WINDOW_CALLS) {
+            && movingCalls < window.calls()) {
           lane.sendFirstUnsent(link, now);
         }
         offer(lane, now);
       }
     }
+    inUse = movingCalls;
   }
 
   /** Forgets the queue. Its lanes must be taken back. */

@@ -1,6 +1,5 @@
 package dev.understudy.workload.load;
 
-import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /**
@@ -15,6 +14,10 @@ final class Zipf {
   private final double exponent;
   private final Part part;
   private final double[] cumulative;
+
+  /** The first user in each of so many equal slices of the table's weight. It spares a search. */
+  private final short[] guide = new short[4 * TABLE_USERS];
+
   private final double tailStart;
   private final double total;
 
@@ -27,6 +30,12 @@ final class Zipf {
     for (int user = 0; user < cumulative.length; user++) {
       sum += StrictMath.pow(part.global(user) + 1, -exponent);
       cumulative[user] = sum;
+    }
+    for (int slice = 0, user = 0; slice < guide.length; slice++) {
+      while (cumulative[user] < sum * slice / guide.length) {
+        user++;
+      }
+      guide[slice] = (short) user;
     }
     tailStart = integral(cumulative.length - 0.5);
     total = sum + integral(users - 0.5) - tailStart;
@@ -42,8 +51,11 @@ final class Zipf {
     double point = random.nextDouble() * total;
     double head = cumulative[cumulative.length - 1];
     if (point < head) {
-      int found = Arrays.binarySearch(cumulative, point);
-      return found >= 0 ? found : -found - 1;
+      int user = guide[Math.min(guide.length - 1, (int) (point / head * guide.length))];
+      while (cumulative[user] < point) {
+        user++;
+      }
+      return user;
     }
     double area = (point - head + tailStart) * part.count();
     double rank =

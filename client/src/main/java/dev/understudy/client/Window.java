@@ -1,0 +1,36 @@
+package dev.understudy.client;
+
+/**
+ * How many calls a link may have at its node: enough to keep the node busy, and so few that they
+ * queue there only briefly. The client can reorder its own queue, but not the node's.
+ */
+final class Window {
+  private static final int LEAST_CALLS = 512;
+  private static final int MOST_CALLS = 16_384;
+  private static final long QUEUE_NANOS = 25_000_000;
+
+  /** A node that stays slow for two of these has a new usual speed, and not a queue. */
+  private static final long PERIOD_NANOS = 1_000_000_000;
+
+  private int calls = LEAST_CALLS;
+  private long quickestNanos = Long.MAX_VALUE;
+  private long quickestBeforeNanos = Long.MAX_VALUE;
+  private long periodEndNanos;
+
+  int calls() {
+    return calls;
+  }
+
+  /** Doubles in each round trip while it is in use and answers are prompt, and else shrinks. */
+  void onAnswered(long tookNanos, int inUse, long now) {
+    if (now >= periodEndNanos) {
+      periodEndNanos = now + PERIOD_NANOS;
+      quickestBeforeNanos = quickestNanos;
+      quickestNanos = Long.MAX_VALUE;
+    }
+    quickestNanos = Math.min(quickestNanos, tookNanos);
+    boolean prompt = tookNanos - QUEUE_NANOS < Math.min(quickestNanos, quickestBeforeNanos);
+    int step = prompt && 2 * inUse >= calls ? 1 : -1;
+    calls = Math.max(LEAST_CALLS, Math.min(MOST_CALLS, calls + step));
+  }
+}
