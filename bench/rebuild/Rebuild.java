@@ -13,6 +13,8 @@ import dev.understudy.runtime.Security;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +51,24 @@ public final class Rebuild {
   private final Set<Integer> receivers = new HashSet<>();
   private int mostDue;
   private Status status;
+
+  private record Period(List<Histogram> seconds) {
+    Histogram whole() {
+      Histogram sum = new Histogram(3);
+      seconds.forEach(sum::add);
+      return sum;
+    }
+
+    double p99() {
+      return whole().getValueAtPercentile(99);
+    }
+
+    double usualP99() {
+      long[] each = seconds.stream().mapToLong(one -> one.getValueAtPercentile(99)).toArray();
+      Arrays.sort(each);
+      return each[each.length / 2];
+    }
+  }
 
   private Rebuild(String address) {
     this.address = address;
@@ -168,17 +188,19 @@ public final class Rebuild {
     load.setDaemon(true);
     load.start();
     measure(WARM_UP_SECONDS);
-    double before = report("before", measure(QUIET_SECONDS), 0);
+    Period before = measure(QUIET_SECONDS);
+    report("before", before, before);
     System.out.println("ready for the wipe");
     long copiedBefore = status.bytesCopied();
-    Histogram during;
+    Histogram first;
     do {
-      during = measureSecond();
+      first = measureSecond();
     } while (status.copiesRunning() == 0);
-    int seconds = 1;
-    for (; !Operations.isWhole(status); seconds++) {
-      during.add(measureSecond());
+    Period during = new Period(new ArrayList<>(List.of(first)));
+    while (!Operations.isWhole(status)) {
+      during.seconds().add(measureSecond());
     }
+    int seconds = during.seconds().size();
     report("during the rebuild", during, before);
     int rebuilt = receivers.size();
     report("in the next 30 s", measure(QUIET_SECONDS), before);
@@ -189,12 +211,8 @@ public final class Rebuild {
         mostDue, megabytes, seconds, 100 * 8 * megabytes / seconds / LINK_MBIT / rebuilt, rebuilt);
   }
 
-  private Histogram measure(int seconds) {
-    Histogram sum = new Histogram(3);
-    for (int second = 0; second < seconds; second++) {
-      sum.add(measureSecond());
-    }
-    return sum;
+  private Period measure(int seconds) {
+    return new Period(Stream.generate(this::measureSecond).limit(seconds).toList());
   }
 
   private Histogram measureSecond() {
@@ -213,11 +231,15 @@ public final class Rebuild {
     return second;
   }
 
-  private static double report(String when, Histogram nanos, double p99Before) {
-    double p99 = nanos.getValueAtPercentile(99);
-    String ratio = p99Before == 0 ? "" : "; the p99 is %.2f times".formatted(p99 / p99Before);
-    System.out.println("writes " + when + ": " + describe(nanos) + ratio);
-    return p99;
+  /** A network that stalls by itself sets the whole p99, so the median second's is given too. */
+  private static void report(String when, Period period, Period before) {
+    System.out.printf(
+        "writes %s: %s; the p99 is %.2f times; the median second's is %.2f ms, %.2f times%n",
+        when,
+        describe(period.whole()),
+        period.p99() / before.p99(),
+        period.usualP99() / 1e6,
+        period.usualP99() / before.usualP99());
   }
 
   private static String describe(Histogram nanos) {

@@ -9,8 +9,11 @@ import java.util.ArrayDeque;
  * it is kept to what the path carries in its shortest round trip, and a little more.
  */
 final class Window {
-  /** How much later than the quickest piece one may come before the window shrinks. */
-  private static final long QUEUE_NANOS = 500_000;
+  /**
+   * The window shrinks when a piece comes this much later than the quickest, or twice as late if
+   * that is more. A write takes two round trips and a sync, so it is slowed by less than half.
+   */
+  private static final long LEAST_QUEUE_NANOS = 500_000;
 
   /** A node's copies may always have this much between them. It takes 1 ms at 1 Gbit/s. */
   private static final int NODE_FLOOR_BYTES = 4 * PIECE_BYTES;
@@ -51,7 +54,8 @@ final class Window {
       long tripNanos = now - grantedNanos.element();
       path.quickestNanos = Math.min(path.quickestNanos, tripNanos);
       int step = PIECE_BYTES * PIECE_BYTES / limitBytes;
-      limitBytes += tripNanos - path.quickestNanos <= QUEUE_NANOS ? step / 2 : -step;
+      long queueNanos = Math.max(LEAST_QUEUE_NANOS, path.quickestNanos);
+      limitBytes += tripNanos - path.quickestNanos <= queueNanos ? step / 2 : -step;
       limitBytes = Math.max(PIECE_BYTES, Math.min(MOST_BYTES, limitBytes));
     }
     creditBytes -= bytes;
