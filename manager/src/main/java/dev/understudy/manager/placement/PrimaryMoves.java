@@ -3,11 +3,20 @@ package dev.understudy.manager.placement;
 import dev.understudy.manager.placement.Placement.Use;
 import dev.understudy.protocol.NodeIds;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** Plans handovers: off draining nodes, and towards even counts. */
 final class PrimaryMoves {
+  /**
+   * One plan gives a node one primary, and one more for this many that it leads. A node that leads
+   * few has just started, and its cold code would keep the writers of a large batch waiting.
+   */
+  private static final int LED_FOR_EACH_NEW = 16;
+
+  private final Map<Integer, Integer> taken = new HashMap<>();
   private final Holdings holdings;
   private final Plan plan;
   private final Band band;
@@ -43,7 +52,8 @@ final class PrimaryMoves {
   private double evensCounts(Holder from, Holder to, double load) {
     double after = to.load + load;
     boolean heats = after > heat.warm() && load >= LoadMoves.HANDOVER_SHARE * after / 2;
-    return heats ? 0 : (from.primaries - to.primaries - 1) * (1 + 1.0 / (2.0 + load));
+    boolean full = taken.getOrDefault(to.id, 0) > to.primaries / LED_FOR_EACH_NEW;
+    return heats || full ? 0 : (from.primaries - to.primaries - 1) * (1 + 1.0 / (2.0 + load));
   }
 
   /** Gives each node in need one handover in turn, until none helps. */
@@ -87,6 +97,7 @@ final class PrimaryMoves {
     }
     if (bestTo != null) {
       plan.handOver(bestPartition, bestTo);
+      taken.merge(bestTo.id, 1, Integer::sum);
     }
     return bestTo != null;
   }
