@@ -6,7 +6,6 @@ import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** Tells the placement what the reports say of load, smoothed, and which nodes stay hot. */
 final class Loads {
@@ -22,42 +21,59 @@ final class Loads {
 
   private final Standing standing;
   private final Map<Integer, Long> hotSinceNanos = new HashMap<>();
-  private final Map<Integer, Long> listedNanos = new TreeMap<>();
-  private long weighedNanos;
+  private final Map<Integer, Long> listedNanos = new HashMap<>();
+  private final Map<Integer, Weighed> weighed = new HashMap<>();
+  private long sweptNanos;
+
+  /** The last report of a node that was counted. */
+  private record Weighed(long sequence, long nanos) {}
 
   Loads(Standing standing) {
     this.standing = standing;
   }
 
+  /** Takes the reports that are new. */
   void weigh(long now) {
     Placement placement = standing.state.placement();
-    double weight = Math.min(1, (double) (now - weighedNanos) / SMOOTHING_NANOS);
-    weighedNanos = now;
     for (NodeView view : standing.fleet.views()) {
       ReportMessage.Report report = view.report();
-      if (report == null || !view.health().isAlive()) {
-        continue;
-      }
-      placement.blendNodeLoad(view.node(), view.requestsPerSecond(), weight);
-      for (PartitionLoad load : report.busiest()) {
-        int partition = load.partition();
-        if (load.requestsPerSecond() >= LEAST_REQUESTS && standing.state.hasPartition(partition)) {
-          placement.blendPartitionLoad(partition, load.requestsPerSecond(), weight);
-          listedNanos.put(partition, now);
-        }
+      Weighed last = weighed.get(view.node());
+      if (report != null && (last == null || last.sequence() != report.sequence())) {
+        weighed.put(view.node(), new Weighed(report.sequence(), now));
+        double weight =
+            last == null ? 1 : Math.min(1, (double) (now - last.nanos()) / SMOOTHING_NANOS);
+        placement.blendNodeLoad(view.node(), view.requestsPerSecond(), weight);
+        report.busiest().forEach(load -> blend(load, weight, now));
       }
     }
-    listedNanos.entrySet().removeIf(listed -> forgetIfStale(listed, now));
+    forgetUnlisted(now);
     placement.markHot(
         node -> now - hotSinceNanos.computeIfAbsent(node, unused -> now) >= HOT_FOR_NANOS,
         hotSinceNanos::remove);
   }
 
-  private boolean forgetIfStale(Map.Entry<Integer, Long> listed, long now) {
-    boolean stale = now - listed.getValue() > SMOOTHING_NANOS;
-    if (stale) {
-      standing.state.placement().blendPartitionLoad(listed.getKey(), 0, 1);
+  private void blend(PartitionLoad load, double weight, long now) {
+    if (load.requestsPerSecond() >= LEAST_REQUESTS
+        && standing.state.hasPartition(load.partition())) {
+      standing
+          .state
+          .placement()
+          .blendPartitionLoad(load.partition(), load.requestsPerSecond(), weight);
+      listedNanos.put(load.partition(), now);
     }
-    return stale;
+  }
+
+  private void forgetUnlisted(long now) {
+    if (now - sweptNanos < Math.max(SMOOTHING_NANOS, 2 * standing.fleet.reportIntervalNanos())) {
+      return;
+    }
+    for (var listed = listedNanos.entrySet().iterator(); listed.hasNext(); ) {
+      Map.Entry<Integer, Long> partition = listed.next();
+      if (partition.getValue() < sweptNanos) {
+        standing.state.placement().blendPartitionLoad(partition.getKey(), 0, 1);
+        listed.remove();
+      }
+    }
+    sweptNanos = now;
   }
 }
