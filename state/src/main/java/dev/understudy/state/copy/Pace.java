@@ -26,6 +26,9 @@ final class Pace {
   private static final double RISE = 1.1;
   private static final double FALL = 0.85;
 
+  /** A rate that is not used fades over this long, so the gap between two copies costs little. */
+  private static final double FADE_NANOS = 5e9;
+
   /** The baseline comes from this many windows in which copies were at most at their floor. */
   private static final int QUIET_WINDOWS = 7;
 
@@ -92,7 +95,7 @@ final class Pace {
       return;
     }
     if (settings.paced()) {
-      adjust(Math.max(sentBytes, receivedBytes) * 1e9 / elapsed);
+      adjust(Math.max(sentBytes, receivedBytes) * 1e9 / elapsed, elapsed);
     }
     if (counts != null) {
       Arrays.fill(counts, 0);
@@ -103,7 +106,7 @@ final class Pace {
     windowStartNanos = now;
   }
 
-  private void adjust(double achieved) {
+  private void adjust(double achieved, long elapsedNanos) {
     double next = rate * 2;
     if (writes >= FEWEST_WRITES) {
       long tail = tailNanos();
@@ -115,14 +118,15 @@ final class Pace {
       probing = achieved == 0 || (probing && !high);
       if (high) {
         // One bad window is as likely to be a collection or a neighbour, so the rate only holds.
-        next = wasHigh ? Math.min(rate, achieved) * FALL : rate;
+        next = wasHigh ? Math.max(rate / 2, Math.min(rate, achieved) * FALL) : rate;
       } else {
         next = rate * (probing ? RISE * RISE * RISE : RISE);
       }
       wasHigh = high;
     }
     // A rate far above what was used has not been tried.
-    rate = Math.min(cap, Math.max(floor, Math.min(next, 2 * achieved)));
+    double tried = Math.max(2 * achieved, rate * Math.max(0, 1 - elapsedNanos / FADE_NANOS));
+    rate = Math.min(cap, Math.max(floor, Math.min(next, tried)));
   }
 
   /** A high tail among the quiet windows, but not so high that a failover or two could set it. */
