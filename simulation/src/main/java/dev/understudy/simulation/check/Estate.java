@@ -3,6 +3,7 @@ package dev.understudy.simulation.check;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param heirs the nodes that were dropped last
  * @param firstStandIn the one named as they were dropped while it is still in place, or {@link
  *     NodeIds#NONE}
+ * @param hasServed whether any stand-in has been ready since
  */
-record Estate(List<Integer> heirs, int firstStandIn) {
+record Estate(List<Integer> heirs, int firstStandIn, boolean hasServed) {
   /** Null with several members, and once the last one has had leave to serve by itself. */
   static @Nullable Estate after(@Nullable Estate estate, @Nullable Config before, Config config) {
     Config.StandIn standIn = config.standIn();
@@ -28,10 +30,20 @@ record Estate(List<Integer> heirs, int firstStandIn) {
               .map(Member::node)
               .filter(dropped -> config.member(dropped) == null)
               .toList(),
-          node);
+          node,
+          false);
     }
-    return estate == null || estate.firstStandIn == node
-        ? estate
-        : new Estate(estate.heirs, NodeIds.NONE);
+    if (estate == null) {
+      return null;
+    }
+    boolean ready = standIn.cover() == Config.Cover.READY;
+    Config.StandIn earlier = before.standIn();
+    List<Integer> heirs = new ArrayList<>(estate.heirs);
+    if (ready && estate.hasServed && earlier != null && earlier.cover() == Config.Cover.PENDING) {
+      // An heir that stands in after missing writes may have had to discard its state.
+      heirs.remove((Integer) node);
+    }
+    int first = estate.firstStandIn == node ? node : NodeIds.NONE;
+    return new Estate(heirs, first, estate.hasServed || ready);
   }
 }
