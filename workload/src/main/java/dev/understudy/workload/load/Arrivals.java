@@ -7,6 +7,8 @@ import java.util.random.RandomGenerator;
 /** The intended times of an open loop: a Poisson process, whatever the answers do. */
 final class Arrivals {
   static final long NO_MORE = Long.MAX_VALUE;
+  private static final long DENSE_GAP_NANOS = 50_000;
+  private static final long BATCH_NANOS = 500_000;
 
   final Supplier<String> operation;
   final IntSupplier user;
@@ -36,6 +38,11 @@ final class Arrivals {
   /** When the next request is due. */
   long next() {
     return next;
+  }
+
+  /** When to send it. A dense stream goes in batches, or each call would pay for a frame. */
+  long nextSend(long now) {
+    return meanGapNanos < DENSE_GAP_NANOS ? Math.max(next, now + BATCH_NANOS) : next;
   }
 
   void advance() {

@@ -90,9 +90,8 @@ final class TimedRun {
       } else if (now < end && caller.open() < inFlight) {
         sendAnother.accept(now);
       } else {
-        wakeIn(
-            (stream != null ? stream.next() : now < end ? end : end + LoadDriver.PATIENCE_NANOS)
-                - now);
+        long idleUntil = now < end ? end : end + LoadDriver.PATIENCE_NANOS;
+        wakeIn((stream != null ? stream.nextSend(now) : idleUntil) - now);
         return;
       }
     }
