@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * order.
  */
 public final class Remote<S> {
-  static final long CSPIN = Long.getLong("cspin", 0) * 1000;
   private final Cluster cluster;
   private final Class<S> type;
   private final Map<Method, Stub> stubs = new HashMap<>();
@@ -164,10 +163,7 @@ public final class Remote<S> {
       }
       cluster.checkMayBlock();
       try {
-        var f = start(stub, id, arguments);
-        long until = System.nanoTime() + CSPIN;
-        while (!f.isDone() && System.nanoTime() < until) Thread.onSpinWait();
-        return f.get();
+        return start(stub, id, arguments).get();
       } catch (ExecutionException failed) {
         // The loop's stack would tell the caller nothing.
         throw Objects.requireNonNull(failed.getCause()).fillInStackTrace();

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs blocking file operations on one thread for each lane, and completes them on the loop. */
 final class LaneDisk implements Disk {
-  static final boolean INLINE = Boolean.getBoolean("inline");
   private final Loop loop;
   private final Storage storage;
   private final ExecutorService logLane;
@@ -115,21 +114,6 @@ final class LaneDisk implements Disk {
 
     @Override
     public void writeAndSync(long position, byte[] bytes, int length, Completion done) {
-      if (INLINE && lane == Lane.LOG && length < 4096 && handle != null) {
-        loop.atEndOfTurn(
-            () ->
-                loop.atEndOfTurn(
-                    () -> {
-                      try {
-                        handle().write(position, bytes, length);
-                        handle().sync();
-                      } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                      }
-                      done.onComplete(null);
-                    }));
-        return;
-      }
       submit(
           lane,
           () -> {

@@ -82,28 +82,11 @@ final class Loop {
       guard(task);
     }
     endDue = false;
-    if (SPIN > 0) {
-      spinUntil = System.nanoTime() + SPIN;
-      if (!spinning) {
-        spinning = true;
-        netty.execute(spinTask);
-      }
-    }
     if (turnGapNanos > 0) {
       LockSupport.parkNanos(nextTurnNanos - System.nanoTime());
       nextTurnNanos = System.nanoTime() + turnGapNanos;
     }
   }
-
-  static final long SPIN = Long.getLong("spin", 0) * 1000;
-  long spinUntil;
-  boolean spinning;
-  final Runnable spinTask = () -> netty().executeAfterEventLoopIteration(this.again);
-  final Runnable again =
-      () -> {
-        if (System.nanoTime() < spinUntil) netty().execute(this.spinTask);
-        else spinning = false;
-      };
 
   void setTurnGap(long nanos) {
     turnGapNanos = nanos;
