@@ -1,9 +1,11 @@
 package dev.understudy.state.rows;
 
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,39 +22,49 @@ public final class Slabs {
 
   private static final int UNIT = 1 << 10;
   private static final int SMALLEST_BYTES = 2 * UNIT;
-  private static final int LARGEST_BYTES = 64 * UNIT;
+  private static final int LARGEST_BYTES = (Long.SIZE - 1) * UNIT;
 
   /** With its header, such an array fills whole regions of G1, and is never moved. */
   private static final int FULL_SLAB_UNITS = (4 << 10) - 1;
 
-  private static final Comparator<Run> BEST_FIT =
-      Comparator.comparingInt(Run::units)
-          .thenComparingLong(run -> run.slab.number)
-          .thenComparingInt(Run::start);
+  /** A unit's address is its slab's number, and then its place in so many bits. */
+  private static final int UNIT_BITS = 12;
 
-  private static final Slab BEFORE_ALL = new Slab(-1, 0);
+  private static final int NO_RUN = -1;
+  private static final int[] NO_LISTS = {};
 
   private final int smallestBytes;
-  private final TreeSet<Run> free = new TreeSet<>(BEST_FIT);
-  private final Map<byte[], Slab> slabs = new IdentityHashMap<>(0);
-  private long made;
+  private final List<@Nullable Slab> slabs = new ArrayList<>(0);
+  private final Map<byte[], Slab> byArray = new IdentityHashMap<>(0);
+
+  /** The first free run of each length. The last list has all that are longer than any page. */
+  private int[] lists = NO_LISTS;
+
+  /** A bit for each list that is not empty. */
+  private long filledLists;
+
+  private int newest;
   private long totalUnits;
 
+  /** Free runs are linked by address, since each changed reference would lengthen the next pause. */
   private static final class Slab {
-    final long number;
+    final int number;
     final byte[] bytes;
 
-    /** Each free run, at its first unit and at its last. */
-    final @Nullable Run[] edges;
+    /** The length of each free run, at its first unit and at its last. */
+    final char[] lengths;
 
-    Slab(long number, int units) {
+    final int[] next;
+    final int[] previous;
+
+    Slab(int number, int units) {
       this.number = number;
       bytes = new byte[units * UNIT];
-      edges = new Run[units];
+      lengths = new char[units];
+      next = new int[units];
+      previous = new int[units];
     }
   }
-
-  private record Run(Slab slab, int start, int units) {}
 
   public Slabs() {
     this(SMALLEST_BYTES);
@@ -74,61 +86,106 @@ public final class Slabs {
       return;
     }
     int units = (bytes + UNIT - 1) / UNIT;
-    Run run = free.ceiling(new Run(BEFORE_ALL, 0, units));
-    if (run == null) {
-      run = addSlab(units);
+    if (filledLists >>> listOf(units) == 0) {
+      addSlab(units);
     }
-    unlist(run);
-    if (run.units > units) {
-      list(new Run(run.slab, run.start + units, run.units - units));
+    int run = lists[Long.numberOfTrailingZeros(filledLists & (-1L << listOf(units)))];
+    Slab slab = slabOf(run);
+    int start = unitOf(run);
+    int length = unlist(slab, start);
+    if (length > units) {
+      list(slab, start + units, length - units);
     }
-    page.moveInto(run.slab.bytes, run.start * UNIT, (run.start + units) * UNIT);
+    page.moveInto(slab.bytes, start * UNIT, (start + units) * UNIT);
   }
 
-  private Run addSlab(int atLeast) {
+  private void addSlab(int atLeast) {
+    if (lists.length == 0) {
+      lists = new int[Long.SIZE];
+      Arrays.fill(lists, NO_RUN);
+    }
+    if (!slabs.contains(null)) {
+      slabs.add(null);
+    }
+    newest = slabs.indexOf(null);
     long inProportion = Math.min(FULL_SLAB_UNITS, Long.highestOneBit(totalUnits / 4) - 1);
-    Slab slab = new Slab(made++, (int) Math.max(atLeast, inProportion));
-    slabs.put(slab.bytes, slab);
-    totalUnits += slab.edges.length;
-    return new Run(slab, 0, slab.edges.length);
+    Slab slab = new Slab(newest, (int) Math.max(atLeast, inProportion));
+    slabs.set(newest, slab);
+    byArray.put(slab.bytes, slab);
+    totalUnits += slab.lengths.length;
+    list(slab, 0, slab.lengths.length);
   }
 
   /** Takes back room that nothing reads any more. */
   void release(byte[] bytes, int from, int to) {
-    Slab slab = to - from < smallestBytes ? null : slabs.get(bytes);
+    Slab slab = to - from < smallestBytes ? null : byArray.get(bytes);
     if (slab == null) {
       return;
     }
     int start = from / UNIT;
     int end = to / UNIT;
-    Run below = start > 0 ? slab.edges[start - 1] : null;
-    Run above = end < slab.edges.length ? slab.edges[end] : null;
-    if (below != null) {
-      unlist(below);
-      start -= below.units;
+    if (start > 0 && slab.lengths[start - 1] > 0) {
+      start -= slab.lengths[start - 1];
+      unlist(slab, start);
     }
-    if (above != null) {
-      unlist(above);
-      end += above.units;
+    if (end < slab.lengths.length && slab.lengths[end] > 0) {
+      end += unlist(slab, end);
     }
     // The newest slab stays, or a page that came and went would make one each time.
-    if (end - start == slab.edges.length && slab.number < made - 1) {
-      slabs.remove(bytes);
-      totalUnits -= slab.edges.length;
+    if (end - start == slab.lengths.length && slab.number != newest) {
+      slabs.set(slab.number, null);
+      byArray.remove(bytes);
+      totalUnits -= slab.lengths.length;
     } else {
-      list(new Run(slab, start, end - start));
+      list(slab, start, end - start);
     }
   }
 
-  private void list(Run run) {
-    free.add(run);
-    run.slab.edges[run.start] = run;
-    run.slab.edges[run.start + run.units - 1] = run;
+  private void list(Slab slab, int start, int length) {
+    int list = listOf(length);
+    int run = (slab.number << UNIT_BITS) | start;
+    int next = lists[list];
+    slab.lengths[start] = (char) length;
+    slab.lengths[start + length - 1] = (char) length;
+    slab.previous[start] = NO_RUN;
+    slab.next[start] = next;
+    if (next != NO_RUN) {
+      slabOf(next).previous[unitOf(next)] = run;
+    }
+    lists[list] = run;
+    filledLists |= 1L << list;
   }
 
-  private void unlist(Run run) {
-    free.remove(run);
-    run.slab.edges[run.start] = null;
-    run.slab.edges[run.start + run.units - 1] = null;
+  /** Returns the run's length. */
+  private int unlist(Slab slab, int start) {
+    int length = slab.lengths[start];
+    int next = slab.next[start];
+    int previous = slab.previous[start];
+    slab.lengths[start] = 0;
+    slab.lengths[start + length - 1] = 0;
+    if (next != NO_RUN) {
+      slabOf(next).previous[unitOf(next)] = previous;
+    }
+    if (previous != NO_RUN) {
+      slabOf(previous).next[unitOf(previous)] = next;
+    } else {
+      lists[listOf(length)] = next;
+      if (next == NO_RUN) {
+        filledLists &= ~(1L << listOf(length));
+      }
+    }
+    return length;
+  }
+
+  private static int listOf(int length) {
+    return Math.min(length, Long.SIZE) - 1;
+  }
+
+  private Slab slabOf(int run) {
+    return Objects.requireNonNull(slabs.get(run >>> UNIT_BITS));
+  }
+
+  private static int unitOf(int run) {
+    return run & ((1 << UNIT_BITS) - 1);
   }
 }
