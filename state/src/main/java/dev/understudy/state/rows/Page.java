@@ -36,8 +36,8 @@ final class Page {
   private final char nameLength;
   private long[] slots;
 
-  /** The page has a part of this array. Its places are counted from the base. */
-  private byte[] rows = NO_ROWS;
+  /** An array or a slab, of which the page has a part. Its places are counted from the base. */
+  private Object home = NO_ROWS;
 
   private int base;
   private int capacity;
@@ -56,7 +56,7 @@ final class Page {
   Page(byte[] name, int count, int bytes, int epoch, Slabs slabs) {
     this(name.length, new long[count * SLOT], epoch);
     slabs.house(this, nameLength + bytes);
-    System.arraycopy(name, 0, rows, base, nameLength);
+    System.arraycopy(name, 0, rows(), base, nameLength);
   }
 
   private Page(int nameLength, long[] slots, int epoch) {
@@ -66,15 +66,19 @@ final class Page {
     rowsEnd = nameLength;
   }
 
-  void moveInto(byte[] array, int from, int to) {
-    rows = array;
+  void moveInto(Object arrayOrSlab, int from, int to) {
+    home = arrayOrSlab;
     base = from;
     capacity = to - from;
   }
 
+  private byte[] rows() {
+    return home instanceof Slabs.Slab slab ? slab.bytes : (byte[]) home;
+  }
+
   /** Ends this page, which no frozen view may hold. */
   void release(Slabs slabs) {
-    slabs.release(rows, base, base + capacity);
+    slabs.release(home, base, base + capacity);
     moveInto(NO_ROWS, 0, 0);
   }
 
@@ -86,7 +90,7 @@ final class Page {
   Page copy(int newEpoch, Slabs slabs) {
     Page copy = new Page(nameLength, slots.clone(), newEpoch);
     slabs.house(copy, capacity);
-    System.arraycopy(rows, base, copy.rows, copy.base, rowsEnd);
+    System.arraycopy(rows(), base, copy.rows(), copy.base, rowsEnd);
     copy.first = first;
     copy.end = end;
     copy.rowsEnd = rowsEnd;
@@ -109,11 +113,11 @@ final class Page {
   }
 
   byte[] name() {
-    return Arrays.copyOfRange(rows, base, base + nameLength);
+    return Arrays.copyOfRange(rows(), base, base + nameLength);
   }
 
   boolean isNamed(byte[] name) {
-    return Arrays.equals(rows, base, base + nameLength, name, 0, name.length);
+    return Arrays.equals(rows(), base, base + nameLength, name, 0, name.length);
   }
 
   /** Shorter names first, which is also the order of the disk store's keys. */
@@ -121,14 +125,14 @@ final class Page {
     return nameLength != other.nameLength
         ? nameLength - other.nameLength
         : Arrays.compareUnsigned(
-            rows, base, base + nameLength, other.rows, other.base, other.base + nameLength);
+            rows(), base, base + nameLength, other.rows(), other.base, other.base + nameLength);
   }
 
   byte[] key(int index) {
     long place = placeOf(index);
     int length = keyLength(place);
     if (length > Long.BYTES) {
-      return Arrays.copyOfRange(rows, keyStart(place), keyStart(place) + length);
+      return Arrays.copyOfRange(rows(), keyStart(place), keyStart(place) + length);
     }
     byte[] word = new byte[Long.BYTES];
     Words.set(word, slots[first + index * SLOT]);
@@ -138,7 +142,7 @@ final class Page {
   byte[] value(int index) {
     long place = placeOf(index);
     byte[] value = new byte[valueLength(place)];
-    System.arraycopy(rows, valueStart(place), value, 0, value.length);
+    System.arraycopy(rows(), valueStart(place), value, 0, value.length);
     return value;
   }
 
@@ -147,10 +151,10 @@ final class Page {
     long place = placeOf(index);
     int length = keyLength(place);
     if (length > Long.BYTES) {
-      taker.row(rows, keyStart(place), length, rows, valueStart(place), valueLength(place));
+      taker.row(rows(), keyStart(place), length, rows(), valueStart(place), valueLength(place));
     } else {
       Words.set(word, slots[first + index * SLOT]);
-      taker.row(word, 0, length, rows, valueStart(place), valueLength(place));
+      taker.row(word, 0, length, rows(), valueStart(place), valueLength(place));
     }
   }
 
@@ -169,7 +173,7 @@ final class Page {
     return length <= Long.BYTES || key.length <= Long.BYTES
         ? length - key.length
         : Arrays.compareUnsigned(
-            rows, keyStart(place), keyStart(place) + length, key, 0, key.length);
+            rows(), keyStart(place), keyStart(place) + length, key, 0, key.length);
   }
 
   /**
@@ -215,7 +219,7 @@ final class Page {
    * for many pages in a row, the misses overlap. The caller must keep the sum, or no read is made.
    */
   int warmSlots() {
-    int name = nameLength == 0 ? 0 : rows[base];
+    int name = nameLength == 0 ? 0 : rows()[base];
     return name + (int) (slots[first] + slots[secondPlace()] + slots[end - 1]);
   }
 
@@ -225,6 +229,7 @@ final class Page {
     if (last < 0) {
       return 0;
     }
+    byte[] rows = rows();
     int second = row(slots[secondPlace()]);
     int next = holeEnd == 0 ? rowsEnd : second;
     return rows[base + Math.min(last, row(slots[first + 1]) + LINE / 2)]
@@ -244,7 +249,7 @@ final class Page {
     if (valueLength(place) != value.length) {
       return false;
     }
-    System.arraycopy(value, 0, rows, valueStart(place), value.length);
+    System.arraycopy(value, 0, rows(), valueStart(place), value.length);
     return true;
   }
 
@@ -252,9 +257,9 @@ final class Page {
     int keyRoom = keyRoom(key.length);
     int row = allocate(keyRoom + value.length, slabs);
     if (keyRoom > 0) {
-      System.arraycopy(key, 0, rows, base + row, keyRoom);
+      System.arraycopy(key, 0, rows(), base + row, keyRoom);
     }
-    System.arraycopy(value, 0, rows, base + row + keyRoom, value.length);
+    System.arraycopy(value, 0, rows(), base + row + keyRoom, value.length);
     int slot = openSlot(index);
     slots[slot] = prefix;
     slots[slot + 1] = place(row, key.length, value.length);
@@ -345,14 +350,15 @@ final class Page {
 
   /** Moves the rows to new room with no holes, and that much to spare. */
   private void repack(int spare, Slabs slabs) {
-    byte[] old = rows;
+    Object oldHome = home;
+    byte[] old = rows();
     int oldBase = base;
     int oldCapacity = capacity;
     slabs.house(this, nameLength + rowBytes + spare);
     if (rowsEnd == nameLength + rowBytes) {
-      System.arraycopy(old, oldBase, rows, base, rowsEnd);
+      System.arraycopy(old, oldBase, rows(), base, rowsEnd);
     } else {
-      System.arraycopy(old, oldBase, rows, base, nameLength);
+      System.arraycopy(old, oldBase, rows(), base, nameLength);
       rowsEnd = nameLength;
       for (int slot = first; slot < end; slot += SLOT) {
         slots[slot + 1] = copyRow(old, oldBase, slots[slot + 1]);
@@ -360,12 +366,12 @@ final class Page {
     }
     holeStart = 0;
     holeEnd = 0;
-    slabs.release(old, oldBase, oldBase + oldCapacity);
+    slabs.release(oldHome, oldBase, oldBase + oldCapacity);
   }
 
   /** Copies a row to the end of this page's, and returns its new place. */
   private long copyRow(byte[] source, int sourceBase, long place) {
-    System.arraycopy(source, sourceBase + row(place), rows, base + rowsEnd, rowLength(place));
+    System.arraycopy(source, sourceBase + row(place), rows(), base + rowsEnd, rowLength(place));
     long moved = place(rowsEnd, keyLength(place), valueLength(place));
     rowsEnd += rowLength(place);
     return moved;
@@ -394,7 +400,7 @@ final class Page {
   private void append(Page source, int from, int to) {
     for (int index = from; index < to; index++) {
       slots[end++] = source.slots[source.first + index * SLOT];
-      slots[end++] = copyRow(source.rows, source.base, source.placeOf(index));
+      slots[end++] = copyRow(source.rows(), source.base, source.placeOf(index));
     }
     rowBytes = rowsEnd - nameLength;
   }

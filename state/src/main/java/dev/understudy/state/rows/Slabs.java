@@ -2,9 +2,7 @@ package dev.understudy.state.rows;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +33,6 @@ public final class Slabs {
 
   private final int smallestBytes;
   private final List<@Nullable Slab> slabs = new ArrayList<>(0);
-  private final Map<byte[], Slab> byArray = new IdentityHashMap<>(0);
 
   /** The first free run of each length. The last list has all that are longer than any page. */
   private int[] lists = NO_LISTS;
@@ -46,8 +43,11 @@ public final class Slabs {
   private int newest;
   private long totalUnits;
 
-  /** Free runs are linked by address, since each changed reference would lengthen the next pause. */
-  private static final class Slab {
+  /**
+   * Pages refer to this and not to its array: G1 tracks every reference to so large an array, and
+   * scans them again in each pause. Free runs are linked by address for the same reason.
+   */
+  static final class Slab {
     final int number;
     final byte[] bytes;
 
@@ -96,7 +96,7 @@ public final class Slabs {
     if (length > units) {
       list(slab, start + units, length - units);
     }
-    page.moveInto(slab.bytes, start * UNIT, (start + units) * UNIT);
+    page.moveInto(slab, start * UNIT, (start + units) * UNIT);
   }
 
   private void addSlab(int atLeast) {
@@ -111,15 +111,13 @@ public final class Slabs {
     long inProportion = Math.min(FULL_SLAB_UNITS, Long.highestOneBit(totalUnits / 4) - 1);
     Slab slab = new Slab(newest, (int) Math.max(atLeast, inProportion));
     slabs.set(newest, slab);
-    byArray.put(slab.bytes, slab);
     totalUnits += slab.lengths.length;
     list(slab, 0, slab.lengths.length);
   }
 
   /** Takes back room that nothing reads any more. */
-  void release(byte[] bytes, int from, int to) {
-    Slab slab = to - from < smallestBytes ? null : byArray.get(bytes);
-    if (slab == null) {
+  void release(Object home, int from, int to) {
+    if (!(home instanceof Slab slab)) {
       return;
     }
     int start = from / UNIT;
@@ -134,7 +132,6 @@ public final class Slabs {
     // The newest slab stays, or a page that came and went would make one each time.
     if (end - start == slab.lengths.length && slab.number != newest) {
       slabs.set(slab.number, null);
-      byArray.remove(bytes);
       totalUnits -= slab.lengths.length;
     } else {
       list(slab, start, end - start);
