@@ -26,6 +26,7 @@ final class Directory implements Channel.Handler<RouteMessage> {
   private static final long FIRST_PATIENCE_NANOS = 400_000_000;
   private static final long LONGEST_PATIENCE_NANOS = 6_400_000_000L;
   private static final long PAUSE_NANOS = 50_000_000;
+  private static final long LONGEST_PAUSE_NANOS = 1_000_000_000;
   private static final int PAGES_AT_ONCE = 4;
 
   /** Hears what the managers say. */
@@ -51,6 +52,7 @@ final class Directory implements Channel.Handler<RouteMessage> {
   private int unanswered;
   private int manager;
   private int failures;
+  private int fruitless;
   private long cluster;
   private String problem = "no manager has answered";
   private boolean closed;
@@ -115,6 +117,7 @@ final class Directory implements Channel.Handler<RouteMessage> {
         .limit(PAGES_AT_ONCE)
         .forEach(page -> questions.add(new RouteMessage.AskPage(page)));
     if (questions.isEmpty()) {
+      fruitless = 0;
       return;
     }
     if (channel == null) {
@@ -156,11 +159,12 @@ final class Directory implements Channel.Handler<RouteMessage> {
         wantedPartitions.remove(answer.partition());
         helpful |= listener.onFound(answer);
       }
+      fruitless = helpful ? 0 : fruitless;
     }
     failures = 0;
     if (!helpful) {
-      // This manager may be cut off from the others.
-      turnToNext(0);
+      // This manager may be cut off from the others. If they have no news either, they are busy.
+      turnToNext(Math.min(LONGEST_PAUSE_NANOS, PAUSE_NANOS * fruitless++));
     } else if (--unanswered == 0) {
       cancelTimer();
       askSoon();

@@ -33,6 +33,7 @@ final class Link implements Channel.Handler<CallMessage> {
   private @Nullable Channel<CallMessage> channel;
   private long heardNanos;
   private long nextDialNanos;
+  private long ticket;
   private long patienceNanos = FIRST_PATIENCE_NANOS;
 
   /** When the unanswered greeting or ping was sent, or 0. */
@@ -48,7 +49,7 @@ final class Link implements Channel.Handler<CallMessage> {
 
   /** Dials if that is due, and returns whether a message sent now could arrive. */
   boolean connect(long now) {
-    if (channel == null && now >= nextDialNanos) {
+    if (channel == null && now >= nextDialNanos && links.redials.isDue(ticket, now)) {
       channel = links.dial(this);
       askedNanos = channel == null ? 0 : now;
     }
@@ -132,6 +133,7 @@ final class Link implements Channel.Handler<CallMessage> {
     }
     askedNanos = 0;
     nextDialNanos = now + Math.min(10 * REDIAL_NANOS, REDIAL_NANOS + (now - failedNanos) / 10);
+    ticket = links.redials.takeTicket(now);
     links.listener.onLost(this, undelivered, NodeIds.processName(node) + ": " + reason);
     outbox.clear();
   }
@@ -144,6 +146,9 @@ final class Link implements Channel.Handler<CallMessage> {
 
   @Override
   public void onOpen(Channel<CallMessage> from, Hello hello) {
+    if (failedNanos != 0) {
+      links.redials.onSuccess();
+    }
     heard();
   }
 

@@ -18,6 +18,7 @@ final class Links {
   final Environment env;
   final Link.Listener listener;
   final Pace pace = new Pace();
+  final Redials redials = new Redials();
 
   /** The time of the latest call or tick, which saves reading the clock for each answer. */
   long recentNanos;
