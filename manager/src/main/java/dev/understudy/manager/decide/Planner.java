@@ -1,5 +1,6 @@
 package dev.understudy.manager.decide;
 
+import java.util.Iterator;
 import dev.understudy.env.Work;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.Policy;
@@ -57,6 +58,10 @@ public final class Planner {
   private final CopySlots slots;
   private final Balancer balancer;
   private final Map<Integer, Proposal> proposed = new LinkedHashMap<>();
+
+  /** Proposals for which no write waits. A restarted fleet makes one for each partition. */
+  private final Map<Integer, Proposal> admissions = new LinkedHashMap<>();
+
   private final ArrayDeque<Consumer<Round>> errands = new ArrayDeque<>();
   private @Nullable Round inFlight;
   private long inFlightIndex;
@@ -115,7 +120,11 @@ public final class Planner {
 
   public void propose(Member proposer, Proposal proposal) {
     if (proposals.isCurrent(proposer, proposal)) {
-      proposed.put(proposal.partition(), proposal);
+      boolean routine =
+          proposal.kind() == Proposal.Kind.ADMIT
+              && state.config(proposal.partition()).standIn() == null;
+      (routine ? proposed : admissions).remove(proposal.partition());
+      (routine ? admissions : proposed).put(proposal.partition(), proposal);
       agenda.wake();
     }
   }
@@ -229,12 +238,8 @@ public final class Planner {
     }
     Round round = new Round(state);
     // Proposals go first, so that what is learnt of their subjects in this batch has the last word.
-    for (Proposal proposal : proposed.values()) {
-      if (state.config(proposal.partition()).version() == proposal.version()) {
-        proposals.apply(round.draft(proposal.partition()), proposal);
-      }
-    }
-    proposed.clear();
+    take(proposed, MAX_REVIEWS, round);
+    take(admissions, Math.max(MAX_FOLLOW_UPS, MAX_REVIEWS - agenda.dueCount()), round);
     registrar.reconsiderSchema(round);
     while (!errands.isEmpty()) {
       errands.remove().accept(round);
@@ -247,6 +252,17 @@ public final class Planner {
       reviewPartitions(round);
     }
     commit(round);
+  }
+
+  private void take(Map<Integer, Proposal> waiting, int limit, Round round) {
+    Iterator<Proposal> each = waiting.values().iterator();
+    while (each.hasNext() && round.drafts.size() < limit) {
+      Proposal proposal = each.next();
+      each.remove();
+      if (state.config(proposal.partition()).version() == proposal.version()) {
+        proposals.apply(round.draft(proposal.partition()), proposal);
+      }
+    }
   }
 
   private boolean layOutIfDue(Round round) {
@@ -316,7 +332,7 @@ public final class Planner {
     marksDue = false;
     if (batch.isEmpty()) {
       round.afterCommit.forEach(Runnable::run);
-      if (agenda.hasDue()) {
+      if (agenda.hasDue() || !proposed.isEmpty() || !admissions.isEmpty()) {
         agenda.after(0, agenda::wake);
       }
     } else {

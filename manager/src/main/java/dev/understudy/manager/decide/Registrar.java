@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits nodes' new boots together with what they have lost, and the schema that all can run. */
 final class Registrar {
-  private static final int MAX_PER_BATCH = 500;
-  private static final int MAX_DRAFTS = 20_000;
+  private static final int MAX_PER_BATCH = 100;
+  private static final int MAX_DRAFTS = 2_000;
   private static final long RECHECK_NANOS = 250_000_000L;
 
   private final Standing standing;
@@ -122,11 +122,13 @@ final class Registrar {
       if (view.health() == Health.DOWN) {
         fleet.startProbation(view);
       }
-      boolean moved = !view.record().address().equals(form.address());
-      for (int partition : view.entry().partitions()) {
+      if (!view.record().address().equals(form.address())) {
         // A new version carries a new address to the node's peers.
-        round.draft(partition).touched |= moved;
+        for (int partition : view.entry().partitions()) {
+          round.draft(partition).touched = true;
+        }
       }
+      // The reviews that this asks for may wait, and then serve all members that have restarted.
       fleet.update(view, record);
       fleet.witness(mark);
     }
@@ -167,10 +169,11 @@ final class Registrar {
    */
   private void doubtEmptyStandIns(NodeView view, List<Integer> held, Round round) {
     for (int partition : view.entry().partitions()) {
-      Draft draft = round.draft(partition);
-      boolean countedOn = draft.isStandIn(view.node()) || draft.heirs.contains(view.node());
-      if (countedOn && Collections.binarySearch(held, partition) < 0) {
-        draft.lose(view.node(), life -> true);
+      if (Collections.binarySearch(held, partition) < 0) {
+        Draft draft = round.draft(partition);
+        if (draft.isStandIn(view.node()) || draft.heirs.contains(view.node())) {
+          draft.lose(view.node(), life -> true);
+        }
       }
     }
   }

@@ -116,6 +116,11 @@ public final class Agenda {
     return now() < rushEndNanos;
   }
 
+  /** How many reviews are waiting, other than follow-ups. */
+  public int dueCount() {
+    return due.size();
+  }
+
   public boolean hasDue() {
     return !due.isEmpty() || !followUps.isEmpty();
   }
