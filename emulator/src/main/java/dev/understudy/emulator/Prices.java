@@ -19,8 +19,8 @@ public final class Prices {
                 case DISK_CALL -> 47_200;
                 case WRITE -> 1_030;
                 case ROLE -> 59_000;
-                case DECISION -> 24_300;
-                case CONFIGURATION -> 7_030;
+                case DECISION -> 11_600;
+                case CONFIGURATION -> 2_720;
                 case SYNC -> 131_000;
                 case DISK_BYTE -> 990;
               });

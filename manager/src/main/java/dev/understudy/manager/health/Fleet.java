@@ -162,7 +162,7 @@ public final class Fleet {
       judge(view, Health.UP, Event.Kind.NODE_BACK, "is heard again");
     }
     if (view.waitingPartitions != null) {
-      view.waitingPartitions.forEach(agenda::review);
+      view.waitingPartitions.forEach(agenda::reviewFirst);
       view.waitingPartitions = null;
     }
   }

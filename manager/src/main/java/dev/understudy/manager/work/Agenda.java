@@ -25,6 +25,7 @@ public final class Agenda {
   private static final long RUSH_NANOS = 150_000_000L;
 
   private final Environment env;
+  private final Set<Integer> first = new LinkedHashSet<>();
   private final Set<Integer> due = new LinkedHashSet<>();
   private final Set<Integer> followUps = new LinkedHashSet<>();
   private final Map<Long, Set<Integer>> later = new HashMap<>();
@@ -66,6 +67,13 @@ public final class Agenda {
     wake();
   }
 
+  /** Reviews a partition ahead of the others, for news that would grow stale behind them. */
+  public void reviewFirst(int partition) {
+    due.remove(partition);
+    first.add(partition);
+    wake();
+  }
+
   /** Reviews a partition for which probably no write waits, so it goes behind the others. */
   public void followUp(int partition) {
     followUps.add(partition);
@@ -92,10 +100,12 @@ public final class Agenda {
 
   /** Takes up to that many partitions to review, oldest first. */
   public List<Integer> takeDue(int limit) {
-    if (due.size() >= RUSH_PARTITIONS) {
+    if (dueCount() >= RUSH_PARTITIONS) {
       rushEndNanos = now() + RUSH_NANOS;
     }
-    return take(due, limit);
+    List<Integer> taken = take(first, limit);
+    taken.addAll(take(due, limit - taken.size()));
+    return taken;
   }
 
   public List<Integer> takeFollowUps(int limit) {
@@ -118,11 +128,11 @@ public final class Agenda {
 
   /** How many reviews are waiting, other than follow-ups. */
   public int dueCount() {
-    return due.size();
+    return first.size() + due.size();
   }
 
   public boolean hasDue() {
-    return !due.isEmpty() || !followUps.isEmpty();
+    return dueCount() > 0 || !followUps.isEmpty();
   }
 
   /** Records a decision and its reason with the next batch. */
