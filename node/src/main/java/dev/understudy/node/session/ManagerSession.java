@@ -60,7 +60,7 @@ public final class ManagerSession implements Managers {
     group =
         new ManagerGroup(address -> new ManagerLink(env, switchboard, address, new Conversation()));
     reporter = new Reporter(env, log, state, group, node, () -> syncedVersion);
-    petitions = new Petitions(env, group, () -> reporter.reportWithin(UNSETTLED_REPORT_NANOS));
+    petitions = new Petitions(env, group, () -> reporter.reportChange(UNSETTLED_REPORT_NANOS));
   }
 
   /** Starts looking for the managers. The listener hears nothing from inside this call. */
@@ -235,7 +235,7 @@ public final class ManagerSession implements Managers {
             ? new ReportMessage.Ack(syncedVersion)
             : new ReportMessage.Resync(syncedVersion, node.heldPartitions()));
     if (!registered || !configs.isEmpty()) {
-      reporter.reportWithin(SETTLE_NANOS);
+      reporter.reportChange(SETTLE_NANOS);
     }
   }
 

@@ -22,6 +22,7 @@ final class Petitions {
   private final Map<Integer, Pending> proposals = new TreeMap<>();
   private List<Suspicion> suspicions = List.of();
   private @Nullable Timer timer;
+  private long admissionsRepeatedNanos;
   private long repeatNanos = FIRST_REPEAT_NANOS;
 
   private record Pending(Proposal proposal, long sinceNanos) {}
@@ -84,9 +85,13 @@ final class Petitions {
     }
     // One proposal is enough to find a new leader, which then gets the rest. Repeating them all
     // would bury a leader that is merely busy.
+    // Admissions can wait, and after a restart every node of the fleet has some.
+    boolean admissionsToo = env.nanos() - admissionsRepeatedNanos >= group.spreadNanos();
+    admissionsRepeatedNanos = admissionsToo ? env.nanos() : admissionsRepeatedNanos;
     List<Pending> overdue =
         proposals.values().stream()
             .filter(pending -> env.nanos() - pending.sinceNanos() >= FIRST_REPEAT_NANOS)
+            .filter(pending -> admissionsToo || pending.proposal().kind() != Proposal.Kind.ADMIT)
             .toList();
     List<Pending> sample =
         overdue.isEmpty() ? overdue : List.of(overdue.get(env.random().nextInt(overdue.size())));

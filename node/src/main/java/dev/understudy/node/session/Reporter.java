@@ -39,6 +39,7 @@ final class Reporter {
   private boolean allMarksWanted;
   private @Nullable Timer timer;
   private long dueNanos;
+  private long reportedNanos;
   private long sequence;
   private int unanswered;
   private int unsettledReports;
@@ -95,6 +96,11 @@ final class Reporter {
     }
   }
 
+  /** As {@link #reportWithin}, but no more often than the leader could take from every node. */
+  void reportChange(long delayNanos) {
+    reportWithin(Math.max(delayNanos, reportedNanos + group.spreadNanos() - env.nanos()));
+  }
+
   void onReported(ReportMessage.Reported answer) {
     testimony.values().removeIf(first -> first <= answer.sequence());
     damaged.values().removeIf(first -> first <= answer.sequence());
@@ -107,7 +113,7 @@ final class Reporter {
     if (answer.sequence() == sequence && dueNanos == Long.MAX_VALUE) {
       long interval = answer.intervalMillis() * 1_000_000;
       if (unsettledReports > 0) {
-        interval = Math.min(interval, UNSETTLED_INTERVAL_NANOS * unsettledReports);
+        interval = Math.min(interval, Math.max(group.spreadNanos(), UNSETTLED_INTERVAL_NANOS * unsettledReports));
       }
       // The spread keeps nodes that started together from reporting together for ever.
       reportAfter(interval - env.random().nextLong(interval / 8 + 1));
@@ -154,6 +160,7 @@ final class Reporter {
             List.copyOf(damaged.keySet()));
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;
+    reportedNanos = env.nanos();
     lastSequenceWithDamage = damaged.isEmpty() ? lastSequenceWithDamage : sequence;
     // The first retry finds a new leader. Later ones must not add up to a herd while there is none.
     reportAfter(
