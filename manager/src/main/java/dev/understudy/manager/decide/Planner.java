@@ -1,6 +1,5 @@
 package dev.understudy.manager.decide;
 
-import java.util.Iterator;
 import dev.understudy.env.Work;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.Policy;
@@ -22,6 +21,7 @@ import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.raft.Raft;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -286,6 +286,10 @@ public final class Planner {
   private void reviewPartitions(Round round) {
     agenda.takeDue(MAX_REVIEWS).forEach(round::draft);
     agenda.takeFollowUps(MAX_FOLLOW_UPS).forEach(round::draft);
+    // Otherwise each partition of a backlog is reviewed twice: to ask its members, and to decide.
+    for (int partition : agenda.peekDue(MAX_REVIEWS)) {
+      state.config(partition).members().forEach(member -> fleet.refresh(fleet.view(member.node())));
+    }
     round.drafts.values().forEach(this::review);
     for (int waiting = slots.nextToTry(); waiting >= 0; waiting = slots.nextToTry()) {
       review(round.draft(waiting));

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits nodes' new boots together with what they have lost, and the schema that all can run. */
 final class Registrar {
-  private static final int MAX_PER_BATCH = 100;
+  private static final int MAX_PER_BATCH = 500;
   private static final int MAX_DRAFTS = 2_000;
   private static final long RECHECK_NANOS = 250_000_000L;
 

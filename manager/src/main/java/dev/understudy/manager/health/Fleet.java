@@ -228,6 +228,13 @@ public final class Fleet {
     return false;
   }
 
+  /** Asks for a sign of life if a decision that is about to be made might lack one. */
+  public void refresh(NodeView view) {
+    if (view.health().isAlive() && agenda.now() - view.heardNanos > FRESH_NANOS / 2) {
+      probe(view);
+    }
+  }
+
   public boolean isMute(NodeView view) {
     return view.askedNanos != 0 && agenda.now() >= muteAtNanos(view);
   }

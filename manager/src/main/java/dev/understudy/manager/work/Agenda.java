@@ -108,6 +108,11 @@ public final class Agenda {
     return taken;
   }
 
+  /** Those that {@link #takeDue} will probably give next. */
+  public List<Integer> peekDue(int limit) {
+    return due.stream().limit(limit).toList();
+  }
+
   public List<Integer> takeFollowUps(int limit) {
     return take(followUps, limit);
   }

@@ -113,7 +113,10 @@ final class Reporter {
     if (answer.sequence() == sequence && dueNanos == Long.MAX_VALUE) {
       long interval = answer.intervalMillis() * 1_000_000;
       if (unsettledReports > 0) {
-        interval = Math.min(interval, Math.max(group.spreadNanos(), UNSETTLED_INTERVAL_NANOS * unsettledReports));
+        interval =
+            Math.min(
+                interval,
+                Math.max(group.spreadNanos(), UNSETTLED_INTERVAL_NANOS * unsettledReports));
       }
       // The spread keeps nodes that started together from reporting together for ever.
       reportAfter(interval - env.random().nextLong(interval / 8 + 1));
