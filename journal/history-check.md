@@ -37,8 +37,25 @@ made the difference. A prefix is dropped as soon as an open call can no longer f
 for each call beforehand. And only the few writes with the earliest answers are tried while the beam is narrow.
 The last two rows were measured with three times today's budget for going back.
 
-The last row is the limit: a closed loop with a mixed load on a very hot key. There, only the bounds
-that need no search apply. They find lost, doubled and stale results, but could miss a count that is off by one within the overlap.
+## Hot keys
+
+Fleet runs still left a key or two undecided. Two more changes, on the same kind of histories:
+
+| Clients | Open | An answer overtakes about | Before | Tighter bounds | And a hasty search |
+|---|---|---|---|---|---|
+| 4 | 300 | 3 | 1 | 1 | 0 |
+| 88 | 110 | 20 | 4 | 3 | 0 |
+| 4 | 60 | 60 | 10 | 10 | 7 |
+| 4 | 330 | 60 | 10 | 10 | 6 |
+
+A mark that left *n* unread cannot have run before *n* messages lay above it, which bounds how far the inbox was read at each id.
+I expected that to settle it, and it hardly helped. The beam was full of prefixes that differed only in deletes of messages already read, which almost
+nothing can see. A first search now places those at once. It may miss an order, so only its success counts, and the exact search follows.
+That costs time where it misses: two of the rows with 4,000 stalled requests went from 0.2 s to over 1 s.
+
+The last two rows are the limit. There, only the bounds that need no search apply. They find lost, doubled and stale results, but could miss a count that is off by one
+within the overlap. A report says so in a line that begins `UNDECIDED`, and exploration of the inbox fails on it: none in 6,000 seeds. Failing every such run
+would have broken users' tests, as the search over their own classes has a far smaller reach.
 
 ## How the checker is checked
 

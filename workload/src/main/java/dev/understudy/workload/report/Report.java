@@ -216,6 +216,9 @@ public final class Report {
                             entry.getKey(),
                             entry.getValue().isNull() ? "-" : entry.getValue().asText())));
     violations().forEach(violation -> text.append("BROKEN: ").append(violation).append('\n'));
+    if (values.path("undecided_keys").asLong() > 0) {
+      text.append("UNDECIDED: " + values.get("undecided_keys") + " keys were only partly checked\n");
+    }
     return text.append(ok() ? "ok" : "FAILED").toString();
   }
 

@@ -1,0 +1,43 @@
+# Packet loss: the model was wrong before the system was
+
+**Problem.** With `bad_network` at 10% on every node, writes waited over 15 s in the emulator. We had blamed TCP's
+back-off, and never held the model against a real kernel.
+
+## Measured
+
+`bench/tcp-loss` echoes frames of 200 bytes for 30 s between two virtual machines: Linux 7.3 with SACK, RACK and tail-loss
+probes, segments of 1,460 bytes, a round trip of 2 ms, one run each. `LossFigures`, in the emulator's tests, does the same there.
+A cell is the median / 99th percentile of the round trip, in ms.
+
+| Loss each way | Frames/s | Linux, cubic | Linux, BBR | Old model | **Shared segments** | And a shorter first time-out |
+|---|---|---|---|---|---|---|
+| 10% | 10 | 3 / 643 | 4 / 360 | 2 / 1,118 | 2 / 816 | 2 / 510 |
+| 10% | 100 | 13 / 625 | 7 / 2,381 | 564 / 4,802 | 78 / 4,512 | 4 / 1,030 |
+| 10% | 1,000 | 430 / 2,111 | 72 / 765 | 74,195 / 150,091 | 1,880 / 8,141 | 294 / 6,926 |
+| 20% | 10 | 103 / 6,248 | 102 / 7,296 | 108 / 5,484 | 104 / 2,834 | 6 / 1,470 |
+| 20% | 100 | 492 / 36,169 | 176 / 3,399 | 29,750 / 68,672 | 1,000 / 9,034 | 268 / 8,674 |
+| 20% | 1,000 | 26,378 / 40,261 | 206 / 2,351 | 387,535 / 774,260 | 48,944 / 102,046 | 14,537 / 33,604 |
+
+Linux's runs were cut off after 50 s, so cubic's last two rows are lower bounds.
+
+The old model drew a loss for each frame, where TCP packs the frames that have waited into one segment. That capped a connection at
+a few dozen frames a second, so the waits were a queue that never drained, not a back-off.
+
+## The choice
+
+Frames now share segments, and nothing else has changed. Starting the time-out afresh after a lost fast retransmission, as Linux does, fits
+10% better, but is kinder than Linux in every cell at 20%, and a model for testing should err on the harsh side. Adding lost acks on top gave
+tails of 100 to 200 s that Linux did not show. The model still has no congestion window, and at 20% its rare stalls on a quiet link are 2 to 4 times too short.
+
+## What it did to the waits
+
+24 nodes, 600 partitions, 4,000 requests/s for 30 s, seeds 1 to 3. `loss` is on every node, so a link between two sees twice the figure.
+
+| `loss` | Longest write wait, old model | Shared segments | Reconfigurations now |
+|---|---|---|---|
+| 5% | 4.0 to 5.6 s | 2.5 to 3.1 s | 2,400 to 3,600 |
+| 10% | 17.5 to 24.4 s | 7.0 to 8.6 s | 34,000 to 36,000 |
+
+This is a truer model, not a better system. At 20% each way a real cubic connection stalled for 39 s, so P4 cannot be promised there.
+BBR's longest stall was 10.5 s; Java cannot choose it for a socket, but `net.ipv4.tcp_congestion_control` can. The product itself has not been run under
+such loss on real machines. The reconfigurations help nobody, and are still there.
