@@ -133,6 +133,7 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
 
   private Option<InboxPrefix> option(InboxCall write, long end) {
     return new Option<>(
+        write.start,
         end,
         () -> {
           InboxPrefix longer = new InboxPrefix(this, write, end);

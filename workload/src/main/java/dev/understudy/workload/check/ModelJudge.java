@@ -118,6 +118,7 @@ final class ModelJudge implements Judge {
 
     private Option<Run> option(Step write, int number) {
       return new Option<>(
+          write.request.startNanos(),
           write.request.answered() ? write.request.endNanos() : Timeline.OPEN,
           () -> tryWrite(write, number));
     }

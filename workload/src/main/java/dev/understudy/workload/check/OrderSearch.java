@@ -97,7 +97,8 @@ final class OrderSearch<P extends Prefix<P>> {
     boolean complete = level.complete;
     for (P prefix : level.prefixes) {
       List<Prefix.Option<P>> options = prefix.options();
-      options.sort(Comparator.comparingLong(Prefix.Option::end));
+      // The answers after a stall come all at once, and then the order of sending is the guide.
+      options.sort(Comparator.<Prefix.Option<P>>comparingLong(Prefix.Option::end).thenComparingLong(Prefix.Option::start));
       int enough = longer.size() + 1 + width;
       int tried = 0;
       for (; tried < options.size() && longer.size() < enough && spareWork >= 0; tried++) {

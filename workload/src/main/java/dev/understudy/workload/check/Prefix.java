@@ -30,7 +30,7 @@ abstract class Prefix<P extends Prefix<P>> {
    * @param longer gives null if the write does not fit. Otherwise it also places every read that
    *     then fits, since placing a read early never hurts.
    */
-  record Option<P>(long end, Supplier<@Nullable P> longer) {}
+  record Option<P>(long start, long end, Supplier<@Nullable P> longer) {}
 
   /** Roughly what it costs to try an option, in requests looked at. */
   abstract int work();
