@@ -53,8 +53,12 @@ I expected that to settle it, and it hardly helped. The beam was full of prefixe
 nothing can see. A first search now places those at once. It may miss an order, so only its success counts, and the exact search follows.
 That costs time where it misses: two of the rows with 4,000 stalled requests went from 0.2 s to over 1 s.
 
-The last two rows are the limit. There, only the bounds that need no search apply. They find lost, doubled and stale results, but could miss a count that is off by one
-within the overlap. A report says so in a line that begins `UNDECIDED`, and exploration of the inbox fails on it: none in 6,000 seeds. Failing every such run
+Exploration then left 6 of 40,000 seeds undecided, in a shape that these histories lack: after a stall, up to 1,800 answers came at
+one instant, so their order said nothing. Twenty times the budget decided three. Breaking ties by the order of sending decided four. The rest
+took a last search that follows each client's own order, dated by the ids of its appends.
+
+The table's last two rows are the limit. There, only the bounds that need no search apply. They find lost, doubled and stale results, but could miss a count that is off by one
+within the overlap. A report says so in a line that begins `UNDECIDED`, and exploration of the inbox fails on it. Failing every such run
 would have broken users' tests, as the search over their own classes has a far smaller reach.
 
 ## How the checker is checked

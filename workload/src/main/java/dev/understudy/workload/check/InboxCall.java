@@ -25,6 +25,7 @@ final class InboxCall {
   /** Its position in the key's list of requests. */
   final int source;
 
+  final int client;
   final long start;
   final long end;
 
@@ -43,6 +44,9 @@ final class InboxCall {
   /** The call cannot have run once a higher id than this existed. */
   int lastFittingId = Integer.MAX_VALUE;
 
+  /** The id of the latest append that its client had sent, this call included. */
+  long sentAfterId;
+
   /** For a delete: the lists that show its message, and so came first. */
   List<InboxCall> shownBy = List.of();
 
@@ -52,6 +56,7 @@ final class InboxCall {
   /** Throws {@link IllegalArgumentException} if a value has the wrong type. */
   InboxCall(Request request, int source) {
     this.source = source;
+    client = request.client();
     op =
         switch (request.op()) {
           case "append" -> Op.APPEND;

@@ -2,6 +2,7 @@ package dev.understudy.workload.check;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.workload.check.InboxCall.Op;
+import dev.understudy.workload.check.InboxPrefix.Guide;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,17 +44,25 @@ final class InboxJudge implements Judge {
       }
       new InboxBounds(facts).check();
       long work = SPARE_WORK + 2000L * calls.size();
-      if (new OrderSearch<>(new InboxPrefix(facts, true), work).run()
-          == OrderSearch.Verdict.ORDERED) {
+      if (search(facts, Guide.HASTE, work).run() == OrderSearch.Verdict.ORDERED) {
         return null;
       }
-      OrderSearch<InboxPrefix> search = new OrderSearch<>(new InboxPrefix(facts, false), work);
-      return Finding.of(search.run(), () -> requests.get(search.furthest().mostUrgent().source));
+      OrderSearch<InboxPrefix> exact = search(facts, Guide.ANSWERS, work);
+      OrderSearch.Verdict verdict = exact.run();
+      if (verdict == OrderSearch.Verdict.UNDECIDED
+          && search(facts, Guide.SENDERS, work).run() == OrderSearch.Verdict.ORDERED) {
+        return null;
+      }
+      return Finding.of(verdict, () -> requests.get(exact.furthest().mostUrgent().source));
     } catch (Contradiction found) {
       return Finding.of(
           String.valueOf(found.getMessage()),
           Arrays.stream(found.sources).mapToObj(requests::get).toArray(Request[]::new));
     }
+  }
+
+  private static OrderSearch<InboxPrefix> search(InboxFacts facts, Guide guide, long work) {
+    return new OrderSearch<>(new InboxPrefix(facts, guide), work);
   }
 
   /** Only a list can fail: for a negative limit, or a result too large to send. */

@@ -12,11 +12,7 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
 
   private final InboxFacts facts;
 
-  /**
-   * Whether deletes that hardly anything can see are placed at once, as reads are. Each would
-   * otherwise double the states to keep. It can miss an order, so a dead end then proves nothing.
-   */
-  private final boolean hasty;
+  private final Guide guide;
 
   /** Shared between prefixes, so it is replaced and never changed. */
   private BitSet guessed = new BitSet(0);
@@ -35,22 +31,35 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
   /** Whether some open call can no longer fit. Seeing that early saves most of the search. */
   private boolean doomed;
 
+  /** What decides which orders are tried first. */
+  enum Guide {
+    /**
+     * The order of the answers, with deletes that hardly anything can see placed at once, as reads
+     * are. Each would otherwise double the states to keep. It can miss an order, so a dead end
+     * proves nothing.
+     */
+    HASTE,
+    ANSWERS,
+    /** A client's calls mostly run in the order sent, and its appends' ids tell when. */
+    SENDERS
+  }
+
   /** The empty inbox. */
-  InboxPrefix(InboxFacts facts, boolean hasty) {
+  InboxPrefix(InboxFacts facts, Guide guide) {
     super(
         new Placed(
             new Timeline(
                 facts.answered.stream().mapToLong(call -> call.start).toArray(),
                 facts.answered.stream().mapToLong(call -> call.end).toArray())));
     this.facts = facts;
-    this.hasty = hasty;
+    this.guide = guide;
     placeReads();
   }
 
   private InboxPrefix(InboxPrefix shorter, InboxCall write, long writeEnd) {
     super(new Placed(shorter.placed));
     facts = shorter.facts;
-    hasty = shorter.hasty;
+    guide = shorter.guide;
     guessed = shorter.guessed;
     ambiguous = shorter.ambiguous;
     newest = shorter.newest;
@@ -61,7 +70,7 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
     writesHash = shorter.writesHash;
     haste =
         shorter.haste
-            + ((double) writeEnd - shorter.deadline()) / (writeEnd == Timeline.OPEN ? 1e9 : 1);
+            + (guide == Guide.SENDERS ? Math.max(0, turnOf(write) - 2L * newest) : ((double) writeEnd - shorter.deadline()) / (writeEnd == Timeline.OPEN ? 1e9 : 1));
     switch (write.op) {
       case APPEND -> append();
       case DELETE -> delete(write);
@@ -134,11 +143,16 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
   private Option<InboxPrefix> option(InboxCall write, long end) {
     return new Option<>(
         write.start,
-        end,
+        guide == Guide.SENDERS ? turnOf(write) : end,
         () -> {
           InboxPrefix longer = new InboxPrefix(this, write, end);
           return longer.doomed ? null : longer;
         });
+  }
+
+  /** Odd for the next append, and even between two. */
+  private long turnOf(InboxCall write) {
+    return write.op == Op.APPEND ? 2L * newest + 1 : 2 * write.sentAfterId;
   }
 
   private void append() {
@@ -190,7 +204,7 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
       work++;
       if (!mayWrite(call) && fits(call)) {
         placed.add(i);
-      } else if (hasty && isUnseenDelete(call)) {
+      } else if (guide == Guide.HASTE && isUnseenDelete(call)) {
         delete(call);
       } else if (isMissed(call)) {
         doomed = true;
