@@ -70,7 +70,9 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
     writesHash = shorter.writesHash;
     haste =
         shorter.haste
-            + (guide == Guide.SENDERS ? Math.max(0, turnOf(write) - 2L * newest) : ((double) writeEnd - shorter.deadline()) / (writeEnd == Timeline.OPEN ? 1e9 : 1));
+            + (guide == Guide.SENDERS
+                ? Math.max(0, turnOf(write) - 2L * newest)
+                : ((double) writeEnd - shorter.deadline()) / (writeEnd == Timeline.OPEN ? 1e9 : 1));
     switch (write.op) {
       case APPEND -> append();
       case DELETE -> delete(write);

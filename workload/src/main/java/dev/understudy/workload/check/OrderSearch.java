@@ -98,7 +98,9 @@ final class OrderSearch<P extends Prefix<P>> {
     for (P prefix : level.prefixes) {
       List<Prefix.Option<P>> options = prefix.options();
       // The answers after a stall come all at once, and then the order of sending is the guide.
-      options.sort(Comparator.<Prefix.Option<P>>comparingLong(Prefix.Option::end).thenComparingLong(Prefix.Option::start));
+      options.sort(
+          Comparator.<Prefix.Option<P>>comparingLong(Prefix.Option::end)
+              .thenComparingLong(Prefix.Option::start));
       int enough = longer.size() + 1 + width;
       int tried = 0;
       for (; tried < options.size() && longer.size() < enough && spareWork >= 0; tried++) {

@@ -217,7 +217,8 @@ public final class Report {
                             entry.getValue().isNull() ? "-" : entry.getValue().asText())));
     violations().forEach(violation -> text.append("BROKEN: ").append(violation).append('\n'));
     if (values.path("undecided_keys").asLong() > 0) {
-      text.append("UNDECIDED: " + values.get("undecided_keys") + " keys were only partly checked\n");
+      text.append(
+          "UNDECIDED: " + values.get("undecided_keys") + " keys were only partly checked\n");
     }
     return text.append(ok() ? "ok" : "FAILED").toString();
   }
