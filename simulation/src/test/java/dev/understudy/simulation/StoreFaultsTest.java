@@ -77,6 +77,36 @@ class StoreFaultsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void aNodeThatReplaysSlowlyDelaysNoWriteWhenItReturns(long seed) {
+    try (Story story =
+        new Story(
+            seed,
+            "fleet.partitions",
+            24,
+            "settings.store",
+            "disk",
+            "settings.segment_bytes",
+            "256KB",
+            "settings.checkpoint_bytes",
+            "256KB")) {
+      appendLargeMessages(story, 100);
+      story.stop(0, Machine::kill);
+      appendLargeMessages(story, 1500);
+      story.start(0);
+      store(story, 0).slow(ofMillis(2).toNanos());
+      for (int write = 0; write < 200; write++) {
+        long start = story.world.nanos();
+        story.client.send("append", "u" + write, "hi").result();
+        long millis = (story.world.nanos() - start) / 1_000_000;
+        assertTrue(millis < 300, "write " + write + " waited " + millis + " ms");
+        story.run(ofMillis(50));
+      }
+      story.awaitWhole(3);
+    }
+  }
+
   /** The write-back limit is so small that the messages are in the store, not on the heap. */
   private static Story storyWithStoredMessages(long seed) {
     Story story =
@@ -101,6 +131,12 @@ class StoreFaultsTest {
         .filter(user -> story.config(user).primary().node() != story.primary())
         .findFirst()
         .orElseThrow();
+  }
+
+  private static void appendLargeMessages(Story story, int users) {
+    for (int user = 0; user < users; user++) {
+      story.client.send("append", "u" + user, "x".repeat(20_000)).result();
+    }
   }
 
   private static void endStall(Story story, int node) {

@@ -44,6 +44,11 @@ final class PartitionHandle implements PartitionState {
   }
 
   @Override
+  public boolean isBehind() {
+    return durable != null && live().isBehind();
+  }
+
+  @Override
   public void apply(Entry entry, @Nullable Answer answer) {
     live().apply(entry, answer);
   }

@@ -25,6 +25,12 @@ public interface PartitionState {
   boolean isBusy();
 
   /**
+   * Whether so much work is queued that what nobody waits for should be held back. If so, {@link
+   * NodeState.Listener#onReady} follows.
+   */
+  boolean isBehind();
+
+  /**
    * Applies the committed entry after {@link #appliedIndex}. A repeated request id gets its first
    * result, and one that is too old gets {@code EXPIRED}.
    */

@@ -39,7 +39,20 @@ final class Applier {
   }
 
   private boolean canApply() {
-    return state.exists() && state.appliedIndex() < replica.commitIndex() && !state.isBusy();
+    return state.exists()
+        && state.appliedIndex() < replica.commitIndex()
+        && !state.isBusy()
+        && !isHeldBack();
+  }
+
+  /** A learner's replay must not fill the store's queue: that would refuse the members' writes. */
+  private boolean isHeldBack() {
+    return !replica.isMember() && state.isBehind();
+  }
+
+  /** Whether committed entries are waiting for the disk or for their turn. */
+  boolean isReplaying() {
+    return state.appliedIndex() < replica.commitIndex() && (reading || isHeldBack());
   }
 
   /** Applies from the next entry on, if that is at hand. Otherwise it has the log read it. */

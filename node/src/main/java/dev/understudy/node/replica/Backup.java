@@ -121,14 +121,17 @@ final class Backup {
     if (log.isDamaged() && durableIndex >= wholeAtIndex) {
       log.setDamaged(false);
     }
-    boolean fit =
-        replica.mayBeAdmitted()
-            && (ackedFit || replica.commitIndex() - replica.state.appliedIndex() < FIT_LAG_ENTRIES);
+    boolean fit = replica.mayBeAdmitted() && (ackedFit || hasCaughtUp());
     if (durableIndex > ackedIndex || fit != ackedFit) {
       ackedIndex = durableIndex;
       ackedFit = fit;
       link.send(new PeerMessage.Ack(replica.partition, ticket, durableIndex, fit));
     }
+  }
+
+  private boolean hasCaughtUp() {
+    return replica.commitIndex() - replica.state.appliedIndex() < FIT_LAG_ENTRIES
+        && !replica.isReplaying();
   }
 
   void withdraw() {

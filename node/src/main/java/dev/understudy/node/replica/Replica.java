@@ -37,6 +37,7 @@ final class Replica {
   private boolean copying;
   private boolean damageUnheard;
   private boolean removed;
+  private boolean member;
 
   Replica(Replicas node, Config config) {
     this.node = node;
@@ -102,12 +103,12 @@ final class Replica {
   }
 
   private void onConfigured(boolean newTerm) {
+    member = config.member(node.self.node()) != null;
     updateRetention();
     if (!isIntact() && isCountedOn()) {
       reportDamage();
     }
     if (newTerm && config.primary().equals(node.self)) {
-      boolean member = config.member(node.self.node()) != null;
       if (state.exists() && state.appliedIndex() <= log.lastIndex()) {
         // A stand-in's copy may have outrun the news of commits, which nobody is left to send.
         commitIndex = Math.max(commitIndex, state.appliedIndex());
@@ -291,6 +292,14 @@ final class Replica {
     sources.add(config.primary().node());
     sources.remove(node.self.node());
     return node.addressesOf(sources).stream().map(NodeAddress::address).toList();
+  }
+
+  boolean isMember() {
+    return member;
+  }
+
+  boolean isReplaying() {
+    return applier.isReplaying();
   }
 
   /** The state can take more work, or has arrived. */

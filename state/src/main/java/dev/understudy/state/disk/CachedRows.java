@@ -53,10 +53,6 @@ final class CachedRows implements Groups {
     return changes.memoryBytes() + highestStored.memoryBytes();
   }
 
-  GroupTable changes() {
-    return changes;
-  }
-
   boolean isStored() {
     return stored;
   }

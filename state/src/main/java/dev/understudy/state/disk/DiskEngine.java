@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class DiskEngine implements Engine {
   private final TreeMap<Integer, DiskState> states = new TreeMap<>();
 
   private final LinkedHashSet<DiskState> toldToWait = new LinkedHashSet<>();
+  private final LinkedHashSet<DiskState> heldBack = new LinkedHashSet<>();
   private int storeLife;
   private boolean full;
   private long fullSinceNanos;
@@ -132,6 +134,14 @@ public final class DiskEngine implements Engine {
     return busy;
   }
 
+  boolean isBehind(DiskState asking) {
+    boolean behind = queue.isLong();
+    if (behind) {
+      heldBack.add(asking);
+    }
+    return behind;
+  }
+
   /** Changes when a damaged store is replaced. */
   int storeLife() {
     return storeLife;
@@ -156,10 +166,15 @@ public final class DiskEngine implements Engine {
     if (!flusher.isRunning() && (report.flushDue() || env.rarely("disk store flushes early"))) {
       flusher.flush();
     }
-    // One at a time, so that those who find the queue full again go to the back.
-    for (int left = toldToWait.size(); left > 0 && !isSaturated(); left--) {
-      DiskState next = toldToWait.iterator().next();
-      toldToWait.remove(next);
+    wake(toldToWait, this::isSaturated);
+    wake(heldBack, queue::isLong);
+  }
+
+  /** One at a time, so that those who must wait again go to the back. */
+  private static void wake(LinkedHashSet<DiskState> waiting, BooleanSupplier mustWait) {
+    for (int left = waiting.size(); left > 0 && !mustWait.getAsBoolean(); left--) {
+      DiskState next = waiting.iterator().next();
+      waiting.remove(next);
       next.onReady();
     }
   }

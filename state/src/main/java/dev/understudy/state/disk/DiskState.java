@@ -42,6 +42,11 @@ final class DiskState implements LiveState {
   }
 
   @Override
+  public boolean isBehind() {
+    return engine.isBehind(this);
+  }
+
+  @Override
   public void apply(Entry entry, @Nullable Answer answer) {
     appliedIndex = entry.index();
     engine.queue.add(new Call(entry, NOTHING, answer));
@@ -107,12 +112,12 @@ final class DiskState implements LiveState {
     }
 
     @Override
-    public void announce(LookAhead.Calls coming) {
+    public void announce() {
       Write write = entry == null ? null : entry.write();
       if (write == null) {
-        coming.add(stored, command, 0, command.length, true);
+        engine.lookAhead.fetch(stored, command, 0, command.length, true);
       } else {
-        coming.add(stored, write.bytes(), write.offset(), write.length(), false);
+        engine.lookAhead.fetch(stored, write.bytes(), write.offset(), write.length(), false);
       }
     }
 

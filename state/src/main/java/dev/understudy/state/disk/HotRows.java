@@ -22,10 +22,6 @@ final class HotRows {
     return rows.memoryBytes();
   }
 
-  GroupTable table() {
-    return rows;
-  }
-
   GroupTable.Group group(byte[] name) {
     return rows.rows(name);
   }

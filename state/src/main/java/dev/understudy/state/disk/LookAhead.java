@@ -2,17 +2,17 @@ package dev.understudy.state.disk;
 
 import dev.understudy.service.Service;
 import dev.understudy.state.DiskStore;
-import dev.understudy.state.rows.GroupTable;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches what the next calls will probably read, all at once. The worker runs one call at a time,
- * so it would otherwise wait for each miss in turn, of the processor's cache or of the disk's.
+ * so it would otherwise wait for the disk on each miss in turn.
  *
  * <p>A call's group is guessed from its key, and its rows from what the last call of that method
  * read. A wrong guess only wastes time. It belongs to the worker.
  */
 final class LookAhead {
+  /** How far it looks. */
   static final int CALLS = 64;
 
   private static final int MOST_ROWS = 100;
@@ -25,10 +25,6 @@ final class LookAhead {
 
   private Habit running = new Habit();
 
-  /** The sum of what was read ahead. Unless it is kept, the compiler drops the reads. */
-  @SuppressWarnings("UnusedVariable")
-  private int warmth;
-
   /** What the calls of one method ask of the store. */
   private static final class Habit {
     byte @Nullable [] firstKey;
@@ -36,43 +32,30 @@ final class LookAhead {
     boolean descending;
   }
 
-  /** Made anew each time: storing a reference in an old object costs a memory fence in G1. */
-  final class Calls {
-    private final boolean cold = store.isCold();
-    private final GroupTable[] changed = new GroupTable[CALLS];
-    private final GroupTable[] hot = new GroupTable[CALLS];
-    private final byte[][] names = new byte[CALLS][];
-    private int count;
-
-    void add(StoredPartition partition, byte[] bytes, int offset, int length, boolean read) {
-      if (length == 0) {
-        return;
-      }
-      byte[] name = service.likelyGroup(bytes, offset, length);
-      CachedRows rows = partition.rows();
-      changed[count] = rows.changes();
-      hot[count] = rows.hot.table();
-      names[count++] = name;
-      if (cold && name.length > 0 && name.length <= Character.MAX_VALUE && rows.isStored()) {
-        Habit habit = habitOf(bytes[offset]);
-        byte[] group = Keys.group(partition.partition, name);
-        if (habit.firstKey != null && !rows.isOnHeap(name, habit.firstKey)) {
-          store.readAhead(Keys.row(group, habit.firstKey));
-        }
-        if (read && habit.scannedRows > 0) {
-          store.readAhead(group, Keys.afterGroup(group), habit.descending, habit.scannedRows);
-        }
-      }
-    }
-
-    void warm() {
-      warmth += GroupTable.warm(changed, names, count) + GroupTable.warm(hot, names, count);
-    }
-  }
-
   LookAhead(Service service, DiskStore store) {
     this.service = service;
     this.store = store;
+  }
+
+  boolean isWorthwhile() {
+    return store.isCold();
+  }
+
+  /** Starts fetching for a command that will run soon. */
+  void fetch(StoredPartition partition, byte[] bytes, int offset, int length, boolean read) {
+    byte[] name = service.likelyGroup(bytes, offset, length);
+    CachedRows rows = partition.rows();
+    if (name.length == 0 || !rows.isStored()) {
+      return;
+    }
+    Habit habit = habitOf(bytes[offset]);
+    byte[] group = Keys.group(partition.partition, name);
+    if (habit.firstKey != null && !rows.isOnHeap(name, habit.firstKey)) {
+      store.readAhead(Keys.row(group, habit.firstKey));
+    }
+    if (read && habit.scannedRows > 0) {
+      store.readAhead(group, Keys.afterGroup(group), habit.descending, habit.scannedRows);
+    }
   }
 
   /** The reads that follow are this command's. */

@@ -30,8 +30,8 @@ final class WorkQueue {
 
   /** Work with a half on each thread. */
   interface Task {
-    /** Says what it will read. Runs on the worker, shortly before {@link #run}. */
-    default void announce(LookAhead.Calls coming) {}
+    /** Fetches what it will read. Runs on the worker, shortly before {@link #run}. */
+    default void announce() {}
 
     /** Runs on the worker. */
     void run();
@@ -95,6 +95,11 @@ final class WorkQueue {
     return bytes > fullBytes;
   }
 
+  /** Whether there is enough to keep the worker going, though far from too much. */
+  boolean isLong() {
+    return bytes > fullBytes / 16;
+  }
+
   long stalledNanos() {
     return batchesOut == 0 ? 0 : env.nanos() - progressNanos;
   }
@@ -117,24 +122,22 @@ final class WorkQueue {
     env.offload(
         () -> {
           writeBack.beforeBatch(now);
-          for (int from = 0; from < batch.length; from += LookAhead.CALLS) {
-            run(batch, from, Math.min(batch.length, from + LookAhead.CALLS));
-          }
+          run(batch);
           return writeBack.afterBatch();
         },
         report -> finish(batch, report));
     sendSoon();
   }
 
-  private void run(Task[] batch, int from, int to) {
-    if (to - from > 1) {
-      LookAhead.Calls coming = lookAhead.new Calls();
-      for (int at = from; at < to; at++) {
-        batch[at].announce(coming);
+  private void run(Task[] batch) {
+    int announced = 0;
+    for (int at = 0; at < batch.length; at++) {
+      if (at % (LookAhead.CALLS / 4) == 0 && lookAhead.isWorthwhile()) {
+        int end = Math.min(batch.length, at + LookAhead.CALLS);
+        for (announced = Math.max(announced, at + 1); announced < end; announced++) {
+          batch[announced].announce();
+        }
       }
-      coming.warm();
-    }
-    for (int at = from; at < to; at++) {
       batch[at].run();
     }
   }

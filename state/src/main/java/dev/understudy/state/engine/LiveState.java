@@ -15,6 +15,10 @@ public interface LiveState {
 
   boolean isBusy();
 
+  default boolean isBehind() {
+    return false;
+  }
+
   void apply(Entry entry, @Nullable Answer answer);
 
   void read(byte[] command, Answer answer);
