@@ -63,7 +63,7 @@ final class LossFigures {
           () ->
               connection.send(
                   ByteBuffer.allocate(FRAME_BYTES).putLong(env.nanos()).array(), FRAME_BYTES);
-      for (long frame = 0; frame < rate * SECONDS; frame++) {
+      for (long frame = 0; frame < (long) rate * SECONDS; frame++) {
         env.schedule(SECOND + frame * SECOND / rate, send);
       }
     }

@@ -53,8 +53,8 @@ final class FaultDraw {
     kinds.add(dice.pick(Kind.KILL, Kind.POWER_LOSS, Kind.ISOLATE, Kind.PAUSE));
     boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
     for (Kind kind : Kind.values()) {
-      if (kind == Kind.SLOW_STORE || kind == Kind.CORRUPT_STORE
-          ? onDisk && dice.oneIn(2)
+      if ((kind == Kind.SLOW_STORE || kind == Kind.CORRUPT_STORE)
+          ? (onDisk && dice.oneIn(2))
           : dice.oneIn(3)) {
         kinds.add(kind);
       }
