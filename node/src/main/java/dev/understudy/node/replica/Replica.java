@@ -341,7 +341,7 @@ final class Replica {
     reportDamage();
   }
 
-  private void reportDamage() {
+  void reportDamage() {
     damageUnheard = true;
     node.parts.managers().reportDamage(partition, this::onDamageHeard);
   }

@@ -79,6 +79,12 @@ final class Takeover {
     if (commonIndex < replica.keptIndex()) {
       replica.node.parts.env().reached("primary cannot reach the best log");
       primary.giveUp(holder);
+      if (!primary.isHeir() && log.lastIndex() < holder.opened().log().baseIndex()) {
+        // A base is committed, so this disk was rolled back. An heir may do better.
+        replica.node.parts.env().reached("a member finds that it lacks committed entries");
+        log.setDamaged(true);
+        replica.reportDamage();
+      }
       return;
     }
     replica.node.parts.env().reached("primary adopts a better log");

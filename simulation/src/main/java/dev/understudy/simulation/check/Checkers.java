@@ -181,7 +181,9 @@ public final class Checkers {
               onTermOpened(partition, entry);
             }
             losses.onApplied(partition, entry, entryDigest);
-            if (replicas.onApplied(node, partition, entry, entryDigest, resultDigest) && executed) {
+            if (replicas.onApplied(node, partition, entry, entryDigest, resultDigest)
+                && executed
+                && !losses.tookWritesOf(partition)) {
               once.onExecuted(partition, entry, id, resultDigest);
             }
           });
