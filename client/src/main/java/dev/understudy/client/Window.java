@@ -5,9 +5,11 @@ package dev.understudy.client;
  * queue there only briefly. The client can reorder its own queue, but not the node's.
  */
 final class Window {
-  private static final int LEAST_CALLS = 512;
+  private static final int LEAST_CALLS = 1024;
   private static final int MOST_CALLS = 16_384;
-  private static final long QUEUE_NANOS = 25_000_000;
+
+  /** Less would mistake a collection, or a wait for a core, for a queue, and starve the node. */
+  private static final long QUEUE_NANOS = 80_000_000;
 
   /** A node that stays slow for two of these has a new usual speed, and not a queue. */
   private static final long PERIOD_NANOS = 1_000_000_000;
