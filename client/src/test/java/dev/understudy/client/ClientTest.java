@@ -239,7 +239,8 @@ class ClientTest {
     primary.machine.clock().jump(Duration.ofHours(-2));
     cluster.nodes.get(1).machine.powerLoss();
     Client client = cluster.connect(ClientSettings.DEFAULTS.withLoadAllRoutes(false));
-    assertEquals(cluster.nodes.get(2).env.wallMillis(), client.newId().issuedMillis(), 100.0);
+    assertTrue(
+        Math.abs(cluster.nodes.get(2).env.wallMillis() - client.newId().issuedMillis()) < 100);
   }
 
   @Test
@@ -250,7 +251,7 @@ class ClientTest {
     world.runFor(ofSeconds(20));
     world.heal();
     world.runFor(ofSeconds(5));
-    assertEquals(primary.env.wallMillis(), client.newId().issuedMillis(), 100.0);
+    assertTrue(Math.abs(primary.env.wallMillis() - client.newId().issuedMillis()) < 100);
   }
 
   @Test
