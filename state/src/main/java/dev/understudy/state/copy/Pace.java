@@ -21,7 +21,7 @@ final class Pace {
   /** The tail is the latency that one write in this many exceeds. */
   private static final int TAIL = 32;
 
-  private static final double TOLERANCE = 1.3;
+  private static final double TOLERANCE = 1.5;
   private static final long TOLERANCE_NANOS = 100_000;
   private static final double RISE = 1.1;
   private static final double FALL = 0.85;
@@ -31,6 +31,14 @@ final class Pace {
 
   /** The baseline comes from this many windows in which copies were at most at their floor. */
   private static final int QUIET_WINDOWS = 7;
+
+  /**
+   * The baseline rises slowly. Copies begin just when a failover or a receiver's cold start makes
+   * writes slow, and a baseline from those seconds would excuse anything.
+   */
+  private static final double BASELINE_RISE_NANOS = 30e9;
+
+  private static final double BASELINE_FALL_NANOS = 3e9;
 
   /** Latencies are counted in units of 2^14 ns, in 16 buckets to a doubling. */
   private static final int UNIT_BITS = 14;
@@ -51,6 +59,7 @@ final class Pace {
   private long sentBytes;
   private long receivedBytes;
   private double rate;
+  private double baselineNanos;
 
   /** Until a copy first hurts, the rate climbs quickly. */
   private boolean probing = true;
@@ -113,8 +122,9 @@ final class Pace {
       // What remains at the floor is not the copies' doing, so a change of load moves the baseline.
       if (achieved <= floor * RISE || quietWindows == 0) {
         quietTails[quietWindows++ % QUIET_WINDOWS] = tail;
+        followQuietTail(elapsedNanos);
       }
-      boolean high = tail > baselineNanos() * TOLERANCE + TOLERANCE_NANOS;
+      boolean high = tail > baselineNanos * TOLERANCE + TOLERANCE_NANOS;
       probing = achieved == 0 || (probing && !high);
       if (high) {
         // One bad window is as likely to be a collection or a neighbour, so the rate only holds.
@@ -129,8 +139,16 @@ final class Pace {
     rate = Math.min(cap, Math.max(floor, Math.min(next, tried)));
   }
 
+  private void followQuietTail(long elapsedNanos) {
+    double highest = baselineNanos * (1 + elapsedNanos / BASELINE_RISE_NANOS);
+    double lowest = baselineNanos / (1 + elapsedNanos / BASELINE_FALL_NANOS);
+    long tail = quietTailNanos();
+    baselineNanos =
+        quietWindows <= QUIET_WINDOWS ? tail : Math.max(lowest, Math.min(highest, tail));
+  }
+
   /** A high tail among the quiet windows, but not so high that a failover or two could set it. */
-  private long baselineNanos() {
+  private long quietTailNanos() {
     long[] tails = Arrays.copyOf(quietTails, Math.min(quietWindows, QUIET_WINDOWS));
     Arrays.sort(tails);
     long median = tails[(tails.length - 1) / 2];

@@ -132,6 +132,17 @@ class CopiesTest {
   }
 
   @Test
+  void aSlowSpellAsCopiesBeginDoesNotBecomeTheBaseline() {
+    LongUnaryOperator latency =
+        now -> {
+          boolean spell = world.nanos() > 1_500_000_000L && world.nanos() < 4_500_000_000L;
+          return spell ? 20_000_000 : now > 40 * MB ? 9_000_000 : 2_000_000;
+        };
+    double rate = settledRate(CopySettings.DEFAULTS, latency);
+    assertTrue(rate > 28 * MB && rate < 44 * MB, "settled at " + rate);
+  }
+
+  @Test
   void thePaceNeverFallsBelowItsFloor() {
     double rate =
         settledRate(CopySettings.DEFAULTS, now -> now > 0 ? 2_000_000 + now * 100 : 2_000_000);
