@@ -17,6 +17,9 @@ final class Applier {
   private List<Entry> readBack = List.of();
   private boolean reading;
 
+  /** How many committed entries wait in {@link BackupApplies}. */
+  long putOffEntries;
+
   Applier(Replica replica) {
     this.replica = replica;
     this.log = replica.log;
@@ -25,6 +28,9 @@ final class Applier {
 
   /** Applies as much as is committed and at hand. */
   void run() {
+    if (replica.isRemoved()) {
+      return;
+    }
     long commitIndex = replica.commitIndex();
     if (!state.exists()) {
       readBack = List.of();

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one partition, and whichever role the configuration gives it. */
 final class Replica {
+  static final boolean EAGER = Boolean.getBoolean("eager");
   final Replicas node;
   final int partition;
   final PartitionLog log;
@@ -59,6 +60,10 @@ final class Replica {
 
   @Nullable Backup backup() {
     return backup;
+  }
+
+  boolean isRemoved() {
+    return removed;
   }
 
   long commitIndex() {
@@ -248,7 +253,8 @@ final class Replica {
 
   /** Raises the commit point to an index at which this log is known to match the primary's. */
   void commit(long index) {
-    if (index > commitIndex) {
+    long entries = index - commitIndex;
+    if (entries > 0) {
       commitIndex = index;
       log.committed(index);
       // A primary that commits in its own term has outwaited all those before it.
@@ -258,7 +264,11 @@ final class Replica {
           && log.termAt(index) == config.term()) {
         owesGraceOfEarlierBoot = false;
       }
-      applier.run();
+      if (backup == null || EAGER) {
+        applier.run();
+      } else {
+        node.backupApplies.add(applier, entries);
+      }
     }
   }
 

@@ -46,6 +46,7 @@ public final class Replicas implements Links.Listener {
   final Links links;
   final Admission admission = new Admission();
   final CatchUps catchUps;
+  final BackupApplies backupApplies;
   boolean saturated;
   long writes;
   long reads;
@@ -79,6 +80,7 @@ public final class Replicas implements Links.Listener {
     this.registeredVersion = registeredVersion;
     this.onRouteChanged = onRouteChanged;
     this.catchUps = new CatchUps(parts.env());
+    this.backupApplies = new BackupApplies(parts.env());
     this.links = new Links(parts, this);
     this.loadSinceNanos = parts.env().nanos();
   }
