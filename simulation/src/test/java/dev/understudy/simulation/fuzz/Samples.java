@@ -1,6 +1,9 @@
 package dev.understudy.simulation.fuzz;
 
 import dev.understudy.emulator.SeededRandom;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
@@ -42,6 +45,10 @@ final class Samples {
       byte[] bytes = new byte[random.nextInt(40)];
       random.nextBytes(bytes);
       return bytes;
+    } else if (named == Write.class) {
+      return new Write(number(), number(), number(), number(), (byte[]) of(byte[].class));
+    } else if (named == Entries.class) {
+      return run();
     } else if (named.isEnum()) {
       return pick(named.getEnumConstants());
     }
@@ -72,5 +79,20 @@ final class Samples {
 
   private <T> T pick(T[] choices) {
     return choices[random.nextInt(choices.length)];
+  }
+
+  private long number() throws ReflectiveOperationException {
+    return (long) of(long.class);
+  }
+
+  private Entries run() throws ReflectiveOperationException {
+    long term = number();
+    long index = number();
+    List<Entry> entries = new ArrayList<>();
+    for (int left = 1 + random.nextInt(4); left > 0; left--) {
+      Write write = random.nextBoolean() ? (Write) of(Write.class) : null;
+      entries.add(new Entry(term, index++, number(), number(), write));
+    }
+    return Entries.of(entries).get(0);
   }
 }
