@@ -6,6 +6,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Encoder;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
@@ -22,6 +23,7 @@ final class BatchWriter {
   /** A manifest is repeated after this many times its size, which confines damage. */
   private static final int MANIFEST_SPACING = 64;
 
+  private static final int HINTED_PARTITIONS = 64;
   private static final int KEPT_BUFFER_BYTES = 4 << 20;
 
   final CommitPoints commitPoints;
@@ -235,10 +237,21 @@ final class BatchWriter {
     }
     // The disk works on the next batch while the listeners work on this one.
     flush();
-    changes.partitions.forEach(log::reportDurable);
+    reportDurable(changes.partitions);
     changes.whenDurable.forEach(Runnable::run);
     log.limitCache();
     sealLater(SEAL_NANOS);
+  }
+
+  private void reportDurable(List<Partition> partitions) {
+    for (int from = 0; from < partitions.size(); from += HINTED_PARTITIONS) {
+      List<Partition> some =
+          partitions.subList(from, Math.min(partitions.size(), from + HINTED_PARTITIONS));
+      int[] numbers = new int[some.size()];
+      Arrays.setAll(numbers, i -> some.get(i).number);
+      log.listener.expectDurable(numbers);
+      some.forEach(log::reportDurable);
+    }
   }
 
   /** Puts a failed batch back in front of what has come since. */

@@ -23,6 +23,11 @@ final class EntryCache {
     return endIndex - firstIndex;
   }
 
+  long warm() {
+    Entries oldest = ring[head];
+    return oldest == null ? 0 : oldest.bytes()[0];
+  }
+
   /** The run that holds an index. */
   @Nullable Entries get(long index) {
     if (index < firstIndex || index >= endIndex) {

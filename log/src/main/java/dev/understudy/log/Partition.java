@@ -152,6 +152,12 @@ final class Partition implements PartitionLog {
   }
 
   @Override
+  public long warm() {
+    long sum = storedIndex + shape.lastIndex() + (queued ? 1 : 0);
+    return sum + (cache == null ? 0 : cache.warm()) + (sections == null ? 0 : sections.warm());
+  }
+
+  @Override
   public void uncacheThrough(long index) {
     uncachedIndex = Math.min(Math.max(uncachedIndex, index), lastIndex());
     evictThrough(uncachedIndex);

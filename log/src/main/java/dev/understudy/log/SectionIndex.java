@@ -28,6 +28,11 @@ final class SectionIndex {
     return bytes;
   }
 
+  long warm() {
+    int next = Math.min(start + 2 * size, words.length - 1);
+    return words[next] + words[Math.max(0, next - 2)];
+  }
+
   long address(int slot) {
     return words[start + 2 * slot];
   }

@@ -18,6 +18,9 @@ final class Shape {
   private long lastIndex;
   private long lastTerm;
 
+  /** The last term is known to reach back this far, which spares most lookups the list. */
+  private long lastTermIndex = Long.MAX_VALUE;
+
   long baseIndex() {
     return baseIndex;
   }
@@ -38,7 +41,7 @@ final class Shape {
     if (index < baseIndex || index > lastIndex) {
       throw new IllegalArgumentException(index + " is outside " + summary());
     }
-    return runs.get(runAt(index)).term();
+    return index >= lastTermIndex ? lastTerm : runs.get(runAt(index)).term();
   }
 
   /** Whether the log holds an entry of that term there. If so, it is that very entry. */
@@ -52,12 +55,15 @@ final class Shape {
       longer.add(new LogSummary.Run(lastIndex + 1, term));
       runs = List.copyOf(longer);
       lastTerm = term;
+      lastTermIndex = Long.MAX_VALUE;
     }
+    lastTermIndex = Math.min(lastTermIndex, lastIndex + 1);
     lastIndex += count;
   }
 
   void truncateAfter(long index) {
     lastTerm = termAt(index);
+    lastTermIndex = index;
     runs = List.copyOf(runs.subList(0, runAt(index) + 1));
     lastIndex = index;
   }
@@ -75,6 +81,7 @@ final class Shape {
     baseIndex = index;
     lastIndex = index;
     lastTerm = term;
+    lastTermIndex = index;
   }
 
   void encode(Encoder out) {

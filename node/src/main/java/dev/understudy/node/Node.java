@@ -195,6 +195,13 @@ public final class Node {
     }
 
     @Override
+    public void expectDurable(int[] partitions) {
+      if (replicas != null) {
+        replicas.expect(partitions, partitions.length);
+      }
+    }
+
+    @Override
     public void onDurable(int partition) {
       if (replicas != null) {
         replicas.onDurable(partition);

@@ -91,6 +91,18 @@ public final class Calls {
     }
 
     @Override
+    public void expect(List<CallMessage> messages) {
+      int[] partitions = new int[messages.size()];
+      int count = 0;
+      for (CallMessage message : messages) {
+        if (message instanceof CallMessage.WriteRequest write) {
+          partitions[count++] = write.partition();
+        }
+      }
+      replicas.expect(partitions, count);
+    }
+
+    @Override
     public void onMessage(Channel<CallMessage> from, CallMessage message) {
       if (message instanceof Request request) {
         onRequest(this, request);

@@ -195,6 +195,20 @@ public final class Link implements Channel.Handler<PeerMessage> {
   }
 
   @Override
+  public void expect(List<PeerMessage> messages) {
+    int[] partitions = new int[messages.size()];
+    int count = 0;
+    for (PeerMessage message : messages) {
+      if (message instanceof PeerMessage.Prepare prepare) {
+        partitions[count++] = prepare.partition();
+      } else if (message instanceof PeerMessage.Ack ack) {
+        partitions[count++] = ack.partition();
+      }
+    }
+    links.listener.expect(partitions, count);
+  }
+
+  @Override
   public void onMessage(Channel<PeerMessage> from, PeerMessage message) {
     spokeNanos = links.clock.turnNanos();
     if (message instanceof Heartbeat beat) {

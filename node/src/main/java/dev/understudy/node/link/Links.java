@@ -43,6 +43,9 @@ public final class Links {
     /** The connection is gone, with all attachments and leases that it carried. */
     void onDown(Link link);
 
+    /** A hint that messages about these partitions come next. */
+    default void expect(int[] partitions, int count) {}
+
     void onMessage(Link link, PeerMessage.ToReplica message);
   }
 
@@ -165,6 +168,11 @@ public final class Links {
         link = to(peer);
         link.offer(channel, hello);
       }
+    }
+
+    @Override
+    public void expect(List<PeerMessage> messages) {
+      Objects.requireNonNull(link).expect(messages);
     }
 
     @Override

@@ -17,6 +17,10 @@ final class Admission {
   final class Share {
     private long bytes;
 
+    long bytes() {
+      return bytes;
+    }
+
     boolean tryTake(int weight) {
       boolean withinShare = bytes + weight <= PARTITION_BYTES && heldBytes + weight <= NODE_BYTES;
       boolean withinReserve = bytes < RESERVED_BYTES && heldBytes + weight <= 2 * NODE_BYTES;

@@ -34,6 +34,10 @@ final class Backup {
     this.ticket = ticket;
   }
 
+  long warm() {
+    return ackedIndex;
+  }
+
   void onMessage(PeerMessage.ToReplica message) {
     if (message instanceof Prepare prepare) {
       onPrepare(prepare);

@@ -2,6 +2,7 @@ package dev.understudy.node.replica;
 
 import dev.understudy.env.Environment;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 
 /**
  * Puts off applying on backups, for which no client waits, until the turn's log batch and messages
@@ -9,28 +10,31 @@ import java.util.ArrayDeque;
  */
 final class BackupApplies {
   private static final int SLICE = Integer.getInteger("slice", 128);
-  private static final int BACKLOG = Integer.getInteger("backlog", 0);
+  private static final int BACKLOG = Integer.getInteger("backlog", 4000);
+  private static final int WARMED_TOGETHER = 16;
 
   private final Environment env;
-  private final ArrayDeque<Applier> waiting = new ArrayDeque<>(0);
+  private final Warmer warmer;
+  private final ArrayDeque<Replica> waiting = new ArrayDeque<>(0);
   private final Runnable applySlice = this::applySlice;
   private final Runnable afterSending;
   private final Runnable nextTurn;
   private long waitingEntries;
   private boolean due;
 
-  BackupApplies(Environment env) {
+  BackupApplies(Environment env, Warmer warmer) {
+    this.warmer = warmer;
     this.env = env;
     afterSending = () -> env.lastInTurn(applySlice);
     nextTurn = () -> env.atEndOfTurn(afterSending);
   }
 
   /** Notes that so many more entries are committed. */
-  void add(Applier applier, long entries) {
-    if (applier.putOffEntries == 0) {
-      waiting.add(applier);
+  void add(Replica replica, long entries) {
+    if (replica.applier.putOffEntries == 0) {
+      waiting.add(replica);
     }
-    applier.putOffEntries += entries;
+    replica.applier.putOffEntries += entries;
     waitingEntries += entries;
     if (!due) {
       due = true;
@@ -41,10 +45,14 @@ final class BackupApplies {
   private void applySlice() {
     long leave = Math.max(0, Math.min(BACKLOG, waitingEntries - SLICE));
     while (waitingEntries > leave) {
-      Applier applier = waiting.remove();
-      waitingEntries -= applier.putOffEntries;
-      applier.putOffEntries = 0;
-      applier.run();
+      Replica[] some = new Replica[Math.min(WARMED_TOGETHER, waiting.size())];
+      Arrays.setAll(some, unused -> waiting.remove());
+      warmer.warm(some, some.length);
+      for (Replica replica : some) {
+        waitingEntries -= replica.applier.putOffEntries;
+        replica.applier.putOffEntries = 0;
+        replica.applier.run();
+      }
     }
     due = !waiting.isEmpty();
     if (due) {

@@ -41,6 +41,7 @@ final class Primary {
   private @Nullable Takeover takeover;
   private Phase phase = Phase.FENCING;
   private List<Member> suggestedSuccessor = List.of();
+  private boolean verified;
   private boolean outwaitedGrace;
   private boolean graceTimerSet;
   private long firstIndex = Long.MAX_VALUE;
@@ -74,6 +75,16 @@ final class Primary {
     }
   }
 
+  /** See {@link Warmer}. */
+  long warm() {
+    long sum = replica.config().successor() + replica.config().members().size();
+    return sum
+        + share.bytes()
+        + writes.oldestNanos()
+        + followers.warm()
+        + (reads.isEmpty() ? 0 : 1);
+  }
+
   /** Whether the log is complete and new writes are logged. */
   boolean isLeading() {
     return phase == Phase.LEADING || phase == Phase.SERVING;
@@ -90,7 +101,7 @@ final class Primary {
 
   /** Whether the managers know that this boot's log holds every committed write. */
   boolean isVerified() {
-    return replica.config().members().contains(replica.node.self);
+    return verified;
   }
 
   /** The index of the entry that opens this term. */
@@ -132,6 +143,7 @@ final class Primary {
   }
 
   void onConfigured() {
+    verified = replica.config().members().contains(replica.node.self);
     proposer.onConfigured();
     followers.configure(replica.config());
     if (isLeading()) {

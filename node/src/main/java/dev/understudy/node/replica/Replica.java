@@ -19,12 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one partition, and whichever role the configuration gives it. */
 final class Replica {
-  static final boolean EAGER = Boolean.getBoolean("eager");
   final Replicas node;
   final int partition;
   final PartitionLog log;
   final PartitionState state;
-  private final Applier applier;
+  final Applier applier;
   private Config config;
   private @Nullable Primary primary;
   private @Nullable Backup backup;
@@ -60,6 +59,12 @@ final class Replica {
 
   @Nullable Backup backup() {
     return backup;
+  }
+
+  /** See {@link Warmer}. */
+  long warm() {
+    long sum = commitIndex + applier.putOffEntries + state.appliedIndex();
+    return backup == null ? sum : sum + backup.warm();
   }
 
   boolean isRemoved() {
@@ -264,10 +269,10 @@ final class Replica {
           && log.termAt(index) == config.term()) {
         owesGraceOfEarlierBoot = false;
       }
-      if (backup == null || EAGER) {
+      if (backup == null) {
         applier.run();
       } else {
-        node.backupApplies.add(applier, entries);
+        node.backupApplies.add(this, entries);
       }
     }
   }

@@ -45,6 +45,7 @@ public final class Replicas implements Links.Listener {
   final long bootNanos;
   final Links links;
   final Admission admission = new Admission();
+  final Warmer warmer = new Warmer();
   final CatchUps catchUps;
   final BackupApplies backupApplies;
   boolean saturated;
@@ -80,7 +81,7 @@ public final class Replicas implements Links.Listener {
     this.registeredVersion = registeredVersion;
     this.onRouteChanged = onRouteChanged;
     this.catchUps = new CatchUps(parts.env());
-    this.backupApplies = new BackupApplies(parts.env());
+    this.backupApplies = new BackupApplies(parts.env(), warmer);
     this.links = new Links(parts, this);
     this.loadSinceNanos = parts.env().nanos();
   }
@@ -185,6 +186,20 @@ public final class Replicas implements Links.Listener {
     }
     primary.onRequest(caller, request);
     return true;
+  }
+
+  @Override
+  public void expect(int[] partitions, int count) {
+    Replica[] replicas = new Replica[count];
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      Replica replica =
+          i > 0 && partitions[i] == partitions[i - 1] ? null : byPartition.get(partitions[i]);
+      if (replica != null) {
+        replicas[found++] = replica;
+      }
+    }
+    warmer.warm(replicas, found);
   }
 
   @Override

@@ -8,7 +8,6 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.PartitionState;
-import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +18,12 @@ final class Writes {
 
   private final Primary primary;
   private final Replica replica;
-  private final ArrayDeque<Taken> unlogged = new ArrayDeque<>(0);
-  private final ArrayDeque<Taken> logged = new ArrayDeque<>(0);
-  private final Runnable logWaiting = this::logWaiting;
   private long lastLoggedMillis;
+
+  // One linked queue, whose logged writes come before those that are not yet.
+  private @Nullable Taken oldest;
+  private @Nullable Taken firstUnlogged;
+  private @Nullable Taken newest;
 
   Writes(Primary primary) {
     this.primary = primary;
@@ -32,7 +33,6 @@ final class Writes {
   void take(Caller caller, WriteRequest request) {
     long now = replica.node.parts.clock().turnNanos();
     int weight = Admission.weightOf(request.write().command());
-    Taken oldest = logged.isEmpty() ? unlogged.peek() : logged.peek();
     if ((oldest != null && now - oldest.takenNanos > STUCK_NANOS)
         || !primary.canTakeWrites()
         || !primary.share.tryTake(weight)) {
@@ -40,10 +40,17 @@ final class Writes {
       caller.refuseForNow(request.tag());
       return;
     }
-    if (unlogged.isEmpty() && primary.isLeading()) {
-      replica.node.parts.env().atEndOfTurn(logWaiting);
+    Taken taken = new Taken(caller, request, weight, now);
+    if (newest == null) {
+      oldest = taken;
+    } else {
+      newest.next = taken;
     }
-    unlogged.add(new Taken(caller, request, weight, now));
+    newest = taken;
+    if (firstUnlogged == null) {
+      firstUnlogged = taken;
+      replica.node.parts.env().atEndOfTurn(this::logWaiting);
+    }
   }
 
   /** Logs the writes that came while the term was starting. */
@@ -56,41 +63,50 @@ final class Writes {
   private void logWaiting() {
     NodeClock clock = replica.node.parts.clock();
     Encoder out = replica.node.scratch();
-    while (!unlogged.isEmpty() && primary.isLeading()) {
+    while (firstUnlogged != null && primary.isLeading()) {
       long nowMillis = clock.turnNanos() / 1_000_000;
       long wallMillis = clock.wallMillis();
       long first = replica.log.lastIndex() + 1;
       long next = first;
       out.clear();
-      while (!unlogged.isEmpty() && out.length() < Entries.FULL_BYTES) {
-        Taken taken = unlogged.remove();
+      Taken taken = firstUnlogged;
+      for (; taken != null && out.length() < Entries.FULL_BYTES; taken = taken.next) {
         Write write = taken.numbered(next);
         new Entry(primary.term, next++, wallMillis, nowMillis - lastLoggedMillis, write)
             .encode(out);
         lastLoggedMillis = nowMillis;
-        logged.add(taken);
       }
+      firstUnlogged = taken;
       primary.append(new Entries(primary.term, first, (int) (next - first), out.toBytes()));
     }
   }
 
   /** When the oldest logged write was taken, or 0 if there is none. */
   long oldestNanos() {
-    Taken oldest = logged.peek();
-    return oldest == null ? 0 : oldest.takenNanos;
+    return oldest == null || oldest.index == 0 ? 0 : oldest.takenNanos;
   }
 
   PartitionState.@Nullable Answer answerFor(long index) {
-    Taken oldest = logged.peek();
-    return oldest != null && oldest.index == index ? logged.poll() : null;
+    return oldest != null && oldest.index == index ? remove(oldest) : null;
   }
 
   /** Sends everyone elsewhere. The next primary may still commit a write that was logged. */
   void abandon() {
-    logged.forEach(taken -> taken.redirect(Status.UNCERTAIN));
-    unlogged.forEach(taken -> taken.redirect(Status.NOT_PRIMARY));
-    logged.clear();
-    unlogged.clear();
+    firstUnlogged = null;
+    while (oldest != null) {
+      Taken taken = remove(oldest);
+      taken.redirect(taken.index == 0 ? Status.NOT_PRIMARY : Status.UNCERTAIN);
+    }
+  }
+
+  private Taken remove(Taken first) {
+    oldest = first.next;
+    // A promoted link would keep all later ones alive through the next young collection.
+    first.next = null;
+    if (oldest == null) {
+      newest = null;
+    }
+    return first;
   }
 
   private final class Taken implements PartitionState.Answer {
@@ -99,6 +115,9 @@ final class Writes {
     private final int weight;
     private final long takenNanos;
     private @Nullable Write write;
+    private @Nullable Taken next;
+
+    /** 0 until it is logged. */
     private long index;
 
     Taken(Caller caller, WriteRequest request, int weight, long takenNanos) {

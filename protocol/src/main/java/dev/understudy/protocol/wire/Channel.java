@@ -5,12 +5,16 @@ import dev.understudy.env.Connection;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Receiver;
 import dev.understudy.env.Work;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that carries messages of one family. A turn's messages share a frame. */
 public final class Channel<M> {
   /** A frame this long goes out without waiting for the end of the turn. */
   static final int FULL_BYTES = 64 << 10;
+
+  private static final int AHEAD_MESSAGES = 64;
 
   private final Switchboard switchboard;
   private final Codec<M> codec;
@@ -23,6 +27,9 @@ public final class Channel<M> {
   public interface Handler<M> {
     /** The other side's greeting was accepted. Comes before any message. */
     default void onOpen(Channel<M> channel, Hello hello) {}
+
+    /** A hint that these messages come next, so that what they need can be fetched together. */
+    default void expect(List<M> messages) {}
 
     void onMessage(Channel<M> channel, M message);
 
@@ -139,15 +146,28 @@ public final class Channel<M> {
         return;
       }
       while (connection != null && in.remaining() > 0) {
-        M message;
+        List<M> messages = new ArrayList<>(Math.min(AHEAD_MESSAGES, 1 + in.remaining() / 8));
         try {
-          message = codec.decode(in);
+          while (in.remaining() > 0 && messages.size() < AHEAD_MESSAGES) {
+            messages.add(codec.decode(in));
+          }
         } catch (MalformedException bad) {
+          deliver(messages);
           String reason = "malformed message: " + bad.getMessage();
           switchboard.env.log(Environment.Level.WARN, "closed a connection: " + reason);
           end(Ending.BROKEN, reason);
           return;
         }
+        deliver(messages);
+      }
+    }
+
+    private void deliver(List<M> messages) {
+      if (messages.size() > 2) {
+        handler.expect(messages);
+      }
+      for (int i = 0; i < messages.size() && connection != null; i++) {
+        M message = messages.get(i);
         if (switchboard.env.tracing()) {
           switchboard.env.trace(partitionOf(message), "receive " + message);
         }
