@@ -5,12 +5,15 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 
 /**
- * Puts off applying on backups, for which no client waits, until the turn's log batch and messages
- * have left. The disk and the other nodes then work meanwhile.
+ * Puts off applying on backups, for which no client waits. It runs in short slices after a turn's
+ * log batch and messages have left, so that the disk and the other nodes work meanwhile.
  */
 final class BackupApplies {
-  private static final int SLICE = Integer.getInteger("slice", 128);
-  private static final int BACKLOG = Integer.getInteger("backlog", 4000);
+  private static final int SLICE_ENTRIES = 128;
+
+  /** A few milliseconds of work, which a takeover may have to do first. More is applied at once. */
+  private static final int MAX_WAITING_ENTRIES = 4000;
+
   private static final int WARMED_TOGETHER = 16;
 
   private final Environment env;
@@ -43,7 +46,7 @@ final class BackupApplies {
   }
 
   private void applySlice() {
-    long leave = Math.max(0, Math.min(BACKLOG, waitingEntries - SLICE));
+    long leave = Math.max(0, Math.min(MAX_WAITING_ENTRIES, waitingEntries - SLICE_ENTRIES));
     while (waitingEntries > leave) {
       Replica[] some = new Replica[Math.min(WARMED_TOGETHER, waiting.size())];
       Arrays.setAll(some, unused -> waiting.remove());
