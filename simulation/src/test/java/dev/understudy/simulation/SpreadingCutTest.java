@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.Machine;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Links that fail little by little, and nodes that return little by little. */
@@ -50,6 +51,22 @@ class SpreadingCutTest {
       backup.resume();
       story.run(ofSeconds(2));
       assertEquals(3, story.config().members().size());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 4, false", "4, 6, true", "2, 6, false"})
+  void theRestOfARackGoesOnlyIfMostOfItHasAndTwoMembersRemain(
+      int racks, int paused, boolean givenUp) {
+    try (Story story =
+        new Story(1, "fleet.nodes", 8 * racks, "fleet.racks", racks, "fleet.partitions", 96)) {
+      rack(story, 0).subList(0, paused).forEach(Machine::pause);
+      story.run(ofSeconds(2));
+      int last = 7 * racks;
+      assertEquals(givenUp ? 1 : 0, story.count("node:" + last + " is in rack 0"));
+      if (givenUp) {
+        story.awaitEvent("node:" + last + " is back");
+      }
     }
   }
 

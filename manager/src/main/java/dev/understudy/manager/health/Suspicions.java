@@ -35,6 +35,7 @@ public final class Suspicions {
   private final Agenda agenda;
   private final Map<Integer, Map<Integer, Complaint>> bySuspect = new TreeMap<>();
   private final RackCuts racks = new RackCuts();
+  private final RackLosses losses;
   private boolean scheduled;
 
   private record Complaint(NodeView accuser, Member life, Suspicion suspicion, long firstNanos) {}
@@ -43,6 +44,7 @@ public final class Suspicions {
     this.fleet = fleet;
     this.cuts = cuts;
     this.agenda = fleet.agenda;
+    losses = new RackLosses(fleet);
   }
 
   /** Replaces a node's complaints with those that it sent at that time. */
@@ -104,6 +106,7 @@ public final class Suspicions {
     for (NodeView suspect : suspects) {
       open |= suspect.health() != Health.DOWN && !weigh(suspect);
     }
+    losses.weigh();
     if (open) {
       weighSoon();
     }
@@ -136,6 +139,9 @@ public final class Suspicions {
       }
       Event.Kind kind = dead ? Event.Kind.NODE_DEAD : Event.Kind.NODE_SILENT;
       fleet.judge(suspect, Health.DOWN, kind, (dead ? "is dead" : "is silent") + count);
+      if (!dead) {
+        losses.onLost(suspect);
+      }
       return true;
     }
     open.forEach(complaint -> racks.note(complaint.accuser, suspect, now));
@@ -163,10 +169,8 @@ public final class Suspicions {
       NodeView culprit = racks.culprit(complaint.accuser, suspect, agenda.now());
       if (culprit != null && !isJustBack(culprit)) {
         agenda.reached("manager: a cut is blamed on a rack");
-        String reason = "is in rack " + culprit.record.rack() + ", which is losing its links";
-        fleet.judge(culprit, Health.DOWN, Event.Kind.NODE_STALLED, reason);
-        // Its peers stop complaining once it has no roles, which does not mean that it is well.
-        culprit.heldDownUntilNanos = agenda.now() + RackCuts.MEMORY_NANOS;
+        losses.blame(culprit, "is losing its links");
+        losses.onLost(culprit);
         if (culprit == suspect) {
           return true;
         }
