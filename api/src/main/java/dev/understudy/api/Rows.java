@@ -12,6 +12,11 @@ public interface Rows {
 
   void put(byte[] key, byte[] value);
 
+  /** Sets a row to a text's UTF-8. */
+  default void put(byte[] key, Text value) {
+    put(key, value.toBytes());
+  }
+
   /** Removes a row, if it is there. */
   void delete(byte[] key);
 

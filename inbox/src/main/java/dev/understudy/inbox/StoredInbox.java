@@ -3,6 +3,7 @@ package dev.understudy.inbox;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Setting;
 import dev.understudy.api.Store;
+import dev.understudy.api.Text;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,11 @@ public final class StoredInbox implements Inbox {
 
   @Override
   public long append(String user, String body) {
+    return append(user, Text.of(body));
+  }
+
+  /** The framework calls this one, which stores the body as it arrived. */
+  public long append(String user, Text body) {
     Rows rows = store.rows(user);
     Header header = Header.of(rows);
     if (header.held == keep) {
@@ -33,7 +39,7 @@ public final class StoredInbox implements Inbox {
     header.newest++;
     header.held++;
     header.unread++;
-    rows.put(Rows.key(header.newest), body.getBytes(StandardCharsets.UTF_8));
+    rows.put(Rows.key(header.newest), body);
     header.saveTo(rows);
     return header.newest;
   }

@@ -18,11 +18,18 @@ public final class BoundService implements Service {
   private final JavaType state;
   private final Schema description;
 
+  /** The contract's methods, as this class runs them. */
+  private final TypedMethod[] runners;
+
   BoundService(Class<?> implementation, Contract contract, Factory factory, JavaType state) {
     this.implementation = implementation;
     this.contract = contract;
     this.factory = factory;
     this.state = state;
+    runners =
+        contract.methods().stream()
+            .map(each -> each.runBy(implementation))
+            .toArray(TypedMethod[]::new);
     description =
         new Schema(
             contract.type().getSimpleName(),
@@ -57,7 +64,7 @@ public final class BoundService implements Service {
   public byte[] likelyGroup(byte[] bytes, int offset, int length) {
     try {
       Decoder command = new Decoder(bytes, offset, length);
-      return contract.methodOf(command).signature().keyBytes(command);
+      return readMethod(command).signature().keyBytes(command);
     } catch (MalformedException unknown) {
       // Applying the command reports it.
       return new byte[0];
@@ -72,6 +79,11 @@ public final class BoundService implements Service {
   @Override
   public Gate gate(byte[] enabledSchema, int partitions) {
     return new SchemaGate(Schema.decode(enabledSchema), partitions);
+  }
+
+  /** Reads a command up to its arguments. */
+  private TypedMethod readMethod(Decoder command) {
+    return runners[description.positionOf(command.getInt())];
   }
 
   private final class Machine implements StateMachine {
@@ -114,7 +126,7 @@ public final class BoundService implements Service {
     private byte[] run(Decoder command) {
       TypedMethod method;
       try {
-        method = contract.methodOf(command);
+        method = readMethod(command);
       } catch (MalformedException unknown) {
         // Going on would skip a write that other replicas applied.
         throw new LinkageError(

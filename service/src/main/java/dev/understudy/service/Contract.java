@@ -83,11 +83,6 @@ public final class Contract {
 
   /** The method that a command calls. */
   public TypedMethod methodOf(byte[] command) {
-    return methodOf(new Decoder(command));
-  }
-
-  /** Reads a command up to its arguments. */
-  TypedMethod methodOf(Decoder command) {
-    return methods.get(schema.positionOf(command.getInt()));
+    return methods.get(schema.positionOf(new Decoder(command).getInt()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import dev.understudy.api.Text;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.function.BiConsumer;
@@ -32,6 +33,21 @@ record JavaType(Shape shape, Writer writer, Reader reader, @Nullable Object abse
           writer.accept(value, out);
         };
     return new JavaType(shape, checked, reader, null);
+  }
+
+  /** This type, which is a string or a nullable one, with a reader that gives a view of it. */
+  JavaType readAsText() {
+    Reader view = JavaType::readText;
+    return new JavaType(
+        shape,
+        writer,
+        shape.isOptional() ? in -> in.getBoolean() ? readText(in) : null : view,
+        null);
+  }
+
+  private static Text readText(Decoder in) {
+    int length = in.getCount();
+    return Text.view(in.array(), in.skip(length), length);
   }
 
   static void writeFields(JavaType[] types, @Nullable Object[] values, Encoder out) {

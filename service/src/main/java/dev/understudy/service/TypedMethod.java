@@ -2,6 +2,7 @@ package dev.understudy.service;
 
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
+import dev.understudy.api.Text;
 import dev.understudy.api.Write;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
@@ -43,6 +44,25 @@ public final class TypedMethod {
             List.copyOf(fields),
             result.shape());
     invoker = Invoker.of(method);
+  }
+
+  private TypedMethod(TypedMethod declared, Method overload) {
+    method = declared.method;
+    signature = declared.signature;
+    result = declared.result;
+    invoker = Invoker.of(overload);
+    parameters = declared.parameters.clone();
+    for (int i = 0; i < parameters.length; i++) {
+      if (overload.getParameterTypes()[i] == Text.class) {
+        parameters[i] = parameters[i].readAsText();
+      }
+    }
+  }
+
+  /** This method as it is {@link #run} on instances of a class. */
+  TypedMethod runBy(Class<?> implementation) {
+    Method overload = TextOverload.of(method, implementation);
+    return overload == null ? this : new TypedMethod(this, overload);
   }
 
   static boolean isMarked(Method method) {

@@ -1,6 +1,7 @@
 package dev.understudy.state.rows;
 
 import dev.understudy.api.Rows;
+import dev.understudy.api.Text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -269,9 +270,15 @@ public final class GroupTable implements Groups {
 
     @Override
     public void put(byte[] key, byte[] value) {
+      // Nothing here decodes a value, so any bytes may pass for text.
+      put(key, Text.view(value, 0, value.length));
+    }
+
+    @Override
+    public void put(byte[] key, Text value) {
       Object group = group();
       if (group == null) {
-        group = create(1, Page.keyRoom(key.length) + value.length);
+        group = create(1, Page.keyRoom(key.length) + value.lengthInBytes());
       }
       int position = PagedGroup.locate(group, key);
       Page page = writable(position, PagedGroup.page(group, position));

@@ -2,6 +2,7 @@ package dev.understudy.state.rows;
 
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
+import dev.understudy.api.Text;
 import dev.understudy.protocol.wire.Encoder;
 import org.jspecify.annotations.Nullable;
 
@@ -47,14 +48,14 @@ public final class GuardedStore implements Store {
       group.chars().forEach(wide::putVar);
       name = wide.toBytes();
     }
-    requireAtMost(name, MAX_KEY_BYTES, "a group's name");
+    requireAtMost(name.length, MAX_KEY_BYTES, "a group's name");
     return name;
   }
 
-  private static void requireAtMost(byte[] bytes, int limit, String what) {
-    if (bytes.length > limit) {
+  private static void requireAtMost(int bytes, int limit, String what) {
+    if (bytes > limit) {
       throw new IllegalArgumentException(
-          what + " may take " + limit + " bytes, but this one takes " + bytes.length);
+          what + " may take " + limit + " bytes, but this one takes " + bytes);
     }
   }
 
@@ -74,22 +75,32 @@ public final class GuardedStore implements Store {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-      requireAtMost(key, MAX_KEY_BYTES, "a key");
+      requireAtMost(key.length, MAX_KEY_BYTES, "a key");
       return rows.get(key);
     }
 
     @Override
     public void put(byte[] key, byte[] value) {
-      requireWritable();
-      requireAtMost(key, MAX_KEY_BYTES, "a key");
-      requireAtMost(value, MAX_VALUE_BYTES, "a value");
+      requireStorable(key, value.length);
       rows.put(key, value);
+    }
+
+    @Override
+    public void put(byte[] key, Text value) {
+      requireStorable(key, value.lengthInBytes());
+      rows.put(key, value);
+    }
+
+    private void requireStorable(byte[] key, int valueBytes) {
+      requireWritable();
+      requireAtMost(key.length, MAX_KEY_BYTES, "a key");
+      requireAtMost(valueBytes, MAX_VALUE_BYTES, "a value");
     }
 
     @Override
     public void delete(byte[] key) {
       requireWritable();
-      requireAtMost(key, MAX_KEY_BYTES, "a key");
+      requireAtMost(key.length, MAX_KEY_BYTES, "a key");
       rows.delete(key);
     }
 

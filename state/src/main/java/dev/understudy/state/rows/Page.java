@@ -1,5 +1,6 @@
 package dev.understudy.state.rows;
 
+import dev.understudy.api.Text;
 import java.util.Arrays;
 
 /**
@@ -244,25 +245,25 @@ final class Page {
   }
 
   /** Sets a row's value if that needs no other room, and returns whether it did. */
-  boolean overwrite(int index, byte[] value) {
+  boolean overwrite(int index, Text value) {
     long place = placeOf(index);
-    if (valueLength(place) != value.length) {
+    if (valueLength(place) != value.lengthInBytes()) {
       return false;
     }
-    System.arraycopy(value, 0, rows(), valueStart(place), value.length);
+    value.copyTo(rows(), valueStart(place));
     return true;
   }
 
-  void insert(int index, long prefix, byte[] key, byte[] value, Slabs slabs) {
+  void insert(int index, long prefix, byte[] key, Text value, Slabs slabs) {
     int keyRoom = keyRoom(key.length);
-    int row = allocate(keyRoom + value.length, slabs);
+    int row = allocate(keyRoom + value.lengthInBytes(), slabs);
     if (keyRoom > 0) {
       System.arraycopy(key, 0, rows(), base + row, keyRoom);
     }
-    System.arraycopy(value, 0, rows(), base + row + keyRoom, value.length);
+    value.copyTo(rows(), base + row + keyRoom);
     int slot = openSlot(index);
     slots[slot] = prefix;
-    slots[slot + 1] = place(row, key.length, value.length);
+    slots[slot + 1] = place(row, key.length, value.lengthInBytes());
   }
 
   private int allocate(int length, Slabs slabs) {
