@@ -283,7 +283,7 @@ final class Page {
   private int openSlot(int index) {
     if (index < count() / 2 && first > 0) {
       moveSlots(first, first + index * SLOT, -SLOT);
-      first -= SLOT;
+      first = (char) (first - SLOT);
       return first + index * SLOT;
     }
     if (end == slots.length) {
@@ -294,7 +294,7 @@ final class Page {
     if (slot < end) {
       moveSlots(slot, end, SLOT);
     }
-    end += SLOT;
+    end = (char) (end + SLOT);
     return slot;
   }
 
@@ -305,7 +305,7 @@ final class Page {
   private void moveSlotsTo(long[] target) {
     System.arraycopy(slots, first, target, 0, end - first);
     slots = target;
-    end -= first;
+    end = (char) (end - first);
     first = 0;
   }
 
@@ -324,10 +324,10 @@ final class Page {
     int length = rowLength(slots[slot + 1]);
     if (index < count() / 2) {
       moveSlots(first, slot, SLOT);
-      first += SLOT;
+      first = (char) (first + SLOT);
     } else {
       moveSlots(slot + SLOT, end, -SLOT);
-      end -= SLOT;
+      end = (char) (end - SLOT);
     }
     rowBytes -= length;
     if (row == holeEnd) {

@@ -28,9 +28,9 @@ final class Words {
   private static long shortPrefix(byte[] bytes) {
     long prefix = 0;
     for (byte next : bytes) {
-      prefix = prefix << 8 | (next & 0xFF);
+      prefix = (prefix << 8) | (next & 0xFF);
     }
-    return prefix << 8 * (Long.BYTES - bytes.length);
+    return prefix << (8 * (Long.BYTES - bytes.length));
   }
 
   /** In unsigned byte order. */
