@@ -221,23 +221,31 @@ final class Page {
    */
   int warmSlots() {
     int name = nameLength == 0 ? 0 : rows()[base];
-    return name + (int) (slots[first] + slots[secondPlace()] + slots[end - 1]);
+    long next = slots[Math.min(end + 1, slots.length - 1)];
+    return name + (int) (slots[first] + slots[secondPlace()] + slots[end - SLOT] + next);
   }
 
-  /** The next step: the first row, and where a new one will go if the page grows, or turns. */
+  /**
+   * The next step: the first row, and where a new one as long as the second will go if the page
+   * grows, or turns. A store that missed the cache would hold up the write after it.
+   */
   int warmRows() {
     int last = capacity - 1;
     if (last < 0) {
       return 0;
     }
     byte[] rows = rows();
-    int second = row(slots[secondPlace()]);
-    int next = holeEnd == 0 ? rowsEnd : second;
-    return rows[base + Math.min(last, row(slots[first + 1]) + LINE / 2)]
-        + rows[base + Math.min(last, next)]
-        + rows[base + Math.min(last, next + LINE)]
-        + rows[base + Math.min(last, next + 2 * LINE)]
-        + rows[base + Math.min(last, next + 3 * LINE)];
+    long summary = slots[first + 1];
+    long second = slots[secondPlace()];
+    int from = Math.min(last, holeEnd == 0 ? rowsEnd : row(second));
+    int through = Math.min(last, from + valueLength(second));
+    return rows[base + Math.min(last, row(summary))]
+        + rows[base + Math.min(last, row(summary) + valueLength(summary))]
+        + rows[base + from]
+        + rows[base + Math.min(through, from + LINE)]
+        + rows[base + Math.min(through, from + 2 * LINE)]
+        + rows[base + Math.min(through, from + 3 * LINE)]
+        + rows[base + through];
   }
 
   private int secondPlace() {
@@ -356,7 +364,8 @@ final class Page {
     int oldBase = base;
     int oldCapacity = capacity;
     slabs.house(this, nameLength + rowBytes + spare);
-    if (rowsEnd == nameLength + rowBytes) {
+    // The first row belongs in the name's cache line.
+    if (rowsEnd == nameLength + rowBytes && (first == end || row(placeOf(0)) == nameLength)) {
       System.arraycopy(old, oldBase, rows(), base, rowsEnd);
     } else {
       System.arraycopy(old, oldBase, rows(), base, nameLength);
