@@ -6,6 +6,7 @@ import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.RowCursor;
 import dev.understudy.state.rows.RowSource;
+import dev.understudy.state.rows.Slabs;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class CachedRows implements Groups {
 
   private final DiskStore store;
   private final LookAhead lookAhead;
+  private final Slabs slabs;
   private final int partition;
   private final long tableSeed;
   private GroupTable changes;
@@ -38,13 +40,15 @@ final class CachedRows implements Groups {
   /** Until then, the store may hold rows of an earlier life of the partition. */
   private boolean stored;
 
-  CachedRows(DiskStore store, LookAhead lookAhead, int partition, long tableSeed, boolean stored) {
-    this.store = store;
-    this.lookAhead = lookAhead;
+  CachedRows(DiskEngine engine, int partition, boolean stored) {
+    store = engine.store;
+    lookAhead = engine.lookAhead;
+    slabs = engine.slabs;
+    tableSeed = engine.tableSeed;
     this.partition = partition;
-    this.tableSeed = tableSeed;
     this.stored = stored;
     changes = new GroupTable(tableSeed);
+    changes.use(slabs);
     highestStored = new GroupTable(tableSeed);
     hot = new HotRows(tableSeed);
   }
@@ -65,14 +69,24 @@ final class CachedRows implements Groups {
   /** Adds the changes to a batch, in key order, which the store takes much faster. */
   void addChangesTo(DiskStore.Batch batch) {
     RowSource source = changes.freeze();
-    changes.thaw();
-    source.giveTo(new Writer(batch));
+    try {
+      source.giveTo(new Writer(batch));
+    } finally {
+      changes.thaw();
+    }
   }
 
   void onWrittenBack() {
-    changes = new GroupTable(tableSeed);
-    highestStored = new GroupTable(tableSeed);
+    dropChanges();
     stored = true;
+  }
+
+  /** Gives their room back to the slabs. */
+  void dropChanges() {
+    changes.clear();
+    changes = new GroupTable(tableSeed);
+    changes.use(slabs);
+    highestStored = new GroupTable(tableSeed);
   }
 
   private byte @Nullable [] storedValue(byte[] key) {

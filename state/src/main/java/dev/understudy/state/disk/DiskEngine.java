@@ -7,6 +7,7 @@ import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.rows.Slabs;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +34,9 @@ public final class DiskEngine implements Engine {
 
   /** For the worker only. */
   final LookAhead lookAhead;
+
+  /** For the worker only. Changed rows live just long enough for the collector to copy them. */
+  final Slabs slabs = new Slabs();
 
   private final Environment env;
 

@@ -72,6 +72,10 @@ final class StoredPartition {
     return rows == null ? 0 : rows.hot.memoryBytes();
   }
 
+  void dropChanges() {
+    rows().dropChanges();
+  }
+
   void clearHotRows() {
     rows().hot.clear();
   }
@@ -94,9 +98,7 @@ final class StoredPartition {
 
   CachedRows rows() {
     if (rows == null) {
-      rows =
-          new CachedRows(
-              engine.store, engine.lookAhead, partition, engine.tableSeed, written.index() > 0);
+      rows = new CachedRows(engine, partition, written.index() > 0);
     }
     return rows;
   }

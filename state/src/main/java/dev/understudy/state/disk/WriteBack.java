@@ -124,6 +124,7 @@ final class WriteBack {
   /** Drops a partition's changes and hot rows. */
   void forget(StoredPartition partition) {
     markUnchanged(partition);
+    partition.dropChanges();
     unflushed.remove(partition);
     cool(partition);
   }
