@@ -27,15 +27,29 @@ public final class Bodies {
   /** ASCII text of that length. From 8 bytes on, two are alike only by a chance of one in 2^42. */
   public static String draw(RandomGenerator random, int length) {
     byte[] body = new byte[length];
+    drawInto(random, body, 0);
+    return new String(body, StandardCharsets.ISO_8859_1);
+  }
+
+  /** Fills the rest of an array with a body. Returns how many bytes at its end are filler. */
+  public static int drawInto(RandomGenerator random, byte[] bytes, int from) {
+    int length = bytes.length - from;
     long token = random.nextLong();
     for (int i = 0; i < Math.min(length, HEAD_BYTES); i++) {
-      body[i] = (byte) LETTERS.charAt((int) (token >>> (6 * i)) & 63);
+      bytes[from + i] = (byte) LETTERS.charAt((int) (token >>> (6 * i)) & 63);
     }
-    if (length >= HEAD_BYTES) {
-      body[0] = MARK;
-      fill(body, HEAD_BYTES, length - HEAD_BYTES);
+    if (length < HEAD_BYTES) {
+      return 0;
     }
-    return new String(body, StandardCharsets.ISO_8859_1);
+    bytes[from] = MARK;
+    fill(bytes, from + HEAD_BYTES, length - HEAD_BYTES);
+    return length - HEAD_BYTES;
+  }
+
+  /** Packs bytes that are known to end in so much filler, without reading it. */
+  public static void packEndingInFiller(byte[] bytes, int filler, Encoder out) {
+    int plain = bytes.length - filler;
+    out.putVar(bytes.length).putVar(plain).putRaw(bytes, 0, plain).putVar(filler);
   }
 
   /** Writes the length, then runs of plain bytes, each followed by a count of filler. */

@@ -5,6 +5,7 @@ import dev.understudy.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests packed into arrays, which the collector need not look into. They are divided into shards
@@ -31,6 +32,7 @@ public final class RequestLog {
 
   private final Unpacker unpacker;
   private final List<List<Encoder>> shards = new ArrayList<>();
+  private final @Nullable Encoder[] lastChunks = new Encoder[SHARDS];
   private long size;
 
   public RequestLog(Unpacker unpacker) {
@@ -41,14 +43,15 @@ public final class RequestLog {
   }
 
   public void add(String key, Encoder packed) {
-    List<Encoder> chunks = shards.get(Math.floorMod((key.hashCode() * 0x9E3779B1) >> 16, SHARDS));
+    int shard = Math.floorMod((key.hashCode() * 0x9E3779B1) >> 16, SHARDS);
     int needed = packed.length() + 3 * key.length() + 20;
-    Encoder last = chunks.isEmpty() ? null : chunks.get(chunks.size() - 1);
+    Encoder last = lastChunks[shard];
     if (last == null || last.array().length - last.length() < needed) {
       int grown =
           last == null ? FIRST_CHUNK_BYTES : Math.min(FULL_CHUNK_BYTES, 2 * last.array().length);
       last = new Encoder(Math.max(grown, needed));
-      chunks.add(last);
+      shards.get(shard).add(last);
+      lastChunks[shard] = last;
     }
     last.putString(key).putVar(packed.length()).putRaw(packed.array(), 0, packed.length());
     size++;

@@ -37,8 +37,8 @@ final class Batch {
   void start() {
     lastAnswer = clock.getAsLong();
     caller.listen(
-        outcome -> {
-          lastAnswer = outcome == Outcome.OK ? clock.getAsLong() : lastAnswer;
+        (outcome, now) -> {
+          lastAnswer = outcome == Outcome.OK ? now : lastAnswer;
           fill();
         });
     timer = env.schedule(0, this::onTick);

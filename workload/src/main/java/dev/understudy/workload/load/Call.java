@@ -8,7 +8,11 @@ public final class Call {
   final String key;
   final byte[] command;
 
-  Call(Signature method, String key, byte[] command) {
+  /** How much of the command's end is known to be a body's filler. */
+  final int fillerBytes;
+
+  Call(Signature method, String key, byte[] command, int fillerBytes) {
+    this.fillerBytes = fillerBytes;
     this.method = method;
     this.key = key;
     this.command = command;

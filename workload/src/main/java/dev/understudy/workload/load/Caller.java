@@ -17,8 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one client's requests, and records and measures each of them exactly once. */
@@ -43,7 +43,7 @@ final class Caller {
   private final Encoder packed = new Encoder(128);
   private @Nullable RequestId firstId;
   private @Nullable Open newest;
-  private Consumer<Outcome> listener = outcome -> {};
+  private ObjLongConsumer<Outcome> listener = (outcome, now) -> {};
   private long windowStart = Long.MAX_VALUE;
   private long windowEnd = Long.MAX_VALUE;
   private int open;
@@ -72,8 +72,9 @@ final class Caller {
     @Override
     public void onDone(Outcome outcome, byte[] body) {
       if (!ended) {
-        end(this, outcome, body, clock.getAsLong());
-        listener.accept(outcome);
+        long now = clock.getAsLong();
+        end(this, outcome, body, now);
+        listener.accept(outcome, now);
       }
     }
   }
@@ -99,8 +100,8 @@ final class Caller {
     windowEnd = end;
   }
 
-  /** Sets who hears of each request's end. */
-  void listen(Consumer<Outcome> next) {
+  /** Sets who hears of each request's end, and of its time. */
+  void listen(ObjLongConsumer<Outcome> next) {
     listener = next;
   }
 
@@ -204,7 +205,11 @@ final class Caller {
   private void pack(Open request, Outcome outcome, byte[] body, long now) {
     packed.clear();
     packed.putByte(outcome.ordinal()).putVar(request.start - origin).putVar(now - request.start);
-    Bodies.pack(request.call.command, packed);
+    if (request.call.fillerBytes > 0) {
+      Bodies.packEndingInFiller(request.call.command, request.call.fillerBytes, packed);
+    } else {
+      Bodies.pack(request.call.command, packed);
+    }
     Bodies.pack(outcome == Outcome.OK ? body : NOTHING, packed);
     RequestId id = request.id;
     if (id != null) {

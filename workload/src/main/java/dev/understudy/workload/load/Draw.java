@@ -1,6 +1,7 @@
 package dev.understudy.workload.load;
 
 import dev.understudy.api.ServiceException;
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Signature;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.workload.history.Bodies;
@@ -14,8 +15,12 @@ import org.jspecify.annotations.Nullable;
 public final class Draw {
   private static final int REMEMBERED_USERS = 1024;
 
+  /** A longer body goes the usual way, which checks the size of the call. */
+  private static final int LONGEST_DIRECT_BYTES = 1 << 20;
+
   private final Load load;
   private final RandomGenerator random;
+  private final Encoder head = new Encoder(0);
   private int[] seenUsers = {};
   private long[] seenResults = {};
   private int user;
@@ -50,8 +55,12 @@ public final class Draw {
 
   /** Text with a length within {@code body_bytes}. It takes little room in a history. */
   public String body() {
+    return Bodies.draw(random, bodyLength());
+  }
+
+  private int bodyLength() {
     int least = traffic().minBodyBytes();
-    return Bodies.draw(random, least + random.nextInt(traffic().maxBodyBytes() - least + 1));
+    return least + random.nextInt(traffic().maxBodyBytes() - least + 1);
   }
 
   /**
@@ -69,7 +78,27 @@ public final class Draw {
   /** A call of one of the service's methods, with Java values for all its parameters. */
   public Call call(String method, @Nullable Object... arguments) {
     TypedMethod typed = load.method(method);
-    return new Call(typed.signature(), typed.key(arguments), typed.encode(arguments));
+    return new Call(typed.signature(), typed.key(arguments), typed.encode(arguments), 0);
+  }
+
+  /**
+   * The same as {@code call(method, key(), body())}. The body is drawn straight into the command,
+   * since its four copies on the usual way were most of what a load allocated.
+   */
+  Call callWithBody(String method) {
+    int length = bodyLength();
+    if (length > LONGEST_DIRECT_BYTES) {
+      return call(method, key(), Bodies.draw(random, length));
+    }
+    TypedMethod typed = load.method(method);
+    String key = key();
+    byte[] empty = typed.encode(key, "");
+    head.clear();
+    head.putRaw(empty, 0, empty.length - 1).putVar(length);
+    byte[] command = new byte[head.length() + length];
+    System.arraycopy(head.array(), 0, command, 0, head.length());
+    return new Call(
+        typed.signature(), key, command, Bodies.drawInto(random, command, head.length()));
   }
 
   Draw of(int partUser) {

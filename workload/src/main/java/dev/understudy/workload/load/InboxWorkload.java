@@ -26,7 +26,7 @@ public final class InboxWorkload implements Workload {
   @Override
   public Call call(String operation, Draw draw) {
     return switch (operation) {
-      case "append" -> draw.call("append", draw.key(), draw.body());
+      case "append" -> draw.callWithBody("append");
       case "mark_read" -> draw.call("markRead", draw.key(), recentId(draw, 3));
       case "delete" -> draw.call("delete", draw.key(), recentId(draw, PAGE));
       case "list" -> list(draw, PAGE);

@@ -51,7 +51,10 @@ final class SchemaWorkload implements Workload {
               : value(parameter.shape(), draw));
     }
     return new Call(
-        method, String.valueOf(arguments.get(method.keyPosition())), method.encodePlain(arguments));
+        method,
+        String.valueOf(arguments.get(method.keyPosition())),
+        method.encodePlain(arguments),
+        0);
   }
 
   @Override

@@ -54,11 +54,10 @@ final class TimedRun {
     wakeIn(at - clock.getAsLong());
   }
 
-  private void onEnded(Outcome outcome) {
+  private void onEnded(Outcome outcome, long now) {
     if (inFlight == 0 && caller.open() > 0) {
       return;
     }
-    long now = clock.getAsLong();
     if (now >= end) {
       if (caller.open() == 0) {
         wakeIn(0);

@@ -28,6 +28,20 @@ class BodiesTest {
   }
 
   @Test
+  void aBodyDrawnInPlaceIsTheSameAndPacksWithoutBeingRead() {
+    for (int length : new int[] {9, 200, 300_000}) {
+      byte[] bytes = new byte[5 + length];
+      int filler = Bodies.drawInto(new Random(length), bytes, 5);
+      assertEquals(
+          Bodies.draw(new Random(length), length),
+          new String(bytes, 5, length, StandardCharsets.UTF_8));
+      Encoder out = new Encoder(16);
+      Bodies.packEndingInFiller(bytes, filler, out);
+      assertArrayEquals(bytes, Bodies.unpack(out.array(), new Decoder(out.array())));
+    }
+  }
+
+  @Test
   void damagedBodiesComeBackAsTheyWere() {
     Random random = new Random(1);
     for (int round = 0; round < 5000; round++) {
