@@ -24,6 +24,10 @@ trusted about 1 s after its registration and not 5 s.
 **A wrong guess.** The first version did not wait for peers that the managers believed down. The first story
 still lost its write: that belief was as old as the leader's pause.
 
+**A second case.** Once the excuse was narrowed, seed 10261753 lost writes: both remaining members were rolled back unwitnessed,
+and compared logs only with each other, while a learner beside them held everything. When no log has been running
+throughout, a new primary now gives its learners 0.5 s to answer, and adopts a better log from them too.
+
 **What turned out not to be a bug.** The excuse also covered a rolled-back heir whose stand-in did have its
 base. There the heir finds no position in common with the stand-in's log and yields, as
 `HeirTest.anHeirThatWasRolledBackBelowTheBaseNeverServes` shows. It passed before the fix too.

@@ -84,6 +84,33 @@ class WitnessTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aLearnerMendsMembersThatWereAllRolledBack(long seed) {
+    try (Story story = new Story(seed)) {
+      int primary = story.primary();
+      int backup = story.backups().get(0);
+      int learner = story.backups().get(1);
+      story.client.append("in the image");
+      story.stop(learner, Machine::kill);
+      story.await(() -> story.config().members().size() == 2);
+      story.start(learner);
+      story.await(() -> !story.config().learners().isEmpty());
+      story.world.cut(List.of(story.node(primary)), story.managers());
+      story.run(ofMillis(100));
+      Drive.Snapshot primaryImage = story.node(primary).drive().snapshot();
+      Drive.Snapshot backupImage = story.node(backup).drive().snapshot();
+      story.client.append("after it");
+      story.stop(primary, machine -> machine.rollback(primaryImage));
+      story.stop(backup, machine -> machine.rollback(backupImage));
+      story.world.heal();
+
+      story.start(primary);
+      story.start(backup);
+      assertEquals(SAVED, story.client.bodies());
+    }
+  }
+
   /** Leaves the node down with an image that lacks a saved write. */
   private static void rollBackUnseenByManagers(Story story, int node) {
     story.run(ofSeconds(2));

@@ -13,9 +13,12 @@ import org.jspecify.annotations.Nullable;
  * of theirs. Only then is it sure to hold every committed write.
  */
 final class Takeover {
+  private static final long LEARNER_PATIENCE_NANOS = 500_000_000L;
+
   private final Primary primary;
   private final Replica replica;
   private final PartitionLog log;
+  private final long startNanos;
   private final boolean yields;
   private @Nullable Follower source;
 
@@ -23,6 +26,7 @@ final class Takeover {
     this.primary = primary;
     this.replica = primary.replica;
     this.log = replica.log;
+    startNanos = replica.node.parts.env().nanos();
     // Only one of the members, or they could pass the role round for ever.
     List<Member> members = replica.config().members();
     yields =
@@ -43,6 +47,7 @@ final class Takeover {
     LogSummary own = log.summary();
     LogSummary best = own;
     Follower holder = null;
+    boolean inDoubt = haveAllRestarted();
     for (Follower follower : primary.followers) {
       if (follower.isRequired()) {
         if (!follower.isFenced()) {
@@ -58,10 +63,13 @@ final class Takeover {
           // The last member may have been reading on a lease from the stand-in alone.
           replica.oweGraceUntil(replica.node.parts.env().nanos() + follower.opened().graceNanos());
         }
-        if (follower.opened().log().isBetterThan(best)) {
-          best = follower.opened().log();
-          holder = follower;
-        }
+      } else if (inDoubt && !follower.isFenced() && isEarly()) {
+        return false;
+      }
+      if ((follower.isRequired() || (inDoubt && mayKnowBetter(follower)))
+          && follower.opened().log().isBetterThan(best)) {
+        best = follower.opened().log();
+        holder = follower;
       }
     }
     if (best.lastTerm() >= replica.config().term()) {
@@ -73,6 +81,28 @@ final class Takeover {
       return true;
     }
     return false;
+  }
+
+  /** If so, each of their disks may be an old image, which a learner's log would show (R6). */
+  private boolean haveAllRestarted() {
+    for (Follower follower : primary.followers) {
+      boolean complete =
+          follower.role == Follower.Role.MEMBER
+              || (follower.role == Follower.Role.STAND_IN && !primary.awaitsStandIn());
+      if (complete && follower.member.equals(follower.link.remote())) {
+        return false;
+      }
+    }
+    return !primary.isVerified();
+  }
+
+  private boolean isEarly() {
+    return replica.node.parts.env().nanos() - startNanos < LEARNER_PATIENCE_NANOS;
+  }
+
+  /** What a learner holds from before an operator accepted a loss has been given up. */
+  private boolean mayKnowBetter(Follower learner) {
+    return learner.isFenced() && learner.opened().log().lastTerm() >= replica.config().forcedAt();
   }
 
   private void adopt(Follower holder, long commonIndex) {
