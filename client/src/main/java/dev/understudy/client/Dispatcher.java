@@ -296,8 +296,7 @@ final class Dispatcher implements Link.Listener {
       return news;
     }
     if (news) {
-      lane.doubtsRoute = false;
-      lane.nextLocateNanos = 0;
+      lane.onNewRoute();
       advance(lane, env.nanos());
     } else if (!fromManager) {
       navigator.onNoNews(lane, answer.route() == null);

@@ -194,8 +194,9 @@ final class Lane {
   void backOff(boolean forOverload, long now, Pace pace, RandomGenerator random) {
     overloaded = forOverload;
     if (now >= resumeNanos) {
-      pauseNanos =
-          Math.min(pace.stretch(LONGEST_PAUSE_NANOS), Math.max(FIRST_PAUSE_NANOS, 2 * pauseNanos));
+      // With thousands of partitions leaderless, quick repeats would be most of the traffic.
+      long first = forOverload ? FIRST_PAUSE_NANOS : pace.stretch(pace.stretch(FIRST_PAUSE_NANOS));
+      pauseNanos = Math.min(pace.stretch(LONGEST_PAUSE_NANOS), Math.max(first, 2 * pauseNanos));
       resumeNanos = now + pauseNanos / 2 + (random.nextLong() >>> 1) % pauseNanos;
       window = inFlight;
     }
@@ -221,6 +222,15 @@ final class Lane {
         stalled = false;
         Objects.requireNonNull(target).outbox.movingCalls += inFlight;
       }
+    }
+  }
+
+  /** A new configuration may have given the same node a new term, so it is worth another try. */
+  void onNewRoute() {
+    doubtsRoute = false;
+    nextLocateNanos = 0;
+    if (!overloaded) {
+      resume();
     }
   }
 
