@@ -55,3 +55,28 @@ The limit is 4. A partition that has to wait queues at the one limit that stoppe
 wakes one or two others and not all 11,250. A wiped node is refilled in place, although spreading its
 partitions over the fleet would be faster at first: that keeps the copysets, and nothing has to be moved
 back afterwards.
+
+## A failover in real time
+
+The emulator's 2 ms for a commit hid what a real JVM does with 11,250 decisions that it has never made before. `bench/managers/run` starts three real managers with 300,000 partitions, and 4,000
+stand-in nodes that use the real session code. It times from the first complaint until the last primary has its configuration. These are three runs each, in turn, with everything on one virtual
+machine of 4 cores.
+
+| | A rack | The leader's loop ran for | Then a rack and the leader | Needless elections in a run |
+|---|---|---|---|---|
+| Before | 1,037-1,598 ms | 897 ms, in the one run with one leader | 543-1,236 ms | 0-1 |
+| After | 255-347 ms | 151-229 ms | 353-456 ms | 0 |
+| Before, with 44 status watchers | 2,163-3,778 ms | | 523-1,227 ms | 2-3 |
+| After, with 44 status watchers | 431-508 ms | 220-251 ms | 468-559 ms | 0 |
+
+The second failure was often the quicker one before, which was the sign that cold code mattered more than the amount of work. The changes were measured together:
+
+- **Short batches.** A batch reviews 2,000 partitions and not 20,000, so no turn comes near the 350 ms that starts an election. The second look that every changed partition gets
+  waits behind first looks. The balancer and the status wait too, and silent nodes get their share 300 ms after everyone else.
+- **A rehearsal.** Each manager, follower or not, fails a rack of a made-up fleet of 20 nodes up to 100 times after it starts. It runs on the real loop with the real clock, since code compiled against another
+  `Environment` would be thrown away at the first real use.
+- **A fixed heap** from `cluster up`, for 30,000 partitions or more. Our first try set only the initial size and pre-touched it. G1 then grew the heap to 11 GB in one pause of 14 s, because it touches what it adds too.
+- [One status for all who ask](bugs/watchers-depose-the-leader.md).
+
+We had meant to decide once for each copyset. A profile of the warm leader put reviewing at about a ninth of its loop's work in the seconds around a failure, level with applying the batch and with writing sockets. A second path through the succession rules
+would have gained some 50 ms and had to be kept in step with the first, so it was not built. Entries and pushes were already small: a list of members is written once for all partitions that share it.
