@@ -56,8 +56,9 @@ That costs time where it misses: two of the rows with 4,000 stalled requests wen
 Exploration then left 6 of 40,000 seeds undecided, in a shape that these histories lack: after a stall, up to 1,800 answers came at
 one instant, so their order said nothing. Twenty times the budget decided three. Breaking ties by the order of sending decided four. The rest
 took a last search that follows each client's own order, dated by the ids of its appends. Of six more such seeds, which the changes were not fitted to, they decided three.
-Two of the others have 500 to 900 requests open on an inbox that keeps 3 or 20 messages, and one has 226 writes of unknown outcome. The emulator knows the true order, and
-could offer it as a guide; that is not built.
+Two of the others have 500 to 900 requests open on an inbox that keeps 3 or 20 messages, and one has 226 writes of unknown outcome. So the emulator now offers the true order as a hint, for a key
+on which all three searches give up. A hint only narrows a write's time to one instant within it, so an order found that way is still a proof. That decided
+all three.
 
 The table's last two rows are the limit. There, only the bounds that need no search apply. They find lost, doubled and stale results, but could miss a count that is off by one
 within the overlap. A report says so in a line that begins `UNDECIDED`, and exploration of the inbox fails on it. Failing every such run

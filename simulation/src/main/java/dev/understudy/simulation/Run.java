@@ -74,6 +74,7 @@ final class Run implements Injector.Listener {
     cluster = new Cluster(world, scenario, watch);
     clients = new Clients(cluster);
     load = new Load(scenario, service, options.subject.workload(service), Part.WHOLE, options.seed);
+    load.hint(watch.checkers.trueOrder());
     rollbacks = new Rollbacks(world, cluster, watch);
     meter = new Meter(world, cluster, watch);
     world.monitor(new Mishaps(world, cluster, watch, options.trace != null));

@@ -7,6 +7,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
+import dev.understudy.workload.check.Hints;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
@@ -23,6 +24,7 @@ public final class Checkers {
   private final EqualReplicas replicas;
   private final AppliedOnce once;
   private final BackInTime back;
+  private final TrueOrder order;
 
   /** For each partition, the last forced recovery that the checkers have allowed for. */
   private final long[] forgivenAt;
@@ -40,6 +42,7 @@ public final class Checkers {
     primaries = new OnePrimary(partitions, verdicts);
     replicas = new EqualReplicas(partitions, describe, verdicts);
     once = new AppliedOnce(partitions, describe, verdicts);
+    order = new TrueOrder(partitions);
     forgivenAt = new long[partitions];
     losses = new AllowedLosses(partitions, primaries, replicas);
     back = new BackInTime(configurations, primaries, saved, verdicts);
@@ -47,6 +50,10 @@ public final class Checkers {
 
   public Configurations configurations() {
     return configurations;
+  }
+
+  public Hints trueOrder() {
+    return order;
   }
 
   public BackInTime backInTime() {
@@ -173,7 +180,8 @@ public final class Checkers {
       long stamp = SeededRandom.mix(SeededRandom.mix(entry.term(), entry.wallMillis()), id);
       int entryDigest = (int) stamp ^ (write == null ? 0 : digest(write.command()));
       int resultDigest = digest(result) + status.ordinal();
-      boolean executed = write != null && status == CallMessage.Status.OK;
+      Write executed = status == CallMessage.Status.OK ? write : null;
+      long nanos = machine.trueNanos();
       machine.tell(
           partition,
           () -> {
@@ -182,9 +190,10 @@ public final class Checkers {
             }
             losses.onApplied(partition, entry, entryDigest);
             if (replicas.onApplied(node, partition, entry, entryDigest, resultDigest)
-                && executed
+                && executed != null
                 && !losses.tookWritesOf(partition)) {
               once.onExecuted(partition, entry, id, resultDigest);
+              order.onExecuted(partition, executed, nanos);
             }
           });
     }

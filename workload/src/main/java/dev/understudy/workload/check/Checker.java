@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a history, key by key, starting from a service with no data. */
 public final class Checker {
@@ -25,8 +26,15 @@ public final class Checker {
 
   private final Judge judge;
   private final Invariants invariants;
+  private final @Nullable Hints hints;
 
   public Checker(BoundService service, Invariants invariants) {
+    this(service, invariants, null);
+  }
+
+  /** The hints are used only for a key whose search gives up. */
+  public Checker(BoundService service, Invariants invariants, @Nullable Hints hints) {
+    this.hints = hints;
     this.invariants = invariants;
     if (!invariants.isOwnModel()) {
       judge = requests -> null;
@@ -91,7 +99,7 @@ public final class Checker {
 
   private void checkKey(String key, List<Request> requests, List<Finding> found) {
     Finding finding = judge.judge(requests);
-    if (finding != null) {
+    if (finding != null && (finding.certain() || !isOrderedWithHints(requests))) {
       found.add(finding);
     }
     invariants
@@ -100,6 +108,10 @@ public final class Checker {
             message ->
                 found.add(
                     new Finding(key, true, "invariant of " + key + ": " + message, List.of())));
+  }
+
+  private boolean isOrderedWithHints(List<Request> requests) {
+    return hints != null && judge.judge(requests.stream().map(hints::narrow).toList()) == null;
   }
 
   private static long time(Finding finding) {

@@ -7,6 +7,7 @@ import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.workload.check.Checker;
+import dev.understudy.workload.check.Hints;
 import dev.understudy.workload.check.Verdict;
 import dev.understudy.workload.history.History;
 import dev.understudy.workload.history.HistoryFile;
@@ -52,6 +53,7 @@ public final class Load {
 
   private final AtomicLong generation = new AtomicLong();
   private @Nullable Verdict verdict;
+  private @Nullable Hints hints;
 
   /**
    * Throws {@link ScenarioException} if the scenario does not fit the workload or the part.
@@ -128,10 +130,15 @@ public final class Load {
     HistoryFile.write(history(), file);
   }
 
+  /** Offers the check what the system says of its own order. */
+  public void hint(Hints order) {
+    hints = order;
+  }
+
   /** Checks every answer, on all cores if there are many. A second call checks nothing again. */
   public Verdict verdict() {
     if (verdict == null) {
-      verdict = new Checker(service, workload).check(history());
+      verdict = new Checker(service, workload, hints).check(history());
     }
     return verdict;
   }
