@@ -54,15 +54,15 @@ final class Commands {
     } else {
       options.add("-XX:+UseG1GC");
     }
+    long heapMb = isNode(place) ? heapMb() : managerHeapMb();
     if (cores != null && isNode(place)) {
       options.addAll(List.of(PINNED, "-XX:ParallelGCThreads=" + launch.coresPerNode()));
-      if (launch.store() == StoreKind.MEMORY) {
-        // A pause is spent copying new rows, which stay. So copy them once, and few at a time.
-        options.addAll(
-            List.of("-Xmn" + 24 * launch.coresPerNode() + "m", "-XX:MaxTenuringThreshold=0"));
+      if (launch.store() == StoreKind.MEMORY && heapMb > 0) {
+        long youngMb = Math.min(128L * launch.coresPerNode(), heapMb / 8);
+        // What survives one collection mostly stays, so it is copied only once.
+        options.addAll(List.of("-Xmn" + youngMb + "m", "-XX:MaxTenuringThreshold=0"));
       }
     }
-    long heapMb = isNode(place) ? heapMb() : managerHeapMb();
     if (heapMb > 0) {
       options.addAll(
           List.of(

@@ -71,6 +71,7 @@ final class Applier {
     }
     Entries run = log.cached(index);
     if (run != null) {
+      replica.node.warmer.warm(run.bytes());
       Decoder in = run.at(index);
       do {
         state.apply(Entry.view(in), replica.answerFor(index));
