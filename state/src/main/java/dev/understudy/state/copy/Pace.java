@@ -142,7 +142,7 @@ final class Pace {
   private void followQuietTail(long elapsedNanos) {
     double highest = baselineNanos * (1 + elapsedNanos / BASELINE_RISE_NANOS);
     double lowest = baselineNanos / (1 + elapsedNanos / BASELINE_FALL_NANOS);
-    long tail = quietTailNanos();
+    double tail = (double) quietTailNanos();
     baselineNanos =
         quietWindows <= QUIET_WINDOWS ? tail : Math.max(lowest, Math.min(highest, tail));
   }
