@@ -16,21 +16,32 @@ final class AllowedLosses {
   private final EqualReplicas replicas;
   private final boolean[] allowed;
   private final long[] lastApplied;
+  private final long[] lastAppliedTerm;
   private final long[] lastWrite;
   private final @Nullable Member[] standInWithBase;
   private final @Nullable Position[] atStake;
   private final Set<Integer> robbed = ConcurrentHashMap.newKeySet();
 
-  private record Position(long term, long index) {}
+  record Position(long term, long index) {}
 
   AllowedLosses(int partitions, OnePrimary primaries, EqualReplicas replicas) {
     this.primaries = primaries;
     this.replicas = replicas;
     allowed = new boolean[partitions];
     lastApplied = new long[partitions];
+    lastAppliedTerm = new long[partitions];
     lastWrite = new long[partitions];
     atStake = new Position[partitions];
     standInWithBase = new Member[partitions];
+  }
+
+  /**
+   * A new primary commits its predecessors' entries during its grace, which only applying shows.
+   */
+  Position furthestCommit(int partition) {
+    return lastApplied[partition] > primaries.committedIndex(partition)
+        ? new Position(lastAppliedTerm[partition], lastApplied[partition])
+        : new Position(primaries.newestTerm(partition), primaries.committedIndex(partition));
   }
 
   void allow(int partition) {
@@ -70,8 +81,7 @@ final class AllowedLosses {
     if (allowed[partition] && primaries.opensTerm(partition, entryTerm)) {
       allowed[partition] = false;
       if (atStake[partition] == null) {
-        atStake[partition] =
-            new Position(primaries.newestTerm(partition), primaries.committedIndex(partition));
+        atStake[partition] = furthestCommit(partition);
       }
       primaries.forgetFrom(partition, index);
     }
@@ -92,9 +102,13 @@ final class AllowedLosses {
           robbed.add(partition);
         }
         replicas.forgetFrom(partition, entry.index());
+        lastApplied[partition] = entry.index() - 1;
       }
     }
-    lastApplied[partition] = Math.max(lastApplied[partition], entry.index());
+    if (entry.index() > lastApplied[partition]) {
+      lastApplied[partition] = entry.index();
+      lastAppliedTerm[partition] = entry.term();
+    }
     if (entry.write() != null) {
       lastWrite[partition] = Math.max(lastWrite[partition], entry.index());
     }

@@ -71,8 +71,8 @@ public final class Checkers {
 
   /** Whether the node has at some time synced all that the partition has committed. */
   public boolean hasSyncedAllCommits(int node, int partition) {
-    return saved.covers(
-        partition, node, primaries.committedIndex(partition), primaries.newestTerm(partition));
+    AllowedLosses.Position last = losses.furthestCommit(partition);
+    return saved.covers(partition, node, last.index(), last.term());
   }
 
   /** Whether the partition's stand-in has synced its base, or more, since it was named. */
