@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -42,6 +43,7 @@ public final class TypedBench {
   private final int[] draws = zipfDraws();
   private final String body = "x".repeat(BODY_BYTES);
   private final Recorder waits = new Recorder(3600 * SECOND, 3);
+  private final List<Cluster> clusters = new ArrayList<>();
   private final List<Remote<Inbox>> clients = new ArrayList<>();
   private volatile boolean running;
   private double lastRate;
@@ -50,7 +52,8 @@ public final class TypedBench {
     Arrays.setAll(users, user -> "u" + user);
     Arrays.setAll(ids, user -> new BitSet());
     for (int i = 0; i < connections; i++) {
-      clients.add(Cluster.connect(managers).service(Inbox.class));
+      clusters.add(Cluster.connect(managers));
+      clients.add(clusters.get(i).service(Inbox.class));
     }
   }
 
@@ -72,13 +75,14 @@ public final class TypedBench {
 
   private void run(String kind, int inFlight, int seconds) throws InterruptedException {
     running = true;
+    clusters.forEach(each -> each.spinFor(Duration.ofMillis(kind.equals("spinning") ? 1 : 0)));
     List<CompletableFuture<Void>> callers = new ArrayList<>();
     for (int i = 0; i < inFlight; i++) {
       Remote<Inbox> inbox = clients.get(i % clients.size());
       CompletableFuture<Void> done = new CompletableFuture<>();
       switch (kind) {
         case "async" -> keepCalling(inbox, done);
-        case "blocking" ->
+        case "blocking", "spinning" ->
             done = CompletableFuture.runAsync(() -> block(inbox), task -> new Thread(task).start());
         default -> throw new IllegalArgumentException("no phase is called " + kind);
       }

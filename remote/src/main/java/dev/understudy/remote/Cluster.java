@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cluster implements AutoCloseable {
   private static final long CONNECT_NANOS = Duration.ofSeconds(15).toNanos();
+  private static final Duration LONGEST_SPIN = Duration.ofSeconds(1);
 
   /** Answers must get their turn on the loop however fast calls come. */
   private static final int CALLS_PER_TURN = 1024;
@@ -39,6 +42,8 @@ public final class Cluster implements AutoCloseable {
   private final CompletableFuture<String> stopped = new CompletableFuture<>();
   private final Queue<Submission<?>> submitted = new ConcurrentLinkedQueue<>();
   private final AtomicInteger waiting = new AtomicInteger();
+  private final AtomicBoolean callerSpins = new AtomicBoolean();
+  private volatile long spinNanos;
   private boolean stopping;
   private byte[] schemaBytes = new byte[0];
   private @Nullable Schema schema;
@@ -87,6 +92,30 @@ public final class Cluster implements AutoCloseable {
    */
   public <S> Remote<S> service(Class<S> type) {
     return new Remote<>(this, type);
+  }
+
+  /**
+   * Makes a lone call quicker at the price of up to two busy cores: the client's thread, and one
+   * blocking caller, poll for this long before they sleep. It should be about twice a call's usual
+   * time. The default is zero.
+   */
+  public void spinFor(Duration time) {
+    if (time.isNegative() || time.compareTo(LONGEST_SPIN) > 0) {
+      throw new IllegalArgumentException("the time to spin must be from 0 to 1 s");
+    }
+    spinNanos = time.toNanos();
+    env.setSpin(time.toNanos());
+  }
+
+  /** Waits briefly for a call without sleeping, if that is wanted and no other caller does so. */
+  void spinUntilDone(Future<?> call) {
+    if (spinNanos > 0 && callerSpins.compareAndSet(false, true)) {
+      long until = System.nanoTime() + spinNanos;
+      while (!call.isDone() && System.nanoTime() < until) {
+        Thread.onSpinWait();
+      }
+      callerSpins.set(false);
+    }
   }
 
   /** What every node can run, as last heard. */

@@ -163,7 +163,9 @@ public final class Remote<S> {
       }
       cluster.checkMayBlock();
       try {
-        return start(stub, id, arguments).get();
+        CompletableFuture<?> call = start(stub, id, arguments);
+        cluster.spinUntilDone(call);
+        return call.get();
       } catch (ExecutionException failed) {
         // The loop's stack would tell the caller nothing.
         throw Objects.requireNonNull(failed.getCause()).fillInStackTrace();

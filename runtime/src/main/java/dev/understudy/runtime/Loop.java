@@ -28,7 +28,11 @@ final class Loop {
   private final Consumer<Throwable> onFatal;
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
   private final Runnable endTurn = this::endTurn;
+  private final Runnable spinAfterTurn = this::spinAfterTurn;
   private boolean endDue;
+  private boolean spinning;
+  private long spinNanos;
+  private long spinUntilNanos;
   private long turnGapNanos;
   private long nextTurnNanos;
   private volatile boolean stopped;
@@ -82,10 +86,32 @@ final class Loop {
       guard(task);
     }
     endDue = false;
+    if (spinNanos > 0) {
+      spinUntilNanos = System.nanoTime() + spinNanos;
+      if (!spinning) {
+        spin();
+      }
+    }
     if (turnGapNanos > 0) {
       LockSupport.parkNanos(nextTurnNanos - System.nanoTime());
       nextTurnNanos = System.nanoTime() + turnGapNanos;
     }
+  }
+
+  /** Netty polls its sockets without sleeping while it has a task, so this leaves it one. */
+  private void spin() {
+    spinning = System.nanoTime() < spinUntilNanos && !stopped;
+    if (spinning) {
+      execute(spinAfterTurn);
+    }
+  }
+
+  private void spinAfterTurn() {
+    netty.executeAfterEventLoopIteration(this::spin);
+  }
+
+  void setSpin(long nanos) {
+    spinNanos = nanos;
   }
 
   void setTurnGap(long nanos) {

@@ -78,6 +78,11 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     execute(() -> loop.setTurnGap(nanos));
   }
 
+  /** Polls for this long after sending anything, since waking a thread takes tens of µs. */
+  public void setSpin(long nanos) {
+    execute(() -> loop.setSpin(nanos));
+  }
+
   public boolean inLoop() {
     return loop.netty().inEventLoop();
   }

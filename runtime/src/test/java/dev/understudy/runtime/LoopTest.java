@@ -6,11 +6,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.DiskFile;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +47,19 @@ class LoopTest {
     for (String expected : List.of("ready", "first", "second", "added", "worker false")) {
       assertEquals(expected, next(events));
     }
+  }
+
+  @Test
+  void aLoopThatSpinsStillRunsItsWorkAndThenSleeps() throws Exception {
+    RealEnvironment env = loops.start((Address) null);
+    env.setSpin(100_000_000);
+    on(env, () -> env.atEndOfTurn(() -> env.schedule(1_000_000, () -> events.add("timer"))));
+    assertEquals("timer", next(events));
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    Thread.sleep(200);
+    long before = env.call(threads::getCurrentThreadCpuTime).join();
+    Thread.sleep(200);
+    assertTrue(env.call(threads::getCurrentThreadCpuTime).join() - before < 20_000_000);
   }
 
   @Test

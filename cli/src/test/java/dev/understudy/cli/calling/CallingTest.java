@@ -31,6 +31,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +90,17 @@ class CallingTest {
     assertEquals(
         LongStream.rangeClosed(1, 900).boxed().toList(),
         ids.stream().map(CompletableFuture::join).sorted().toList());
+  }
+
+  @Test
+  void aClientThatSpinsAnswersEveryBlockingCaller() {
+    try (Cluster spinning = Cluster.connect(cluster.address())) {
+      assertThrows(IllegalArgumentException.class, () -> spinning.spinFor(Duration.ofMillis(-1)));
+      spinning.spinFor(Duration.ofMillis(1));
+      Inbox blocking = spinning.service(Inbox.class).blocking();
+      assertEquals(
+          55, IntStream.range(0, 10).parallel().mapToLong(i -> blocking.append("spin", "m")).sum());
+    }
   }
 
   @Test
