@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides where a lane's calls go, and whom to ask when that is in doubt. */
 final class Navigator {
-  /** Long enough that a failover, which makes relaying pointless, has usually come first. */
-  private static final long RELAY_AFTER_NANOS = 1_000_000_000;
+  /**
+   * Counts from an overdue ping, about 300 ms into a silence. So a failover, which makes relaying
+   * pointless, has usually come first.
+   */
+  private static final long RELAY_AFTER_NANOS = 650_000_000;
 
   /** A replica holds a question for a second at most, so after this its answer has been lost. */
   private static final long LOCATE_EVERY_NANOS = 1_100_000_000;

@@ -93,7 +93,7 @@ class CallingTest {
   }
 
   @Test
-  void aClientThatSpinsAnswersEveryBlockingCaller() {
+  void aClientThatSpinsAnswersEveryBlockingCaller() throws IOException {
     try (Cluster spinning = Cluster.connect(cluster.address())) {
       assertThrows(IllegalArgumentException.class, () -> spinning.spinFor(Duration.ofMillis(-1)));
       spinning.spinFor(Duration.ofMillis(1));
