@@ -55,6 +55,9 @@ final class SavedEverywhere {
       if (used.standIn() == null) {
         verdicts.broken(
             "R7", partition, "entry " + index + " was committed on one disk under " + used);
+      } else if (used.standIn().cover() != Config.Cover.READY) {
+        verdicts.broken(
+            "R7", partition, "entry " + index + " was committed too early, under " + used);
       } else {
         require(used.standIn().member(), used, index, term);
       }
