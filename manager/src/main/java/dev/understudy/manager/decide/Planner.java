@@ -40,6 +40,10 @@ public final class Planner {
   private static final int MAX_REVIEWS = 2_000;
 
   private static final int MAX_FOLLOW_UPS = 200;
+
+  /** Each is pushed to three nodes of its own, where a batch's reviews share theirs. */
+  private static final int MIN_ADMISSIONS = 10;
+
   private static final int MAX_ERRANDS = 100_000;
   private static final long MARKS_PERIOD_NANOS = 250_000_000L;
   private static final long REFUSED_PAUSE_NANOS = 20_000_000L;
@@ -239,7 +243,7 @@ public final class Planner {
     Round round = new Round(state);
     // Proposals go first, so that what is learnt of their subjects in this batch has the last word.
     take(proposed, MAX_REVIEWS, round);
-    take(admissions, Math.max(MAX_FOLLOW_UPS, MAX_REVIEWS - agenda.dueCount()), round);
+    take(admissions, Math.max(MIN_ADMISSIONS, MAX_REVIEWS - agenda.dueCount()), round);
     registrar.reconsiderSchema(round);
     while (!errands.isEmpty()) {
       errands.remove().accept(round);
