@@ -22,7 +22,7 @@ Measuring the emulator's own processor time for each turn was rejected: a seed w
   grow to fit. With the dense clients in the fit a frame came out at 10 µs and a disk call at 89, and one sparse case
   was 37% off. Without them, and with a gap on the dense nodes, it is 25 and 47 µs, and no loop is over 21% off.
 - **Two prices came out as zero** and were dropped: one for a client's call, and one for a manager's handling of a report
-  beyond its frames. With 192 loops reporting, frames alone predict 1.8% of a core where 1.2% was measured.
+  beyond its frames. With 192 loops reporting, frames alone predict 1.8% of a core, and 1.2 to 2.2% was measured.
 - **The fit deposed its own leader.** At the fitted prices the emulated leader lost an election during the failure, its
   successor decided everything again, and the next round lowered the price to match. Decisions are now counted at no cost.
 - **Two drills at once on 8 cores** waited six times as long for a core as they ran, batched more, and made a sparse write

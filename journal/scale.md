@@ -1,6 +1,10 @@
 # Following the bottleneck to 40,000 nodes
 
-All figures are emulated; `docs/scale.md` has the current ones. We expected the rack loss at 4,000 nodes to
+All figures are emulated; `docs/scale.md` has the current ones.
+
+## While computing was free
+
+At first a frame cost 15 µs and nothing else cost anything. We expected the rack loss at 4,000 nodes to
 need work. It passed at the first attempt, with a longest wait of 768 ms, and the loss of the manager leader
 added only 13 ms: the election is over before the rack's peers have finished their 700 ms of suspicion.
 What broke were the cases in which everybody acts at once.
@@ -26,3 +30,33 @@ and dials for most of them. With 40 clients the median is 2.8 ms.
 **The rebuild's last copies are not understood.** At a twentieth of peak, 48 of 11,250 copies were still
 missing after 89 s. A later version, at a tenth of that load, finished in 55 s, as did 400 nodes in 58 s. The
 first run was not repeated, so we do not know whether the load or the version made the difference.
+
+## With measured prices
+
+[calibration.md](calibration.md) has the prices. They moved the bottleneck from the time-outs to the leading manager's one loop.
+
+| Longest write wait | Computing free | Priced, before any fix | Now |
+|---|---|---|---|
+| A rack and the leader, at peak | 0.77 s | 1.62 s (at a twentieth) | 1.15 s |
+| A rack at 40,000 nodes | 0.68 s | not run | 0.92 s |
+| A tenth fails for 5 s | 7.0 s (at a twentieth) | not run | 7.9 s (at a quarter) |
+| Everything restarts, at a twentieth | 5.4 s | never ended | 16.3 s |
+
+"Now" also has a manager that rehearses, and so lower prices for its work.
+
+**The restart's 5.4 s was never true.** It took 644,000 free decisions. Priced, it showed five faults in a row
+([bugs/restart-buries-the-manager.md](bugs/restart-buries-the-manager.md)), all of which had been in the real code. A sixth needed 400 clients:
+each waiting partition began its retries at 4 ms, and at a quarter of peak that kept every client at a full core. The first pause now grows with the
+square of the client's pace factor, and news of a route ends it. We confirmed the result only at a twentieth, where clients stay near 0.35 of a core.
+
+**What is left of the 16.3 s:** 1 s without power, 1.2 s to replay the managers' log and elect, about 3 s of registrations, and 11 s in which the leader appoints
+27,000 primaries a second. With 4 clients it does 31,000, so the clients' lookups and pages cost the leader a part of its loop. Sending them to the followers during
+a backlog was not tried. Nor was the real cure for a restart, which is to decide once for a copyset and not 25 times for its partitions.
+
+**A tenth of the fleet shows the same limit.** The last of its 81,000 partitions waits about 4 s for a decision, and the write p99 went from 0.4 to 4.1 s.
+
+**The rebuild's last copies were no tail**, at least with 400 nodes: configurations advanced at one steady rate to the end, and the run was merely shorter than
+the 100 s that the receivers need. The scenario now lasts 110 s.
+
+**`settled_s` stays high after a rack's loss**, at 6.6 s with a longest wait of 1.15 s. The managers are idle again after about 2 s. We take the rest to be clients that
+meet a dead node for the first time and wait 200 ms before they ask: each sends it only about one request a second. That was not traced.
