@@ -45,11 +45,13 @@ public final class StoreBench implements Host.Events {
   private static final long STEP = Long.getLong("appends", 0);
   private static final int GROUPED = Integer.getInteger("grouped", 0);
   private static final int IN_FLIGHT = 4096;
+  private static final int LAST_DIGIT = 10;
   private static final int TURN = 500;
   private static final int DRAWS = 1 << 23;
 
   private final BoundService service = Services.bind(StoredInbox.class, Map.of("keep", "100"));
-  private final byte[][] commands = new byte[USERS][];
+  private final byte[] template =
+      service.contract().method("append").encode("u00000", "x".repeat(200));
   private final char[] draws = zipfDraws();
   private final LiveState[] states = new LiveState[PARTITIONS];
   private final AtomicLong answered = new AtomicLong();
@@ -72,8 +74,6 @@ public final class StoreBench implements Host.Events {
 
   private StoreBench(Path directory, long rate) {
     this.rate = rate;
-    String body = "x".repeat(200);
-    Arrays.setAll(commands, user -> service.contract().method("append").encode("u" + user, body));
     Address unused = new Address("127.0.0.1", 0);
     env = RealEnvironment.start(RuntimeOptions.server("bench", unused, directory, Security.LOOPBACK));
   }
@@ -121,7 +121,7 @@ public final class StoreBench implements Host.Events {
       int user = draws[(int) (sent % DRAWS)];
       LiveState state = states[user % PARTITIONS];
       long index = state.appliedIndex() + 1;
-      Write write = new Write(sent % 4, index, wall, index - 20, commands[user].clone());
+      Write write = new Write(sent % 4, index, wall, index - 20, commandOf(user));
       state.apply(new Entry(1, index, wall, 0, write), answer);
     }
     // The log asks when it begins a segment, which holds about this many appends.
@@ -131,6 +131,15 @@ public final class StoreBench implements Host.Events {
     if (!stopped) {
       env.schedule(sent < limit ? 0 : 1_000_000, this::turn);
     }
+  }
+
+  /** Made afresh, since reading a stored one would add a cache miss that is not the store's. */
+  private byte[] commandOf(int user) {
+    byte[] command = template.clone();
+    for (int at = LAST_DIGIT, rest = user; at > LAST_DIGIT - 5; at--, rest /= 10) {
+      command[at] = (byte) ('0' + rest % 10);
+    }
+    return command;
   }
 
   private void report(int seconds) throws InterruptedException {

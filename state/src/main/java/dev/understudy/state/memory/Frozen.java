@@ -4,6 +4,7 @@ import dev.understudy.state.engine.Attempt;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.Machine;
 import dev.understudy.state.rows.GroupTable;
+import dev.understudy.state.rows.RowSource;
 import dev.understudy.state.snapshot.HeapImage;
 import dev.understudy.state.snapshot.Identity;
 import dev.understudy.state.snapshot.SnapshotWriter;
@@ -28,8 +29,9 @@ record Frozen(SnapshotWriter snapshot, long estimatedBytes, Runnable release) {
     byte[] ids = machine.encodeIds();
     if (identity.usesStore()) {
       GroupTable table = contents.get();
-      SnapshotWriter snapshot = new SnapshotWriter(identity, ids, new HeapImage(), table.freeze());
-      then.accept(new Frozen(snapshot, ids.length + table.memoryBytes(), table::thaw));
+      RowSource rows = table.freeze();
+      SnapshotWriter snapshot = new SnapshotWriter(identity, ids, new HeapImage(), rows);
+      then.accept(new Frozen(snapshot, ids.length + table.memoryBytes(), () -> table.thaw(rows)));
       return;
     }
     Attempt.offload(

@@ -29,10 +29,16 @@ public final class GroupTable implements Groups {
   private int layout;
 
   private int epoch;
-  private int frozenViews;
 
-  /** Pages that only frozen views hold. */
-  private @Nullable List<Page> retired;
+  /** The open frozen views, oldest first, or null if there is none. */
+  private @Nullable List<View> views;
+
+  /**
+   * A view holds the pages of earlier epochs that the table had when it was frozen.
+   *
+   * @param retired those that have left the table since, and that no newer view holds
+   */
+  private record View(RowSource rows, int epoch, List<Page> retired) {}
 
   /** The seed keeps chosen names from colliding. Nothing observable depends on it. */
   public GroupTable(long seed) {
@@ -51,16 +57,27 @@ public final class GroupTable implements Groups {
 
   /** The rows as they are now, until the matching {@link #thaw}. */
   public RowSource freeze() {
-    epoch++;
-    frozenViews++;
-    return new FrozenGroups(slots.clone());
+    if (views == null) {
+      views = new ArrayList<>(1);
+    }
+    RowSource rows = new FrozenGroups(slots.clone());
+    views.add(new View(rows, ++epoch, new ArrayList<>(0)));
+    return rows;
+  }
+
+  /** Ends the newest frozen view. */
+  public void thaw() {
+    thaw(Objects.requireNonNull(newestView()).rows);
   }
 
   /** Ends a frozen view, which nothing may read from now on. */
-  public void thaw() {
-    if (--frozenViews == 0 && retired != null) {
-      retired.forEach(page -> page.release(slabs));
-      retired = null;
+  public void thaw(RowSource rows) {
+    List<View> open = Objects.requireNonNull(views);
+    int position = open.stream().map(View::rows).toList().indexOf(rows);
+    View older = position > 0 ? open.get(position - 1) : null;
+    open.remove(position).retired.forEach(page -> retire(page, older));
+    if (open.isEmpty()) {
+      views = null;
     }
   }
 
@@ -94,18 +111,24 @@ public final class GroupTable implements Groups {
   /** Takes note that a page has left the table. */
   void drop(Page page) {
     pageBytes -= page.memoryBytes();
-    if (!isFrozen(page)) {
+    retire(page, newestView());
+  }
+
+  private void retire(Page page, @Nullable View view) {
+    if (view == null || page.epoch >= view.epoch) {
       page.release(slabs);
-    } else if (slabs != Slabs.NONE) {
-      if (retired == null) {
-        retired = new ArrayList<>();
-      }
-      retired.add(page);
+    } else {
+      view.retired.add(page);
     }
   }
 
-  private boolean isFrozen(Page page) {
-    return frozenViews > 0 && page.epoch != epoch;
+  private boolean isFrozen(int madeInEpoch) {
+    View newest = newestView();
+    return newest != null && madeInEpoch < newest.epoch;
+  }
+
+  private @Nullable View newestView() {
+    return views == null ? null : views.get(views.size() - 1);
   }
 
   /**
@@ -378,7 +401,7 @@ public final class GroupTable implements Groups {
     }
 
     private Page writable(int position, Page page) {
-      if (!isFrozen(page)) {
+      if (!isFrozen(page.epoch)) {
         return page;
       }
       Page copy = count(page.copy(epoch, slabs));
@@ -395,7 +418,7 @@ public final class GroupTable implements Groups {
     private PagedGroup paged() {
       Object old = Objects.requireNonNull(group);
       PagedGroup paged = old instanceof PagedGroup list ? list : new PagedGroup((Page) old, epoch);
-      if (frozenViews > 0 && paged.epoch != epoch) {
+      if (isFrozen(paged.epoch)) {
         paged = paged.copy(epoch);
       }
       if (paged != old) {

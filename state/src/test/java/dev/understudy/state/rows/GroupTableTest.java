@@ -140,6 +140,32 @@ class GroupTableTest {
     assertTrue(slabs.totalBytes() < 4 << 20, "kept " + slabs.totalBytes());
   }
 
+  @Test
+  void viewsMayEndInAnyOrderAndALongOneHoldsOnlyItsOwnPages() {
+    Slabs slabs = new Slabs();
+    GroupTable table = new GroupTable(1);
+    table.use(slabs);
+    Random random = new Random(1);
+    List<RowSource> open = new ArrayList<>();
+    List<Map<String, String>> expected = new ArrayList<>();
+    for (int round = 0; round < 60; round++) {
+      for (int write = 0; write < 3000; write++) {
+        Rows rows = table.rows(Rows.key(random.nextInt(10)));
+        rows.delete(Rows.key(random.nextInt(400)));
+        rows.put(Rows.key(random.nextInt(400)), filled(random.nextInt()));
+      }
+      expected.add(contents(table.freeze()));
+      table.thaw();
+      open.add(table.freeze());
+      if (open.size() > 3) {
+        int ending = round == 40 ? 0 : 1 + random.nextInt(3);
+        assertEquals(expected.remove(ending), contents(open.get(ending)), "round " + round);
+        table.thaw(open.remove(ending));
+      }
+      assertTrue(slabs.totalBytes() < 8 * table.memoryBytes(), "round " + round);
+    }
+  }
+
   private static byte[] filled(long number) {
     byte[] value = new byte[200];
     Arrays.fill(value, (byte) number);
