@@ -21,6 +21,9 @@ final class ReadAhead {
   /** So that a thread that was merely preempted counts for little, a slow read adds this much. */
   private static final int SLOW_WEIGHT = 8;
 
+  /** With all that is needed on the heap, no lookup would come to lower the score. */
+  private static final long MEMORY_NANOS = 100_000_000;
+
   private static final int COLD_SCORE = 32;
   private static final int HIGHEST_SCORE = 1024;
 
@@ -35,6 +38,7 @@ final class ReadAhead {
           new ThreadPoolExecutor.DiscardOldestPolicy());
 
   private int score;
+  private long lastSlowNanos;
 
   /** A read whose result and failure are of no interest: the worker will meet them itself. */
   interface Read {
@@ -52,13 +56,22 @@ final class ReadAhead {
   }
 
   /** Notes how long a lookup took, on any thread. */
-  synchronized void onLookup(long nanos) {
-    score = Math.max(0, Math.min(HIGHEST_SCORE, score + (nanos > SLOW_NANOS ? SLOW_WEIGHT : -1)));
+  synchronized void onLookup(long startNanos, long endNanos) {
+    if (endNanos - startNanos > SLOW_NANOS) {
+      score = Math.min(HIGHEST_SCORE, scoreAt(endNanos) + SLOW_WEIGHT);
+      lastSlowNanos = endNanos;
+    } else {
+      score = Math.max(0, score - 1);
+    }
   }
 
   /** Whether more than about one lookup in nine has lately waited for the disk. */
-  synchronized boolean isCold() {
-    return score >= COLD_SCORE;
+  synchronized boolean isCold(long nowNanos) {
+    return scoreAt(nowNanos) >= COLD_SCORE;
+  }
+
+  private int scoreAt(long nowNanos) {
+    return nowNanos - lastSlowNanos > MEMORY_NANOS ? 0 : score;
   }
 
   void start(Read read) {

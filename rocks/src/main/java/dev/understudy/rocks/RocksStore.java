@@ -175,13 +175,13 @@ public final class RocksStore implements DiskStore {
       throws RocksDBException {
     long start = System.nanoTime();
     byte[] value = db.get(key);
-    judge.onLookup(System.nanoTime() - start);
+    judge.onLookup(start, System.nanoTime());
     return value;
   }
 
   @Override
   public boolean isCold() {
-    return readAhead.isCold();
+    return readAhead.isCold(System.nanoTime());
   }
 
   @Override

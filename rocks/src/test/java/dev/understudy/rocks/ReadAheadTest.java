@@ -20,17 +20,18 @@ class ReadAheadTest {
   void aFewSlowLookupsAreNoColdDiskButManyAre() {
     ReadAhead judge = new ReadAhead();
     for (int lookup = 0; lookup < 1000; lookup++) {
-      judge.onLookup(lookup % 20 == 0 ? 5_000_000 : 5_000);
-      assertFalse(judge.isCold());
+      judge.onLookup(0, lookup % 20 == 0 ? 5_000_000 : 5_000);
+      assertFalse(judge.isCold(0));
     }
     for (int lookup = 0; lookup < 1000; lookup++) {
-      judge.onLookup(lookup % 2 == 0 ? 300_000 : 5_000);
+      judge.onLookup(0, lookup % 2 == 0 ? 300_000 : 5_000);
     }
-    assertTrue(judge.isCold());
+    assertTrue(judge.isCold(0));
+    assertFalse(judge.isCold(1_000_000_000), "it has been quiet since");
     for (int lookup = 0; lookup < 1000; lookup++) {
-      judge.onLookup(5_000);
+      judge.onLookup(0, 5_000);
     }
-    assertFalse(judge.isCold());
+    assertFalse(judge.isCold(0));
   }
 
   /** A read of a closed database would end the JVM. */
