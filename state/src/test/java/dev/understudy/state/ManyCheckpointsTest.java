@@ -56,6 +56,22 @@ class ManyCheckpointsTest {
     }
   }
 
+  /** A head of that many spans several sectors, each of which may or may not reach the disk. */
+  @Test
+  void aPowerLossWhileOneIsErasedCostsNoOtherInItsFile() {
+    for (int seed = 0; seed < 300; seed++) {
+      StateRig rig = new StateRig(new World(seed), Kind.MEMORY);
+      checkpointAll(rig, 0, 100);
+      rig.states.remove(0);
+      rig.log.remove(0);
+      rig.world.runFor(Duration.ofNanos(new Random(seed).nextInt(3_000_000)));
+      rig.restart();
+      for (int partition = 1; partition < 100; partition++) {
+        assertEquals(1, rig.states.partition(partition).appliedIndex(), "seed " + seed);
+      }
+    }
+  }
+
   @Test
   void smallOnesShareFilesWhichAreUsedAgain() {
     StateRig rig = new StateRig(new World(1), Kind.MEMORY);

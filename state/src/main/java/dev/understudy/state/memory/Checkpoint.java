@@ -12,6 +12,9 @@ final class Checkpoint {
   /** Null until a pack's head lists it. Until then, its place belongs to whoever writes it. */
   @Nullable Pack pack;
 
+  /** Its place in the head, or -1. It never moves, as a torn head could then have it nowhere. */
+  int slot = -1;
+
   long offset;
   long bytes;
 

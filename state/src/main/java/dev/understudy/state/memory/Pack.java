@@ -68,6 +68,9 @@ public final class Pack {
   }
 
   void list(Checkpoint checkpoint) {
+    if (checkpoint.slot < 0) {
+      checkpoint.slot = listed.size();
+    }
     listed.add(checkpoint);
     checkpoint.pack = this;
   }
@@ -77,16 +80,18 @@ public final class Pack {
   }
 
   byte[] encodeHead() {
-    Encoder out = new Encoder(listed.size() * SLOT_BYTES);
+    byte[] head = new byte[HEAD_BYTES];
+    Encoder out = new Encoder(SLOT_BYTES);
     for (Checkpoint checkpoint : listed) {
-      int start = out.length();
+      int place = checkpoint.slot * SLOT_BYTES;
+      out.clear();
       out.putInt(checkpoint.partition);
       out.putLong(checkpoint.position.index()).putLong(checkpoint.position.term());
       out.putLong(checkpoint.offset).putLong(checkpoint.bytes);
-      out.putInt(Checksums.placed(out.array(), start, CHECKED_BYTES, start));
+      out.putInt(Checksums.placed(out.array(), 0, CHECKED_BYTES, place));
+      System.arraycopy(out.array(), 0, head, place, SLOT_BYTES);
+      System.arraycopy(out.array(), 0, head, HEAD_BYTES / 2 + place, SLOT_BYTES);
     }
-    byte[] head = Arrays.copyOf(out.array(), HEAD_BYTES);
-    System.arraycopy(head, 0, head, HEAD_BYTES / 2, out.length());
     return head;
   }
 
@@ -101,6 +106,7 @@ public final class Pack {
       int start = slot / SLOTS * (HEAD_BYTES / 2) + place;
       Decoder in = new Decoder(head, start, SLOT_BYTES);
       Checkpoint checkpoint = new Checkpoint(in.getInt(), new Position(in.getLong(), in.getLong()));
+      checkpoint.slot = slot % SLOTS;
       checkpoint.offset = in.getLong();
       checkpoint.bytes = in.getLong();
       if (checkpoint.offset >= HEAD_BYTES
