@@ -24,6 +24,12 @@ final class Segments {
 
   private static final int KEPT_RETIRED = 4;
 
+  /**
+   * Further retired files are kept this long. A round of checkpoints frees dozens at once, and a
+   * busy log would otherwise write all that space twice, the first time with zeros.
+   */
+  private static final long SURPLUS_NANOS = 10_000_000_000L;
+
   private final Environment env;
   private final Disk disk;
   private final int fullBytes;
@@ -144,9 +150,18 @@ final class Segments {
 
   /** Keeps the file of a segment that no durable state needs for reuse, or deletes it. */
   void retire(Segment segment) {
-    if (!segment.failed && segment.fileBytes >= fullBytes && retired.size() < KEPT_RETIRED) {
-      retired.add(segment);
-    } else {
+    if (segment.failed || segment.fileBytes < fullBytes) {
+      delete(segment);
+      return;
+    }
+    retired.add(segment);
+    if (retired.size() > KEPT_RETIRED) {
+      env.schedule(SURPLUS_NANOS, () -> deleteIfUnused(segment));
+    }
+  }
+
+  private void deleteIfUnused(Segment segment) {
+    if (retired.remove(segment)) {
       delete(segment);
     }
   }
@@ -159,7 +174,7 @@ final class Segments {
     // With no segment to write to, writers wait for this one, so it is small.
     long grown = file == null ? FIRST_BYTES : Math.max(FIRST_BYTES, liveBytes());
     long wanted = Math.max(leastBytes, Math.min(fullBytes, grown));
-    Segment old = retired.poll();
+    Segment old = retired.pollLast();
     Segment next = new Segment(++lastNumber, old == null ? wanted : old.fileBytes);
     Completion end = failure -> onPrepared(next, old, failure);
     Completion listed = Steps.then(end, () -> disk.syncDirectory(Disk.Lane.BULK, end));

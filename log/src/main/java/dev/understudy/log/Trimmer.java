@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Trimmer {
   private static final long SOON_NANOS = 10_000_000;
+  private static final long SOON_NANOS_PER_PARTITION = 8_000;
   private static final long AGAIN_NANOS = 1_000_000_000;
 
   /** Carrying this much is cheaper than any checkpoint. */
@@ -49,7 +50,9 @@ final class Trimmer {
       if (timer != null) {
         timer.cancel();
       }
-      timer = log.env.schedule(SOON_NANOS, this::review);
+      // A review visits every partition, so it must be rarer where there are thousands.
+      long delayNanos = Math.max(SOON_NANOS, SOON_NANOS_PER_PARTITION * log.all().size());
+      timer = log.env.schedule(delayNanos, this::review);
     }
   }
 

@@ -77,7 +77,7 @@ final class Primary {
 
   /** See {@link Warmer}. */
   long warm() {
-    long sum = replica.config().successor() + replica.config().members().size();
+    long sum = (long) replica.config().successor() + replica.config().members().size();
     return sum
         + share.bytes()
         + writes.oldestNanos()
