@@ -1,15 +1,15 @@
 package dev.understudy.log;
 
 import dev.understudy.protocol.Entries;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The latest entries of one partition, in a ring of runs. Changes return the weight they freed. */
+/** The latest entries of one partition, in a ring of runs. */
 final class EntryCache {
   private static final int SMALL = 4;
   private static final int WORTH_SHRINKING = 256;
 
-  private @Nullable Entries[] ring = new Entries[SMALL];
+  private final RunTable table;
+  private int[] ring = new int[SMALL];
   private int head;
   private int runs;
 
@@ -18,14 +18,17 @@ final class EntryCache {
 
   private long endIndex;
 
+  EntryCache(RunTable table) {
+    this.table = table;
+  }
+
   /** The number of entries held, which end with the log's last. */
   long count() {
     return endIndex - firstIndex;
   }
 
   long warm() {
-    Entries oldest = ring[head];
-    return oldest == null ? 0 : oldest.bytes()[0];
+    return runs == 0 ? ring[head] : run(0).bytes()[0];
   }
 
   /** The run that holds an index. */
@@ -53,56 +56,45 @@ final class EntryCache {
     if (runs == 0) {
       firstIndex = entries.firstIndex();
     } else if (runs == ring.length) {
-      @Nullable Entries[] longer = new Entries[2 * runs];
+      int[] longer = new int[2 * runs];
       for (int i = 0; i < runs; i++) {
-        longer[i] = run(i);
+        longer[i] = ring[slot(i)];
       }
       ring = longer;
       head = 0;
     }
-    ring[slot(runs++)] = entries;
+    ring[slot(runs++)] = table.add(entries);
     endIndex = entries.lastIndex() + 1;
   }
 
-  long dropThrough(long index) {
+  void dropThrough(long index) {
     if (index < firstIndex) {
-      return 0;
+      return;
     }
-    long freed = 0;
     for (; runs > 0 && run(0).lastIndex() <= index; runs--) {
-      freed += take(0);
+      table.remove(ring[head]);
       head = slot(1);
     }
     firstIndex = Math.min(index + 1, endIndex);
     if (runs == 0 && ring.length > WORTH_SHRINKING) {
-      ring = new Entries[SMALL];
+      ring = new int[SMALL];
       head = 0;
     }
-    return freed;
   }
 
-  long dropAfter(long index) {
-    long freed = 0;
+  void dropAfter(long index) {
     while (runs > 0 && run(runs - 1).lastIndex() > index) {
       Entries last = run(runs - 1);
-      freed += take(--runs);
+      table.remove(ring[slot(--runs)]);
       if (index >= Math.max(firstIndex, last.firstIndex())) {
-        ring[slot(runs++)] = last.through(index);
-        freed -= run(runs - 1).weightBytes();
+        ring[slot(runs++)] = table.add(last.through(index));
       }
     }
     endIndex = runs == 0 ? firstIndex : run(runs - 1).lastIndex() + 1;
-    return freed;
   }
 
   private Entries run(int place) {
-    return Objects.requireNonNull(ring[slot(place)]);
-  }
-
-  private int take(int place) {
-    int weight = run(place).weightBytes();
-    ring[slot(place)] = null;
-    return weight;
+    return table.get(ring[slot(place)]);
   }
 
   private int slot(int place) {

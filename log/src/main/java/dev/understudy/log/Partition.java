@@ -113,13 +113,11 @@ final class Partition implements PartitionLog {
               + number);
     }
     if (cache == null) {
-      cache = new EntryCache();
+      cache = new EntryCache(log.cachedRuns);
     }
     cache.add(entries);
     shape.extend(entries.term(), entries.count());
-    int weight = entries.weightBytes();
-    log.cachedBytes += weight;
-    log.writer.onChange(this, weight);
+    log.writer.onChange(this, entries.weightBytes());
   }
 
   @Override
@@ -340,7 +338,7 @@ final class Partition implements PartitionLog {
     checkpointedIndex = Math.min(checkpointedIndex, index);
     sections().truncateAfter(index);
     if (cache != null) {
-      log.cachedBytes -= cache.dropAfter(index);
+      cache.dropAfter(index);
     }
     reshape();
   }
@@ -352,7 +350,7 @@ final class Partition implements PartitionLog {
 
   private void evictThrough(long index) {
     if (cache != null) {
-      log.cachedBytes -= cache.dropThrough(Math.min(index, storedIndex));
+      cache.dropThrough(Math.min(index, storedIndex));
     }
   }
 }

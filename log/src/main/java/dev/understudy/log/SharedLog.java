@@ -24,10 +24,8 @@ public final class SharedLog implements NodeLog {
   final BatchWriter writer;
   final EntryReader reader;
   final Trimmer trimmer;
+  final RunTable cachedRuns = new RunTable();
   Listener listener = new Deaf();
-
-  /** The weight of all entries in memory. */
-  long cachedBytes;
 
   private final LogSettings settings;
   private final Map<Integer, Partition> partitions = new LinkedHashMap<>();
@@ -212,7 +210,7 @@ public final class SharedLog implements NodeLog {
   }
 
   void limitCache() {
-    if (cachedBytes - unsyncedBytes() > settings.cacheBytes()
+    if (cachedRuns.weightBytes() - unsyncedBytes() > settings.cacheBytes()
         || env.rarely("log: an early eviction")) {
       all().forEach(Partition::evictHalf);
     }
