@@ -27,8 +27,24 @@ ZGC used 1.63 cores to G1's 1.53. So G1 stays. This workload also suits ZGC unus
 arrays, and JDK 17's ZGC marks the whole heap in each cycle. A heap service with millions of objects was not measured.
 `--jvm=-XX:+UseZGC` switches.
 
-Only pinned nodes with the memory store get the fixed young generation, of 24 MB a core. Other nodes keep the pause goal.
+Only pinned nodes with the memory store get the fixed young generation. Other nodes keep the pause goal.
 The load generator has a small one too, since its own pauses count in the latency that it reports.
+
+## With pages in slabs
+
+At 530,000 writes/s the small young generation was collected 20 times a second, for 4 ms each, copying 7 MB of grown pages. Once pages were cut from slabs
+([memory-store.md](memory-store.md)) little survived, and a larger one paid. Single runs with 4,800 or 5,000 in flight:
+
+| | Busy machine | Busy machine, later | Alone |
+|---|---|---|---|
+| **G1, 192 MB young** | | 500,932 (24.3) | 585,380 (19.8) |
+| G1, 768 MB young, cards left for the pause | 515,498 (28.4) | | |
+| Parallel, 192 MB young | 629,792 (22.4) | 537,344 (23.3) | 553,743 (21.4) |
+| Parallel, 768 MB young | 657,531 (21.4) | | |
+| ZGC | 473,687 (30.2) | | |
+
+The parallel collector's lead in the first column was a fault of the first slabs: G1 tracks every reference to a huge array, and every page held one. With that mended the two
+are level, and G1 has no pause that grows with a service's heap. Its young generation is now 128 MB a core.
 
 ## A wrong guess
 
