@@ -57,7 +57,7 @@ public final class TypedBench {
     }
   }
 
-  /** Takes the managers, a scratch file, and phases such as async:4800:15 or blocking:64:10. */
+  /** Takes the managers, a scratch file, and phases such as async:4096:15 or blocking:64:10. */
   public static void main(String[] arguments) throws Exception {
     TypedBench bench = new TypedBench(arguments[0], Integer.getInteger("connections", 4));
     for (String phase : Arrays.asList(arguments).subList(2, arguments.length)) {
