@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -55,14 +56,17 @@ final class ClusterCommand {
       @Parameters(
               paramLabel = "PROCESS",
               arity = "0..*",
-              description = "Such as node:3. Default: all.")
+              description = "Such as node:3. Default: the nodes, then the managers.")
           @Nullable List<String> names)
       throws IOException {
     try (LocalCluster cluster = LocalCluster.in(directory.path);
         Operations operations = cluster.operations()) {
+      // Nodes go first, since newer managers may rely on what only newer nodes do.
       List<LocalProcess> chosen =
           names == null
-              ? cluster.processes()
+              ? cluster.processes().stream()
+                  .sorted(Comparator.comparing(process -> !process.isNode()))
+                  .toList()
               : names.stream().map(name -> cluster.process(Names.machine(name))).toList();
       // An interrupted run may have left one process stopped.
       cluster.await(

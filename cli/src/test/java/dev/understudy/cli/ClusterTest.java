@@ -16,6 +16,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,6 +107,14 @@ class ClusterTest {
     run("cluster", "restart", "--dir", directory(), "node:0").exits(0);
     assertNotEquals(before, ClusterFile.read(directory()).processes().get(1).pid());
     assertTrue(run("incident", "--cluster", address).exits(0).contains("do = \"restart\""));
+
+    run("cluster", "restart", "--dir", directory()).exits(0);
+    List<Instant> starts =
+        ClusterFile.read(directory()).processes().stream()
+            .map(each -> ProcessHandle.of(each.pid()).orElseThrow())
+            .map(process -> process.info().startInstant().orElseThrow())
+            .toList();
+    assertEquals(Collections.max(starts), starts.get(0), "the manager is restarted last");
 
     run("cluster", "up", "--dir", directory(), "--partitions=7").refuses(2, "cannot change");
     run("cluster", "up", "--dir", directory(), "--nodes=4").exits(0);
