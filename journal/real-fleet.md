@@ -10,7 +10,7 @@ The profile was wake-ups and system calls: 23% in two scheduler functions, 18% w
 and each wakes a sleeping thread.
 
 A least gap between a loop's turns trades latency for those wake-ups: 4 ms halves the CPU ([small-nodes.md](small-nodes.md)). It stays off by default, since it multiplies the latency at light
-load. It cannot cut the frames, because a link carries under one message in 4 ms. Fewer copysets would, at the price in [placement.md](placement.md). We did not try that on real machines.
+load. It cannot cut the frames, because a link carries under one message in 4 ms. Fewer copysets would, at the price in [placement.md](placement.md).
 
 ## 100 nodes
 
@@ -24,13 +24,13 @@ The full rate for each node held. Two faults showed:
 We planned 800, and two machines did not start. The production rate, 281,000 writes/s, no longer held: waits grew to seconds, though with no reconfiguration and no wrong answer. We blamed the load machines and
 planned more of them. That was half right. The servers' tunnels were also near their limit, and a tunnel's cost for each packet seems to grow with the number of machines that it talks to. Extrapolating from 100 nodes was our main wrong guess.
 
-## 4,000 nodes
+## 4,000 nodes, the first time
 
-Of 170 further machines, 145 started, so there are 69 racks of 58 and not 80 of 50.
+Of 170 further machines, 145 started, so there were 69 racks of 58 on 138 machines of 8 cores, with the default copysets and a turn gap of 5 ms. They carried 350,000 writes/s at a p99 of 186 ms. The longest
+waits were 1.6 s for a pause, 3.3 s for a cut, 3.9 s for a cut with the leader, and 7.4 s for a power loss. What follows is how we read that at the time; the next section corrects some of it.
 
 **The cluster never formed.** The manager was 9% busy, with 505,768 overflows of its accept queue. It accepted about 370 connections a second, one or two for each 5 ms turn. A full queue took 11 s, and nodes gave up and
 redialled after 1.5 s, so it served only dead connections. With the turn gap off, the cluster formed in 15 s. Loops now accept up to 256 a turn, managers ignore the gap, and unregistered nodes grow more patient ([bugs/one-accept-a-turn.md](bugs/one-accept-a-turn.md)).
-Those three changes have not been run at this size.
 
 **Clients made overload worse.** At 750,000 writes/s offered, one load machine sent 22 million TCP segments and dialled 45,000 times in 100 s. In a sparse workload each request is alone in its partition. So every request older than 200 ms pinged three nodes and
 asked two of them for a route, which multiplied the traffic just when there was too much. The client now asks backups only about a primary that has been silent since the call began, or after 600 ms, and adds twice its median answer time to its time-outs.
@@ -43,6 +43,40 @@ and pushing 13,000 changes to about 900 nodes shares one loop and one link with 
 restarted nodes, cold and all replaying at once, were readmitted, fell silent for lack of CPU and were dropped again. Admitting a learner only after its link has been steady for a second should help. We did not build it, having no
 run left that could show a gain.
 
+## 4,000 nodes, the second time
+
+**Two of our three explanations were mostly wrong.** We had put the long waits down to a cold manager and cold nodes, and the lost elections to the network. Reproducing each before fixing it showed otherwise. Waits like those came from
+[a cut that spreads](bugs/a-cut-that-spreads.md), which the emulator showed within minutes of being asked. Most lost elections came from [our own load generators asking for the status](bugs/watchers-depose-the-leader.md).
+The cold manager was real, and worth about a second ([manager-at-scale.md](manager-at-scale.md)). All were fixed before the run, so the run does not say how much each gave.
+
+**Steady learners.** While two members remain, a learner is now proposed only after its link has gone a second without a gap of three heartbeats. That second counts towards a flapping node's probation, or the
+probation would no longer double. In the run, 52 restarted nodes on 8 cores still fell silent and came back for 15 s, most of them more than once, and the worst wait in that time was 1.68 s, as long as the cut's own.
+So it does not keep every such node out. A steady link says little about the next second on a machine that is still starting processes.
+
+**Cold nodes.** A class-loading log of a first failover showed each survivor generating about 40 reflection classes between its new configuration and serving, since Java 17 does so at a method's 16th call. A JVM option now puts that off.
+We did not measure its effect alone. Complaints also go out at the moment that the silence reaches its limit, where rounding to ticks had added up to 100 ms.
+
+**Packets.** We expected a quarter of an idle link's packets to go if one end answers the other's heartbeat at once, so that TCP's acknowledgement rides on it. Segments a second for an idle node, among 12 on one machine:
+
+| | Before | After | Of which data |
+|---|---|---|---|
+| Default copysets | 166 | 154 | 101 |
+| `copysets=3` | 105 | 99 | 65 |
+
+That is 6 or 7%. Fewer than two in three heartbeats had needed a bare acknowledgement to begin with. Under load it changes nothing (9.2 segments a write before and 9.1 after), since heartbeats and commit points already rode on other frames. Slower heartbeats on idle links would
+halve the rest, but a 600 ms pause would then look like a failure, so we left them. Fewer copysets with a turn gap took a write from 9.1 to 7.2 segments. Three of those are the client's: with thousands of connections that each carry a
+request a second, nothing can share a packet.
+
+**CPU.** `bench/sparse` at 100 writes/s a node gave 1,159 us a write before these changes and 1,209 after, and with the run's settings 932 and 752. Those are single runs, and show no gain that we would trust. The profile is flat:
+its largest leaf is the scheduler's context switch at 7%, and the rest is ordinary Netty and protocol code, each piece a few percent. We read that as cache misses after each wake-up, and did not count them. On 75 nodes, doubling the gap
+from 4 to 8 ms left a machine as busy as before (74% and 73%), and huge pages took about a tenth off another.
+
+**Smaller machines were a wash.** The tunnel is one thread, so we took twice as many machines of half the size to get more tunnels. The tunnel thread was then only 42% busy, and the processors ran out: 325 writes/s for each server core, against
+317 the first time. The trial on three machines had carried 2,500 writes/s on each at a p99 of 43 ms. At full size 1,300 made them as busy, with a p99 of 103 ms. That is the second time that a small trial promised about twice too much.
+
+**Not solved.** On two slow load machines a client that started cold took all the processor for 20 to 30 s at only 1,000 writes/s, and its writes waited up to 18 s in the warm-up. We suspect that it redials faster than it can finish 4,000 connections, and did not confirm it.
+At the start, slow syncs and one slow machine caused 26,000 needless reconfigurations before the cluster settled.
+
 ## Spent
 
-About 630 core-hours, 33 of them on a start that failed.
+About 630 core-hours for the first climb, 33 of them on a start that failed, and 215 for the second run with its trial.
