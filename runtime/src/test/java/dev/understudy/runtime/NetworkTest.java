@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +54,10 @@ class NetworkTest {
   private void startEcho(RuntimeOptions options) {
     RealEnvironment server = loops.start(options);
     on(server, () -> Loops.echo(server));
+  }
+
+  private static void listen(RealEnvironment server, Function<Connection, Receiver> acceptor) {
+    on(server, () -> server.network().listen(acceptor));
   }
 
   private Socket rawSocket() throws IOException {
@@ -79,17 +84,13 @@ class NetworkTest {
   void manyClientsThatStopReadingShareOneLimit() throws Exception {
     RealEnvironment server = loops.start(address);
     BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
-    on(
+    listen(
         server,
-        () ->
-            server
-                .network()
-                .listen(
-                    connection -> {
-                      connection.rationReading();
-                      accepted.add(connection);
-                      return heard;
-                    }));
+        connection -> {
+          connection.rationReading();
+          accepted.add(connection);
+          return heard;
+        });
     byte[] answer = new byte[1 << 20];
     List<Socket> frozen = new ArrayList<>();
     List<Connection> clients = new ArrayList<>();
@@ -120,17 +121,13 @@ class NetworkTest {
   void aPausedReceiverBuildsBacklogAndLaterHearsEverythingBeforeTheClose() throws Exception {
     RealEnvironment server = loops.start(address);
     BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
-    on(
+    listen(
         server,
-        () ->
-            server
-                .network()
-                .listen(
-                    connection -> {
-                      connection.setReading(false);
-                      accepted.add(connection);
-                      return heard;
-                    }));
+        connection -> {
+          connection.setReading(false);
+          accepted.add(connection);
+          return heard;
+        });
     RealEnvironment client = loops.start((Address) null);
     byte[][] frames = new byte[40][1 << 20];
     Connection sender = dial(client, address, new Heard(), frames);
@@ -173,18 +170,14 @@ class NetworkTest {
     RealEnvironment server = loops.start(address);
     AtomicInteger accepted = new AtomicInteger();
     BlockingQueue<Integer> afterFirstTurn = new LinkedBlockingQueue<>();
-    on(
+    listen(
         server,
-        () ->
-            server
-                .network()
-                .listen(
-                    connection -> {
-                      if (accepted.incrementAndGet() == 1) {
-                        server.atEndOfTurn(() -> afterFirstTurn.add(accepted.get()));
-                      }
-                      return heard;
-                    }));
+        connection -> {
+          if (accepted.incrementAndGet() == 1) {
+            server.atEndOfTurn(() -> afterFirstTurn.add(accepted.get()));
+          }
+          return heard;
+        });
     CompletableFuture<Void> busy = new CompletableFuture<>();
     CompletableFuture<Void> dialed = new CompletableFuture<>();
     server.execute(
@@ -229,21 +222,17 @@ class NetworkTest {
           @Override
           public void onClosed(boolean refused, String reason) {}
         };
-    on(
+    listen(
         server,
-        () ->
-            server
-                .network()
-                .listen(
-                    connection -> {
-                      connection.rationReading();
-                      connection.setReading(false);
-                      accepted.add(connection);
-                      if (accepted.size() == clients) {
-                        server.execute(() -> accepted.forEach(each -> each.setReading(true)));
-                      }
-                      return counter;
-                    }));
+        connection -> {
+          connection.rationReading();
+          connection.setReading(false);
+          accepted.add(connection);
+          if (accepted.size() == clients) {
+            server.execute(() -> accepted.forEach(each -> each.setReading(true)));
+          }
+          return counter;
+        });
     RealEnvironment client = loops.start((Address) null);
     for (int i = 0; i < clients; i++) {
       dial(client, address, heard, new byte[framesEach][200]);
@@ -279,16 +268,12 @@ class NetworkTest {
     Path keys = scratch.resolve("keys");
     RealEnvironment server = loops.start(loops.options(address, null, secure(keys, Rights.SERVER)));
     BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
-    on(
+    listen(
         server,
-        () ->
-            server
-                .network()
-                .listen(
-                    connection -> {
-                      accepted.add(connection);
-                      return heard;
-                    }));
+        connection -> {
+          accepted.add(connection);
+          return heard;
+        });
     for (Rights role : List.of(Rights.CLIENT, Rights.OPERATOR, Rights.SERVER)) {
       dial(
           loops.start(loops.options(null, null, secure(keys, role))),
