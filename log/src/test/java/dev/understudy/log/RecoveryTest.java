@@ -58,6 +58,20 @@ class RecoveryTest {
   }
 
   @Test
+  void aBadLastBatchOnADiskWithOtherDamageIsNotTakenForATornWrite() {
+    writeRounds(4);
+    host.append(1, 3);
+    host.sync();
+    host.machine.kill();
+    host.damage(2, 2);
+    host.damage(1, 6);
+    host.damage(1, 7);
+    host.open();
+    assertTrue(host.log().lostUnknownPartitions());
+    assertFalse(host.log().self().sameDisk(first));
+  }
+
+  @Test
   void noFlippedBitInTheLastBatchLosesASyncedEntry() {
     writeRounds(4);
     host.append(1, 3);
