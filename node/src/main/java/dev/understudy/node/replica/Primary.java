@@ -178,6 +178,9 @@ final class Primary {
   /** A follower is gone for now. A later tick, or a new connection, opens it again. */
   void onDetached(Follower follower) {
     follower.detach();
+    if (takeover != null) {
+      takeover.recheckSource();
+    }
     proposer.onDetached(follower);
     replica.node.watch(this);
   }

@@ -305,6 +305,12 @@ final class Replica {
         .filter(member -> member.node() != config.primary().node())
         .forEach(member -> sources.add(member.node()));
     sources.add(config.primary().node());
+    if (config.member(config.primary().node()) == null) {
+      // With the last member gone, a former may have the state that this log goes on from.
+      config.formers().stream()
+          .filter(former -> former.boot() != Member.LOST)
+          .forEach(former -> sources.add(former.node()));
+    }
     sources.remove(node.self.node());
     return node.addressesOf(sources).stream().map(NodeAddress::address).toList();
   }

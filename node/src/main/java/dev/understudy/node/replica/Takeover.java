@@ -6,6 +6,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.Member;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +46,6 @@ final class Takeover {
       return false;
     }
     LogSummary own = log.summary();
-    LogSummary best = own;
-    Follower holder = null;
     boolean inDoubt = haveAllRestarted();
     for (Follower follower : primary.followers) {
       if (follower.isRequired()) {
@@ -66,12 +65,13 @@ final class Takeover {
       } else if (inDoubt && !follower.isFenced() && isEarly()) {
         return false;
       }
-      if ((follower.isRequired() || (inDoubt && mayKnowBetter(follower)))
-          && follower.opened().log().isBetterThan(best)) {
-        best = follower.opened().log();
-        holder = follower;
-      }
     }
+    // A learner's log may start where only the best of the others reaches, so it comes after.
+    Follower holder = holderOfBetter(own, Follower::isRequired);
+    if (holder == null && inDoubt) {
+      holder = holderOfBetter(own, this::mayKnowBetter);
+    }
+    LogSummary best = holder == null ? own : holder.opened().log();
     if (best.lastTerm() >= replica.config().term()) {
       replica.node.alarm(replica.partition, "holds a term that the managers have not issued");
       primary.giveUp(null);
@@ -81,6 +81,18 @@ final class Takeover {
       return true;
     }
     return false;
+  }
+
+  private @Nullable Follower holderOfBetter(LogSummary own, Predicate<Follower> counts) {
+    LogSummary best = own;
+    Follower holder = null;
+    for (Follower follower : primary.followers) {
+      if (counts.test(follower) && follower.opened().log().isBetterThan(best)) {
+        best = follower.opened().log();
+        holder = follower;
+      }
+    }
+    return holder;
   }
 
   /** If so, each of their disks may be an old image, which a learner's log would show (R6). */
