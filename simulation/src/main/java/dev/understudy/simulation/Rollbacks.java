@@ -51,27 +51,25 @@ final class Rollbacks {
     DiskImages taken = Objects.requireNonNull(images.get(scenarioNanos));
     machine.rollback(taken.of(machine));
     if (!taken.areManagersWitness(machine)) {
-      markUnseen(machine, taken.peerWitnesses(machine), config -> true);
+      markUnseen(machine, taken.peerWitnesses(machine));
     }
   }
 
   /**
    * Recovery mends one flipped bit in the last write before a crash. More cannot be told from a
-   * torn write, and roll the disk back by that write. A node that goes on alone has no peer to
-   * witness that.
+   * torn write, and roll the disk back by that write. No heartbeat need have carried its mark.
    */
   void onCrash(Machine machine) {
     if (machine.isRunning() && machine.drive().flipsInLastLogWrite() > 1) {
-      markUnseen(machine, List.of(), Config::alone);
+      markUnseen(machine, List.of());
     }
   }
 
-  private void markUnseen(
-      Machine machine, List<PeerWitness> witnesses, Predicate<Config> concerned) {
+  private void markUnseen(Machine machine, List<PeerWitness> witnesses) {
     Configurations configurations = watch.checkers.configurations();
     for (int partition = 0; partition < configurations.partitions(); partition++) {
       Config config = configurations.of(partition);
-      if (config != null && concerned.test(config)) {
+      if (config != null) {
         holders(config)
             .filter(holder -> cluster.machine(holder.node()).equals(machine))
             .forEach(
