@@ -18,8 +18,8 @@ class Broken(Exception):
     """The cluster did something that ends the run."""
 
 
-def understudy(*arguments, timeout=180):
-    done = subprocess.run([LAUNCHER, *map(str, arguments)], capture_output=True, text=True, timeout=timeout)
+def understudy(*arguments, timeout=180, launcher=LAUNCHER):
+    done = subprocess.run([launcher, *map(str, arguments)], capture_output=True, text=True, timeout=timeout)
     if done.returncode:
         raise Broken(f"{' '.join(map(str, arguments[:2]))} failed: {done.stderr[-1500:]}")
     return done.stdout
@@ -34,22 +34,23 @@ def wait_until(condition, what, seconds, step=0.01):
 
 
 class Cluster:
-    def __init__(self, directory, nodes, racks):
+    def __init__(self, directory, nodes, racks, loops):
         self.root = directory / "cluster"
         self.keys = directory / "keys"
         self.nodes = [f"node:{n}" for n in range(nodes)]
         self.managers = [f"manager:{n}" for n in range(3)]
         self.everyone = self.managers + self.nodes
         self.racks = [self.nodes[rack::racks] for rack in range(racks)]
+        self.loops = loops
         self.conditions = defaultdict(dict)
         self.address = None
 
-    def create(self, options):
+    def create(self, options, launcher):
         understudy("keys", self.keys)
         self.address = understudy(
             "cluster", "up", "--dir", self.root, "--nodes", len(self.nodes), "--racks", len(self.racks),
-            "--tls", self.keys, "--store", "disk", "--faults", "--small", "--jvm=-XX:TieredStopAtLevel=1",
-            *options,
+            "--tls", self.keys, "--loops", self.loops, "--faults", "--small", "--jvm=-XX:TieredStopAtLevel=1",
+            *options, launcher=launcher,
         ).strip()
 
     def destroy(self):
@@ -71,8 +72,12 @@ class Cluster:
     def stopped(self):
         return [name for name in self.everyone if self._pid(name) is None]
 
-    def listener(self, name):
-        return f"127.0.0.1:{self._entry(name)['port']}"
+    def listeners(self, names):
+        return [
+            f"127.0.0.1:{self._entry(name)['port'] + loop}"
+            for name in names
+            for loop in range(self.loops if name in self.nodes else 1)
+        ]
 
     def _listens(self, name):
         with socket.socket() as probe:
@@ -105,8 +110,11 @@ class Cluster:
         for name in down:
             wait_until(lambda: self._listens(name) or not self._pid(name), f"{name} listened", 90, 0.2)
 
+    def ask(self, command, *arguments):
+        return understudy(command, "--cluster", self.address, "--tls", self.keys, *arguments)
+
     def status(self):
-        return json.loads(understudy("status", "--cluster", self.address, "--tls", self.keys, "--nodes", "--json"))
+        return json.loads(self.ask("status", "--nodes", "--json"))
 
     def await_whole(self, seconds=120):
         seen = {}
@@ -117,7 +125,7 @@ class Cluster:
                 return (
                     seen["serving"] == seen["partitions"]
                     and seen["under_replicated"] == 0
-                    and seen["nodes_up"] == len(self.nodes)
+                    and seen["nodes_up"] == len(self.nodes) * self.loops
                     and all(seat["voter"] and seat["reachable"] for seat in seen["managers"])
                 )
             return False
@@ -164,3 +172,15 @@ class Cluster:
         shutil.rmtree(live)
         if old:
             os.rename(live + ".old", live)
+
+    def flip_bit(self, name, draw):
+        """In a stopped node's log or stored state. Returns where."""
+        live = Path(self._entry(name)["dir"])
+        stored = [file for kind in ("log-*", "checkpoint*", "*.sst", "MANIFEST-*") for file in live.rglob(kind)]
+        used = {file: len(file.read_bytes().rstrip(b"\0")) for file in sorted(stored)}
+        file = draw.choice([file for file in used if used[file]])
+        offset = draw.randrange(used[file])
+        with open(file, "r+b") as disk:
+            byte = os.pread(disk.fileno(), 1, offset)[0]
+            os.pwrite(disk.fileno(), bytes([byte ^ 1 << draw.randrange(8)]), offset)
+        return f"{file.relative_to(live)} at {offset}"

@@ -10,6 +10,7 @@ from cluster import Broken, understudy
 from promises import SLOW_SYNC, Window
 
 HOUR_MILLIS = 3_600_000
+MOST_DRIFT_PPM = 90_000
 
 
 class Faults:
@@ -18,6 +19,8 @@ class Faults:
         "kill_rack", "power_loss", "old_disk", "full_disk", "hung_disks", "slow_disks", "cut_pair", "isolate",
         "clock_jumps", "cut_from_servers", "managers_down", "manager_disk", "during_copies",
         "during_handovers", "during_rolling_restart", "blackout_with_old_disk", "one_after_another",
+        "rolling_power_loss", "last_member", "damaged_bytes", "one_bad_disk", "drifting_clocks", "during_drain",
+        "after_copies", "new_client_with_late_managers",
     ]
 
     def __init__(self, cluster, random, diary, toggle_reader):
@@ -82,7 +85,7 @@ class Faults:
     @contextlib.contextmanager
     def _cut(self, these, those, one_way=False):
         self._note("cut", f"{these} from {those}{', one way' * one_way}")
-        near, far = ([self.cluster.listener(name) for name in side] for side in (these, those))
+        near, far = self.cluster.listeners(these), self.cluster.listeners(those)
         self.cluster.impose(these, cannot_send_to=far, cannot_hear=None if one_way else far)
         self.cluster.impose(those, cannot_hear=near, cannot_send_to=None if one_way else near)
         yield
@@ -99,7 +102,9 @@ class Faults:
         self.random.choice([self._kill, self._cut_power])(names)
 
     def pauses(self):
-        for seconds in [self.random.uniform(0.4, 0.9) for _ in range(3)] + [3]:
+        """Around the lease and the grace, around the time to suspicion, and well past them."""
+        for least, most in [(0.2, 0.45)] * 3 + [(0.4, 0.9)] * 3 + [(3, 3)]:
+            seconds = self.random.uniform(least, most)
             self._pause(self._nodes(), seconds)
             time.sleep(0.4)
 
@@ -179,6 +184,47 @@ class Faults:
             time.sleep(self.random.uniform(0.3, 1.5))
         self._bring_back(victims, empty=victims[1:])
 
+    def rolling_power_loss(self):
+        """The managers shrink partitions onto nodes that are about to fail. One of the last loses its disk."""
+        order = self._nodes(len(self.cluster.nodes))
+        self._note("rolling power loss", order)
+        with self._window("outage"):
+            for name in order:
+                self.cluster.impose([name], power_off=True)
+                time.sleep(0.4)
+            self._cut_power(order)
+            self._linger()
+            lost = self.random.choice(order[-3:])
+            self._bring_back(order, empty=[lost])
+
+    def last_member(self):
+        """One rack takes writes beside stand-ins. Then one of its nodes loses its disk."""
+        *gone, last = self.random.sample(self.cluster.racks, len(self.cluster.racks))
+        victims = sum(gone[:2], [])
+        self._any_crash(victims)
+        time.sleep(self.random.uniform(0.7, 3))
+        lost = [self.random.choice(last)]
+        with self._window("outage"):
+            self._cut_power(lost)
+            self._bring_back(victims + lost, empty=lost)
+
+    def damaged_bytes(self):
+        node = self._nodes()
+        self._any_crash(node)
+        self.cluster.kill(node)
+        for _ in range(3):
+            self._note("flipped bit", f"{node} {self.cluster.flip_bit(node[0], self.random)}")
+        self.cluster.start()
+
+    def one_bad_disk(self):
+        fault, key, value = self.random.choice(
+            [("hung disk", "disk_stalled", True), ("slow disk", "sync_nanos", SLOW_SYNC)]
+        )
+        self._note(fault, self.busiest)
+        self.cluster.impose([self.busiest], **{key: value})
+        time.sleep(5)
+        self.cluster.impose([self.busiest], **{key: None})
+
     def full_disk(self):
         """The log is preallocated, so a restart makes sure that the node needs room."""
         node = self._nodes()
@@ -216,6 +262,22 @@ class Faults:
             self._jump([name], self.random.choice([-1, 1]) * self.random.choice([700, 20_000, HOUR_MILLIS]))
             time.sleep(1)
             self._jump([name], 0)
+
+    def drifting_clocks(self):
+        """The primary's lease lasts as long, and its peers' grace as little, as the promises allow."""
+        self._note("clock drift", self.busiest)
+        self.cluster.impose(self.cluster.nodes, drift_ppm=MOST_DRIFT_PPM)
+        self.cluster.impose([self.busiest], drift_ppm=-MOST_DRIFT_PPM)
+        self.cut_from_servers()
+        self.cluster.impose(self.cluster.nodes, drift_ppm=None)
+
+    def new_client_with_late_managers(self):
+        """The call fails if its id has expired."""
+        self._jump(self.cluster.managers, -HOUR_MILLIS)
+        time.sleep(0.3)
+        request_id = self.cluster.ask("call", "--new-id").strip()
+        self.cluster.ask("call", "--id", request_id, "append", "newcomer", "hello")
+        self._jump(self.cluster.managers, 0)
 
     def sleeping_primary(self):
         """It wakes deposed and hears no news, and a client that has heard none either reads from it."""
@@ -265,6 +327,35 @@ class Faults:
         self.cluster.impose([receiver], link_mbit=None)
         self._bring_back(victims)
         self._any_passing_fault()
+
+    def after_copies(self):
+        """Copies that have only just been taken in must outlive a crash, since the senders' disks are then lost."""
+        receiver, *senders = self._nodes(3)
+        self._kill([receiver])
+        self._bring_back([receiver], empty=[receiver])
+        time.sleep(1)
+        self.cluster.await_whole()
+        with self._window("outage"):
+            self._cut_power([receiver] + senders)
+            self._bring_back([receiver] + senders, empty=senders)
+
+    def during_drain(self):
+        leaving, other = self._nodes(2)
+        self._note("drain", leaving)
+        with ThreadPoolExecutor() as pool:
+            drain = pool.submit(self.cluster.ask, "drain", leaving)
+            self._linger()
+            self._any_crash([other])
+            self._bring_back([other])
+            drain.result()
+        self.cluster.ask("undrain", leaving)
+
+    def upgrade(self):
+        """Nodes first, as the changelog asks."""
+        for name in self.cluster.nodes + self.cluster.managers:
+            self._note("upgrade", name)
+            understudy("cluster", "restart", "--dir", self.cluster.root, name)
+            self._pause(self._nodes(), 1)
 
     def during_handovers(self):
         leaving, other = self._nodes(2)
