@@ -36,7 +36,8 @@ class Faults:
         status = self.cluster.await_whole()
         self.leader = status["manager_leader"]
         # A node that was hurt a moment ago may lead nothing, and so have nothing stale to serve.
-        self.busiest = f"node:{max(status['node_list'], key=lambda node: node['primaries'])['node']}"
+        busiest = max(status["node_list"], key=lambda loop: loop["primaries"])
+        self.busiest = next(n for n in self.cluster.nodes if busiest["address"] in self.cluster.listeners([n]))
         self.diary(f"{name}:")
         getattr(self, name)()
         if self.cluster.stopped():
