@@ -1,4 +1,4 @@
-"""The faults. Each episode starts on a whole cluster, harms at most two disks, and undoes itself."""
+"""The faults. Each episode starts on a whole cluster, loses at most two disks, and undoes itself."""
 
 import contextlib
 import signal
