@@ -26,8 +26,41 @@ Checkpoints and copies of both stores are the same sequence of blocks. A copy in
 an ordinary checkpoint, so it has no file handling of its own. The contract test exports from each store, imports into
 each, and demands that a second export gives the same bytes.
 
-The position is in the file's name, so a node that starts knows every partition's position from one directory listing,
-and loads a checkpoint when its partition is first used.
+A node that starts reads only the positions, and loads a checkpoint when its partition is first used.
+
+## Files
+
+At first each checkpoint was a new file, named after its position: create, write, sync, rename, sync the directory, delete
+the old one. That failed in two ways. With 22,500 partitions the file operations were everything. And with 225, new
+files cost more than their bytes: writing and syncing a fresh file took 315 to 516 µs of CPU a megabyte, and overwriting an
+old one 118 to 206 (a script that wrote 4 MB files on ext4, in pieces of 256 KB to 1 MB).
+
+The first two rows are `bench/stores/appends memory`, alternating on a busy 8-core virtual machine.
+
+| Option | Result |
+|---|---|
+| A new file for each checkpoint, through commit db80376 | Saving 22,500 partitions (557 MB) took 25 s, and 17.3 s of CPU. Saving 225 (about 800 MB) took 1.55 and 1.62 s of CPU. |
+| **Packs: up to 100 small checkpoints in a file, and files overwritten in place** | 4.4 s, and 3.8 s of CPU, all into fresh files. For 225, over old files, 1.35 and 1.22 s of CPU. |
+| Pieces aligned to 1 MB | No difference in that script: 172 to 200 µs a megabyte, against 179 to 203 |
+| Direct I/O | 80 µs a megabyte against 140 in that script. That is 8 ns a write, and it needs a fallback for file systems that refuse it. |
+| Writing only the rows that changed | Not built. By arithmetic on this workload it writes about 45% less, but into fresh pages that cost 2.5 times as much, and a load must read a chain. It would pay for large partitions that take few writes, which is what the disk store is for. |
+
+A pack needs no rename. Its head, which lists what it holds, is written only after the rest is synced, and is cleared before
+the file is used again. Sharing a file raised three problems that a file each did not have:
+
+- **An erased partition must not come back**, and its file cannot be deleted. Every head that lists it is rewritten, in the
+  same disk lane as later saves, so a later life of the partition is never durable first. My first version moved the other
+  slots while it did so, which [could lose a neighbour](bugs/torn-head-of-a-pack.md).
+- **One flipped bit could hide a hundred partitions.** The head is stored twice, and each slot has its own checksum.
+- **An idle partition could hold on to a whole file.** Once files that are under a quarter full waste 16 MB, the
+  checkpoints of the emptiest are copied on, byte for byte, which needs no state loaded.
+
+Checkpoints are still not free. With every partition saved once in six million appends (`-Dround`), as the log's limit
+demands at peak load, an append took 1,488 ns of CPU against 1,256 without. That cost is inversely proportional to the log's limit.
+
+A save syncs after each megabyte, to keep the log's own syncs from queueing behind it. That is reasoning, not measurement:
+on three real nodes at 300,000 writes/s, I compared it with 4 MB, with one save at a time and with no reuse of files, but
+the same build's p99 ranged from 34 to 926 ms on that host, and the runs decided nothing.
 
 ## What is damage
 

@@ -22,7 +22,8 @@ A throwaway harness called the inbox directly: 20 million appends, zipf 0.99, 20
 
 Runs of one configuration differed by up to a fifth, so only the first three rows and the last are real differences.
 
-A group is one `byte[]` that holds its name, its rows and their sorted slots, and is itself the hash table's entry. A
+A group was one `byte[]` that held its name, its rows and their sorted slots, and was itself the hash table's entry
+([applying.md](applying.md) has what replaced it). A
 deleted row leaves a hole that the next row fills, so a full inbox turns in place and makes no garbage. A group that
 outgrows 32 KB becomes a list of such pages.
 

@@ -28,6 +28,10 @@ The guess that method handles would beat reflection was wrong, as these handles 
 the JIT. They stay because exceptions come through unwrapped. Generating classes could save at most
 the 64 ns, and was not tried.
 
+**Text that is only stored** was decoded into a `String` and encoded again, which was 456 of the roughly 1,000 bytes that
+applying an append allocated. Changing the parameter's type in the interface would have broken callers, so the class may
+add an overload that takes `Text`, a view of the logged bytes. [applying.md](applying.md) has what it gained.
+
 **Heap state is a typed value**, not a stream that the user writes. It is shorter to write, it is in
 the schema and so is checked on an upgrade, and maps are encoded in key order, so that equal states
 have equal bytes and the emulator can compare replicas.
