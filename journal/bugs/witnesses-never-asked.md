@@ -28,6 +28,10 @@ still lost its write: that belief was as old as the leader's pause.
 and compared logs only with each other, while a learner beside them held everything. When no log has been running
 throughout, a new primary now gives its learners 0.5 s to answer, and adopts a better log from them too.
 
+**A third.** In seed 10909702 the learner's disk hung during that fetch, and the primary went on once it was removed, though it had
+seen a commit point beyond its own log. It now reports that log as damaged. Its log had lost its last batch to flipped bits, on a disk with
+other damage. Recovery [distrusts such a tail](damaged-tail-taken-for-torn.md), but did not look at a segment with no intact batch at all. Now it does.
+
 **What turned out not to be a bug.** The excuse also covered a rolled-back heir whose stand-in did have its
 base. There the heir finds no position in common with the stand-in's log and yields, as
 `HeirTest.anHeirThatWasRolledBackBelowTheBaseNeverServes` shows. It passed before the fix too.

@@ -82,6 +82,9 @@ final class Scan {
       badTail = IntStream.range(last.end(), length).anyMatch(at -> bytes[at] != 0);
       lastRecords = Arrays.copyOfRange(bytes, last.recordsAt(), last.end());
       lostTrack |= manifest != null && length < manifest.segmentBytes();
+    } else {
+      // The bad batch may be the first of its segment.
+      badTail |= IntStream.range(0, length).anyMatch(at -> bytes[at] != 0);
     }
   }
 

@@ -22,6 +22,7 @@ final class Takeover {
   private final long startNanos;
   private final boolean yields;
   private @Nullable Follower source;
+  private long seenCommitIndex;
 
   Takeover(Primary primary) {
     this.primary = primary;
@@ -76,7 +77,15 @@ final class Takeover {
       replica.node.alarm(replica.partition, "holds a term that the managers have not issued");
       primary.giveUp(null);
     } else if (holder != null) {
+      if (inDoubt) {
+        seenCommitIndex =
+            Math.max(seenCommitIndex, Math.min(holder.opened().commitIndex(), best.lastIndex()));
+      }
       adopt(holder, own.commonIndex(best));
+    } else if (log.lastIndex() < seenCommitIndex) {
+      // The only replica that had those entries has gone before it could hand them over.
+      primary.giveUp(null);
+      confessLoss();
     } else {
       return true;
     }
@@ -121,11 +130,8 @@ final class Takeover {
     if (commonIndex < replica.keptIndex()) {
       replica.node.parts.env().reached("primary cannot reach the best log");
       primary.giveUp(holder);
-      if (!primary.isHeir() && log.lastIndex() < holder.opened().log().baseIndex()) {
-        // A base is committed, so this disk was rolled back. An heir may do better.
-        replica.node.parts.env().reached("a member finds that it lacks committed entries");
-        log.setDamaged(true);
-        replica.reportDamage();
+      if (log.lastIndex() < holder.opened().log().baseIndex()) {
+        confessLoss();
       }
       return;
     }
@@ -135,6 +141,15 @@ final class Takeover {
     }
     source = holder;
     holder.link.send(new PeerMessage.Fetch(replica.partition, commonIndex + 1));
+  }
+
+  /** A member that lacks committed entries has been rolled back. An heir may do better. */
+  private void confessLoss() {
+    if (!primary.isHeir()) {
+      replica.node.parts.env().reached("a member finds that it lacks committed entries");
+      log.setDamaged(true);
+      replica.reportDamage();
+    }
   }
 
   void onFetched(Follower from, List<Entry> entries) {
