@@ -60,7 +60,7 @@ demands at peak load, an append took 1,488 ns of CPU against 1,256 without. That
 
 A save syncs after each megabyte, to keep the log's own syncs from queueing behind it. That is reasoning, not measurement:
 on three real nodes at 300,000 writes/s, I compared it with 4 MB, with one save at a time and with no reuse of files, but
-the same build's p99 ranged from 34 to 926 ms on that host, and the runs decided nothing.
+the same build's p99 ranged from 34 to 1,311 ms on that host, and the runs decided nothing.
 
 ## What is damage
 
