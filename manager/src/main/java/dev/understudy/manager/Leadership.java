@@ -88,6 +88,10 @@ final class Leadership implements NodeLinks.Listener {
     return operations;
   }
 
+  boolean isRushed() {
+    return agenda.isRushed();
+  }
+
   StatusQueue statuses() {
     return statuses;
   }

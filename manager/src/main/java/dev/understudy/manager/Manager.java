@@ -63,7 +63,8 @@ public final class Manager {
     state = new ClusterState(env::nanos, new Changes());
     switchboard = new Switchboard(env, 0, self());
     links = new NodeLinks(env, switchboard, this::addresses, this::fleetSize, counter);
-    routes = new RouteServer(env, switchboard, () -> state, counter);
+    routes =
+        new RouteServer(env, switchboard, () -> state, this::shouldLeaveRoutesToFollowers, counter);
     switchboard.accept(Hello.Purpose.OPERATIONS, OperatorMessage.CODEC, Operators::new);
     raft = Raft.start(env, switchboard, options.raft(), new Log());
   }
@@ -134,6 +135,10 @@ public final class Manager {
 
   private List<NodeAddress> addresses() {
     return raft.seats().stream().map(seat -> new NodeAddress(seat.id(), seat.address())).toList();
+  }
+
+  private boolean shouldLeaveRoutesToFollowers() {
+    return leadership != null && leadership.isRushed() && raft.seats().size() > 1;
   }
 
   private int fleetSize() {

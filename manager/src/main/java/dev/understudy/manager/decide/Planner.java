@@ -40,6 +40,7 @@ public final class Planner {
   private static final int MAX_REVIEWS = 2_000;
 
   private static final int MAX_FOLLOW_UPS = 200;
+  private static final int MIN_FOLLOW_UPS = 10;
 
   /** Each is pushed to three nodes of its own, where a batch's reviews share theirs. */
   private static final int MIN_ADMISSIONS = 10;
@@ -289,7 +290,8 @@ public final class Planner {
 
   private void reviewPartitions(Round round) {
     agenda.takeDue(MAX_REVIEWS).forEach(round::draft);
-    agenda.takeFollowUps(MAX_FOLLOW_UPS).forEach(round::draft);
+    int room = Math.max(MIN_FOLLOW_UPS, MAX_FOLLOW_UPS - agenda.dueCount());
+    agenda.takeFollowUps(room).forEach(round::draft);
     // Otherwise each partition of a backlog is reviewed twice: to ask its members, and to decide.
     for (int partition : agenda.peekDue(MAX_REVIEWS)) {
       state.config(partition).members().forEach(member -> fleet.refresh(fleet.view(member.node())));

@@ -13,6 +13,7 @@ import dev.understudy.protocol.wire.Switchboard;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Answers clients from the applied state, on followers as on the leader. */
@@ -22,13 +23,20 @@ public final class RouteServer implements Channel.Handler<RouteMessage> {
 
   private final Environment env;
   private final Supplier<ClusterState> states;
+  private final BooleanSupplier busy;
   private final Observer observer;
   private final Map<Integer, byte[]> pages = new HashMap<>();
 
+  /** While it is busy with what no other manager can do, it hangs up and clients ask the next. */
   public RouteServer(
-      Environment env, Switchboard switchboard, Supplier<ClusterState> states, Observer observer) {
+      Environment env,
+      Switchboard switchboard,
+      Supplier<ClusterState> states,
+      BooleanSupplier busy,
+      Observer observer) {
     this.env = env;
     this.states = states;
+    this.busy = busy;
     this.observer = observer;
     switchboard.accept(Hello.Purpose.ROUTES, RouteMessage.CODEC, () -> this);
   }
@@ -39,6 +47,10 @@ public final class RouteServer implements Channel.Handler<RouteMessage> {
 
   @Override
   public void onMessage(Channel<RouteMessage> channel, RouteMessage message) {
+    if (busy.getAsBoolean()) {
+      channel.close();
+      return;
+    }
     observer.onManagerMessages(2);
     channel.send(answer(states.get(), message));
     if (channel.backlogBytes() > MAX_BACKLOG_BYTES) {
