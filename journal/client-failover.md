@@ -20,13 +20,17 @@ sends more questions when the cluster is merely slow, so it is 200 ms. Polling t
 to a polling period, and eight times their messages with only 40 clients.
 
 Asking moves no call. A call leaves a primary only for a newer route, a broken connection, or a relay
-after a second in which that node answered nothing. So a false alarm causes no duplicate load.
+after about a second in which that node answered nothing. So a false alarm causes no duplicate load.
 
 **Wrong guesses.**
 - The first client asked again every 900 ms, on the belief that each question is held for a second. A
   node times all questions about a partition from the first one, so a later client could be answered
   early and then be deaf for most of a second. Found by reading the node's side. An answer with no news
   now leads to a new question.
+- A call was sent again only when its connection changed. So when the backup that relayed it became the primary, it sat out the relay's
+  1.5 s. An emulated rack cut that spreads over 2 s waited 2,639 ms, and 1,521 once any new primary took the calls back.
+- Relaying began 1.3 s into a silence, well after any failover. At 0.95 s a client that alone is cut off waits 973 ms for 1,322, and an emulated
+  rack loss is unchanged.
 - On overload the window first halved with each pause. A test with 1,000 calls to a primary that
   refuses everything counted 2,131 attempts. The window now shrinks to what the primary took, and
   doubles with each round trip of successes.

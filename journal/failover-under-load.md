@@ -14,8 +14,8 @@ Times are ms after the first complaint, which comes 700 ms into the silence. Bot
 | Step | Before | After |
 |---|---|---|
 | The last of four complaints | 32 | 3 |
-| Verdicts | 29 to 132 | about 20 |
-| Committed and pushed | 224 to 267 | about 55 |
+| Verdicts | 29 to 132 | 17 to 33 |
+| Committed and pushed | 224 to 267 | 28 to 56 |
 | New primaries serve | 343 to 444 | 68 to 121 |
 | The client's first answer | 281 | 80 |
 | The write that waited longest is answered | 803 | 265 |
@@ -63,6 +63,22 @@ Calls of stalled partitions do not count against the window, or one dead backup 
 A refused connection is noticed at once, yet a kill cost 600 ms. That was the grace. It cannot be skipped, since a firewall also refuses connections, and the primary behind it
 may still be reading. But a lapsed lease only makes a read wait for one round, so the lease can be as short as heartbeats allow: it is now 300 ms and the grace 360, where they were 500 and 600.
 In the emulator a kill went from 588 to 314 ms. What remains is the 300 ms for which peers hold back, so that the last survivors of a cluster that is being killed do not shrink their partitions.
+
+## Old against new
+
+`bench/variations`, in turn, on the 8-core machine, both with the load's heap fixed. Each side ran at 70% of its own peak: 216,000 writes/s for the release, and 243,000 for commit 0281dd5
+with less inlining. These runs include the paused node's return.
+
+| Longest write wait, ms | The release | 0281dd5 |
+|---|---|---|
+| Silent | 3,226; 1,758; 1,452 | 1,500; 1,027; 825 |
+| Killed | 843; 827 | 552; 517 |
+
+The peak then rose to 410,000 on that machine, and with it the backlog. Five runs gave 1,069, 1,086, 1,174, 1,218 and 1,293 ms. The nodes served again 82 to 117 ms after the complaint in the three that
+we read, and in one of those the load generator, on two cores with the managers, paused for 122 ms just then. With six cores for it and a peak of 578,000, one run gave 933 ms.
+A young generation of 24 MB for the load, in turn with the usual 96, changed nothing: 1,287, 1,186 and 1,150 ms against 1,510 and 1,059.
+
+**What is left is 700 ms of suspicion, about 100 ms to reconfigure, and the clients' pauses and lack of cores.** On the small machine that still breaks 1.2 s in some runs.
 
 ## What did not work
 

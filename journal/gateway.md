@@ -26,3 +26,6 @@ the partition to check; that is not built.
 
 **Replies are written directly**, as Netty's encoder has no RESP3, which clients can ask for. Its
 aggregators are not used either, since a command must be refused at the header that shows its size.
+
+**Against faster nodes.** Once three real nodes could take 700,000 writes/s, the comparison needed no stub. One gateway thread gave 428,000 and 433,000 writes/s at 2.5 µs a write,
+and one typed client 703,000 at 0.8 µs: a ratio of 0.61, with `keep = 5`, and with the gateway under a profiler. The gateway's code had not changed.

@@ -27,8 +27,9 @@ On the 8-core machine the floor's two threads seem to share a core, so its round
 Nothing changes by default, so **the aim is missed**. A sync on the loop would turn a disk's hiccup of 700 ms into a failover, stop the node's reads meanwhile, and be invisible to the emulator.
 Nodes that spin would use a whole core in the sparse shape, whose cost decides the fleet's size.
 
-A client that wants it can spin, with `Cluster.spinFor`. It risks nothing but its own two cores, and only while a call is open.
+A client that wants it can spin, with `Cluster.spinFor`. It risks nothing but its own two cores, and only around its calls. As built, in one run that
+alternated, the medians were 0.53 and 0.56 ms without and 0.44 and 0.51 with, on a floor of 0.27. That is 2.0 times the floor, and 1.6 to 1.9.
 
 ## A wrong guess
 
-That the hand-off to the log's thread was the largest part. On the larger machine it was worth 0.1 ms, and the client's own three wake-ups nearly 0.4.
+That the hand-off to the log's thread was the largest part. On the larger machine it was worth 0.1 ms. The client's own wake-ups then seemed to be worth nearly 0.4, but on a calmer machine they were worth under 0.1.

@@ -44,3 +44,17 @@ capacity, to waits of 8 s, with no reconfiguration. Its price is that a real fai
 
 That price then showed. On a busy machine two rack losses among real processes waited 2.9 s, which matches the cap, and the cold start's own gaps were being remembered as noise. The cap is now twice the suspicion
 time, which keeps a failure during noise under 2 s, and a link's first second does not count. The table above and the real fleet were measured with the cap at 2.8 s.
+
+## Again, with a shorter lease
+
+The same benchmark, once silence was timed exactly and the emulator priced CPU and modelled loss as measured. So compare only within this table. The last column is the read p99 at 1% loss.
+
+| Heartbeat, lease, grace, suspicion (ms) | Silent | Killed | Pauses | 1% loss | 5% loss | 10% loss | Reads |
+|---|---|---|---|---|---|---|---|
+| 100, 500, 600, 700 | 688 | 601 | 601 (0) | 914 (99) | 3,127 (3,756) | 7,962 (35,716) | 37 |
+| **100, 300, 360, 700** | 689 | 361 | 601 (0) | 912 (93) | 3,127 (3,393) | 7,741 (34,519) | 116 |
+| 100, 300, 360, 500 | 488 | 361 | 487 (536) | 952 (135) | 3,238 (12,837) | 14,238 (83,664) | 104 |
+
+The shorter lease is now the default. It takes 240 ms off a kill, and its price is that reads wait more often on a lossy network, since one retransmission can outlast it.
+Suspicion stays at 700 ms. The third row would take 200 ms off the headline, but it fails over for pauses and nearly doubles the wait under heavy loss.
+A pause of 600 ms is at the very limit, as the heartbeat before it may be 100 ms old.
