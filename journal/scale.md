@@ -50,8 +50,11 @@ each waiting partition began its retries at 4 ms, and at a quarter of peak that 
 square of the client's pace factor, and news of a route ends it. We confirmed the result only at a twentieth, where clients stay near 0.35 of a core.
 
 **What is left of the 16.3 s:** 1 s without power, 1.2 s to replay the managers' log and elect, about 3 s of registrations, and 11 s in which the leader appoints
-27,000 primaries a second. With 4 clients it does 31,000, so the clients' lookups and pages cost the leader a part of its loop. Sending them to the followers during
-a backlog was not tried. Nor was the real cure for a restart, which is to decide once for a copyset and not 25 times for its partitions.
+27,000 primaries a second. With 4 clients it does 31,000, so the clients' lookups and pages cost the leader a part of its loop. Deciding once for a copyset,
+and not 25 times for its partitions, was not tried.
+
+Two later changes took it to 15.3 s, which still misses the limit. A leader with a backlog now hangs up on clients, which take their routes from a follower (15.7 s, though on a later commit than the 16.3 s),
+and it makes 10 follow-up reviews a batch in place of 200 (15.3 s). With 4 clients and 2,000 requests/s the wait had been 14.7 s.
 
 **A tenth of the fleet shows the same limit.** The last of its 81,000 partitions waits about 4 s for a decision, and the write p99 went from 0.4 to 4.1 s.
 
