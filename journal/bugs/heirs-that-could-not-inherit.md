@@ -14,6 +14,7 @@ In the first, the loss of one machine also left the older state on no disk.
 | 10111274 | A stand-in that was about to stop was admitted and dropped in one batch, again and again, which struck it from the heirs. | It is made ready instead. |
 | 10197259 | The last member came back rolled back, unwitnessed, to below the stand-in's base. It yielded and was appointed again for ever, while an heir stood by. | A member below another's base reports its log damaged. |
 | 10653740 | One former had the state and a dismissed stand-in had the log that follows it. They met only by luck, after 47 s. | With no member leading, a copy may come from a former. |
+| 12031448 | Such a copy first waited 60 s on the last member, whose disk had hung. | That member is no longer listed as a source. |
 | 10480301 | Our own [fix that consults learners](witnesses-never-asked.md) went for a learner's log that only the stand-in's led up to. | The stand-in's is adopted first. |
 | 10111342 | A dismissed stand-in was recalled as a learner and reported having no state, so its log counted as lost. | No such report while there is a stand-in. |
 

@@ -305,11 +305,17 @@ final class Replica {
         .filter(member -> member.node() != config.primary().node())
         .forEach(member -> sources.add(member.node()));
     sources.add(config.primary().node());
-    if (config.member(config.primary().node()) == null) {
+    if (config.members().size() == 1 && config.member(config.primary().node()) == null) {
       // With the last member gone, a former may have the state that this log goes on from.
-      config.formers().stream()
-          .filter(former -> former.boot() != Member.LOST)
-          .forEach(former -> sources.add(former.node()));
+      List<Integer> formers =
+          config.formers().stream()
+              .filter(former -> former.boot() != Member.LOST && former.node() != node.self.node())
+              .map(Member::node)
+              .toList();
+      if (!formers.isEmpty()) {
+        sources.clear();
+        sources.addAll(formers);
+      }
     }
     sources.remove(node.self.node());
     return node.addressesOf(sources).stream().map(NodeAddress::address).toList();
