@@ -10,6 +10,7 @@ The runs were made on commit 0281dd5, with single classes patched as `planted/ru
 |---|---|
 | P4 counts from a planned restart's real stop and start, not from its planned end. | Looser, and right. P4 needs a reachable replica, and every other fault counts from its real end. A new check fails a healthy process that takes 12 s to stop. See the seeds below. |
 | P4 counts from when damage to the store is first met. | Looser than counting from the injection, and right: nothing has failed before. The fault is new, so no older run is affected. Like any fault, it cancels a pending P4 verdict on an earlier one, but only once. |
+| Two or more flipped bits in a last write excuse a loss on any node, not only on one that is alone. | Looser, and changed after seed 10503164 lost writes. R6 allows that loss: one replica was damaged at its crash and the other never returned. The excuse also ignores marks and other damage, which the promise does not. It still needs every whole copy to be out of reach. With the fix for damaged tails taken out, the same 4 of 120 runs fail with it and without it (commit 91dc1c6). |
 | Waiting frames share a TCP segment and its fate. | Kinder to the system. It was [measured against Linux](packet-loss.md) and is still harsher at 10% loss, but rare stalls at 20% are too short. The better waits are the model's doing, not the product's. |
 | `accept-stale-proposal` removes both version checks, and primaries now repeat old proposals at random. | An easier bug to find, but the old one left the second check in place, which hid nearly all of it. |
 | `planted/run` allows 10,000 seeds, up from 5,000. | Looser. `restart-forgets-grace` takes 5,025, so the old limit would miss it. The table gives that number. |
@@ -31,11 +32,12 @@ Three seeds were open as breaches of P4. With today's system and the **old** clo
 | `NetworkTest` sends frames of 1,000 bytes under loss. | As strict: the assertions are the same, and tiny frames would now share one segment and meet hardly any loss. |
 | The wire fuzzer's `Samples` builds well-formed writes and runs. | As strict. Random offsets could not be encoded, and the fuzzer still spoils the encoded bytes. |
 | `HeirTest` waits for a heartbeat before its rollback. | That story is new. The wait hides the rollback from the witness, which is the harder case. The older story only gained a helper. |
-| The excuse for unwitnessed rollbacks. | Stricter. It needs a real loss, counts peers as witnesses, and spares only that partition's history. A damaged last write needs two flipped bits. Entries applied during a grace count as commits. |
+| The rest of the excuse for unwitnessed rollbacks. | Stricter. It needs a real loss, counts peers as witnesses, and spares only that partition's history. A damaged last write needs two flipped bits. Entries applied during a grace count as commits. |
 | P4 is owed to heirs, a stalled disk is out at once, and a fresh stand-in is an obstacle. New members and early commits are checked. | Stricter. |
 | Calibrated processor costs. | Harsher on the whole: a frame costs 25 µs and not 15, and wake-ups and decisions cost something. Bytes and batched frames are cheaper. No limit in a scenario was raised. |
 | `all-restart` and `rebuild` run longer, and `tenth-fails` has five times the load. | Stricter, with the same limits. `cost-per-write` has another number of clients and requests in flight; it is a benchmark, whose figures cannot be compared with the older ones. |
 | The history check has two more searches, tighter bounds, and hints from the emulator. | Sound. A hasty search can only accept, by finding an order, and a hint only narrows a request's time. An undecided key now fails exploration. |
+| The audit has more episodes, shorter pauses beside the old ones, and the memory store. | Stricter. |
 | Exploration draws more ambushes, late clients, unequal settings and store faults. | Stricter. |
 | `ScriptedService` swallows failed reads. `KnownFaultsTest` fails on a slow stop. | Stricter. |
 | `PlacementTest`, `CheckersTest`, `NodeStatesTest`, `WorldTest`, `ScriptedCluster`, `anotherFormatIsRefused`. | Only names, files and versions have changed. |
@@ -48,13 +50,13 @@ are gone too, although a replica that had saved them never failed. It takes a st
 0.1.0 did the same in more cases, and no checker was loosened for it: P4 was not owed to any heir then. Keeping the old state
 beside the new log would close it.
 
-## Regression seeds no longer reach their bugs
+## Many regression seeds no longer reach their bugs
 
 The files are unchanged, but new prices and timings give each seed another run. Each fix below was taken out again.
 
 | File in `regressions/` | Its seed fails | Of seeds 1 to 60 | What else notices |
 |---|---|---|---|
-| `rolling-power-loss`, `heirs-reset-too-early`, `restarted-heir-disinherited`, `idle-loop-on-a-stalled-disk` | Yes | | |
+| `rolling-power-loss`, `heirs-reset-too-early`, `restarted-heir-disinherited`, `idle-loop-on-a-stalled-disk`, `damaged-first-batch-of-a-segment` (on 91dc1c6) | Yes | | |
 | `late-report-of-damage` | No | 18 | `HeirTest`, with both halves of the fix out |
 | `damaged-tail-of-a-backup`, `damaged-tail-of-the-last-member` | No | 2 each | Now `RecoveryTest` |
 | `idle-stand-in-rolled-back` | No | 0 | Now `StandInTest` |
