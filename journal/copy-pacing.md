@@ -1,72 +1,123 @@
-# Full copies: resuming and pacing
+# Full copies: resuming, and keeping out of the writers' way
 
 ## The problem
 
-A lost rack makes 135 GB of copies due at once. They share links and disks with live writes, each of which waits for
-its slowest replica. Unpaced, they raised the p99 of writes 1.9 times in the emulator and 4 times on real processes.
-And a 2 GB copy takes long enough that its sender or receiver may die on the way.
+A lost rack makes 135 GB of copies due at once. They share links, disks and threads with live writes, each of which waits
+for its slowest replica. And a 2 GB copy takes long enough that its sender or receiver may die on the way.
+
+The aim is a write p99 within 2 times on real processes, with 60% of the link in use, and within 1.5 times in the emulator.
 
 ## Resuming by content
 
 Resuming at an offset needs the same snapshot, and a RocksDB snapshot does not outlive its process. Resuming at a key
 mixes rows of two log positions, which logical writes cannot repair. Neither was built.
 
-Instead the receiver keeps what has arrived in a file. On a later attempt both ends cut their bytes into chunks whose
+Instead the receiver keeps what has arrived in a file, the spool. On a later attempt both ends cut their bytes into chunks whose
 ends depend on the content, and the sender replaces those that the receiver has with references. That works from any
 replica, at any later index and for both stores, and neither store has any code for it. A first attempt hashes nothing.
-The price is that the receiver writes each byte twice, and that a resumed attempt reads and imports from the start.
+The price is that a resumed attempt reads and imports from the start.
 
-On real processes, with writes going on, the sender of a 2,003 MB copy was killed at 670 MB and the receiver at
-1,366 MB. The restarted receiver fetched 635 MB.
+Twice, with writes going on, the sender of a 2,005 MB copy was killed at a third and the receiver at two thirds. The restarted
+receiver fetched 635 MB the first time, which is just what was missing, and 983 MB the second. Chunks are cut within
+blocks of 224 KB, so rows that were added meanwhile can shift every block's ends. A model with rows of 10 KB lost 31 to 33% of
+the chunks that way, and none without the shift. Ending blocks by content too would mend it; that was not built.
 
-## Pacing
+## First answer: a rate
 
 Copies move in 32 KB pieces, evenly spaced, against the receiver's credit. Each node has one rate. In windows of at
 least 100 ms it compares the 97th percentile of its own commits with a baseline, taken from windows in which copies were
-idle or at their floor of 4 MB/s. A window is *high* if it is over 1.3 times the baseline plus 0.1 ms.
+idle or at their floor of 4 MB/s. A window was *high* if it was over 1.3 times the baseline plus 0.1 ms.
 
-The emulator: `sim scenarios/rebuild-a-rack.toml`, seed 1, one run each. Without the fault the p99 is 3.33 ms. The aim
-is at most 1.5 times that, and the scenario allows 300 s.
+`sim scenarios/rebuild-a-rack.toml`, seed 1, one run each. Without the fault the p99 was 3.33 ms.
 
 | Rule | Write p99 | Ratio | Whole after |
 |---|---|---|---|
-| No pacing (`--set pacing=false`) | 6.24 ms | 1.88 | 130 s |
+| No pacing | 6.24 ms | 1.88 | 130 s |
 | A: fall 20% after each high window, else rise 10%; the baseline is a median | 3.87 ms | 1.16 | 273 s |
 | B: fall 15% after two high windows, else rise; the baseline is an upper value | 4.83 ms | 1.45 | 214 s |
 | B with 1.2 in place of 1.3 | 4.86 ms | 1.46 | 243 s |
 | **C: B, but hold after the first high window** | 4.48 ms | 1.35 | 245 s |
 | C, rising 5% | 4.35 ms | 1.31 | 281 s |
 
-Real processes: `bench/rebuild/run`, three nodes with the disk store, 225 copies, 400 Mbit/s links and 1,000 writes a
-second, one run each. The nodes shared one disk, and a machine with a load average of 50 to 100 on 32 cores, so the
-latencies are noisy. The aim is a p99 within 2 times, with 60% of the link in use.
+On real processes no rule helped much. On a busy machine the p99 stayed at 25 to 28 ms under all three, with 31% of the link in use or
+85%. On an idle one, with 4 GB, rule C took it from 2.4 to 12.9 ms, and to 275 ms just after the rebuild. So the rate was
+not what set it.
 
-| Rule | State (largest partition) | p99 before / during / after | Ratio to before | Link used |
+## Second answer: take the copy off the writer's path
+
+| Where a writer met a copy | Change |
+|---|---|
+| Each copy could have 256 KB on its way, which for four is 8 ms at 1 Gbit/s. A probe of the round trip to the receiver had a p90 of 7.7 ms, against 2.5 elsewhere. A rate finds the link's limit only by passing it. | A window for each copy follows the round trip from credit to piece. It shrinks when that is twice the quickest, or 0.5 ms more if that is larger. |
+| Blocks were read and imported on the worker, which also answers writes. | They have a thread of their own. |
+| Rows went through the memtable and every compaction. The receiver wrote 350 to 420 MB/s to take in about 80. | They are written once, as table files that RocksDB links in. It now writes 95 to 160 MB/s to take in about 100. |
+| The spool was synced for each block. | A copy that should end within 10 s is not synced, so its spool is deleted before it reaches the disk. |
+| The receiver copied each byte on the heap about seven times. | Four times. Collections took under 20 ms in 10 s afterwards, and under 40 before. |
+| After the rebuild, 75 primaries were handed to the cold JVM at once. That is most likely the spike that had gone unexplained. | Each round hands over one, and one more for every 16 that the node leads. The longest wait of that period fell from 110 ms to 22. |
+
+The first five went in together, so the runs below do not say what each is worth. Two faults of the rate showed afterwards:
+
+- It fell to its floor in each gap between two copies, and had to climb again. It now fades over 5 s.
+- Copies begin just as the receiver's JVM starts. A log of the windows showed that they set a baseline of 16 ms where 3 was right, which
+  turned pacing off for the whole rebuild. The baseline now takes 20 s to double, and the tolerance is 1.5.
+
+## Four machines, 20 GB
+
+The set-up is in [operations](../docs/operations.md#rebuilding-a-node). The link and the load were fixed beforehand: 1 Gbit/s is
+the link of the fleet's scenarios, and 2,000 writes/s on three nodes is nearly twice a fleet node's share. Three nodes are the hard case, as every
+write crosses both senders and the receiver.
+
+The machines' network stalls by itself: a probe between two that held no node saw 66 ms. That sets the p99 of a whole period, and
+would let anything pass, as the first row shows. So the p99 of the median second is the figure to read. Every run is here, but for one that a
+scripting mistake gave two loads and a restart of all nodes at once.
+
+| Build | p99 before / during, ms | Median second before / during, ms | Ratio | Link used |
 |---|---|---|---|---|
-| No pacing | 1 GB (0.4) | 9.1 / 42.3 / 9.9 ms | 4.6 | 84% |
-| A | 1 GB (0.4) | 11.0 / 24.7 / 12.0 ms | 2.2 | 31% |
-| B | 2 GB (0.4) | 12.5 / 27.7 / 15.7 ms | 2.2 | 68% |
-| No pacing | 4 GB (2) | 18.8 / 75.4 / 21.9 ms | 4.0 | 91% |
-| B | 4 GB (2) | 15.1 / 25.4 / 14.6 ms | 1.7 | 85% |
-| **C** | 4 GB (2) | 10.8 / 27.4 / 13.5 ms | 2.5 | 80% |
+| The first answer | 33.4 / 35.8 | 6.4 / 16.2 | 2.5 | 57% |
+| The table's first five changes | 17.6 / 9.8 | 7.0 / 7.8 | 1.1 | 61% |
+| Everything, with the log of windows on | 14.8 / 9.0 | 6.8 / 8.2 | 1.2 | 78% |
+| Everything, with a sender and then the receiver killed | 7.2 / 20.1 | 6.4 / 9.5 | 1.5 | 52% |
+| Everything, while some 200 other machines started on that network; stopped at 19 GB | 13.3 / not kept | 7.5 / 8.3 | 1.1 | 48% |
 
-C is in use: it leaves room under both of the emulator's limits, and keeps the link busy on a noisy machine.
+The run with kills includes two failovers. It also had four stalls of 140 to
+261 ms, 3 to 8 s after the receiver had compacted 2.5 GB at 550 MB/s. A loaded file can land above the lowest level, and be merged later. Writing and
+deleting as many zeros by hand stalled nothing, so the cause is not established.
 
-**The real p99 misses its aim.** It stayed at 25 to 28 ms under every rule, even at 31% of the link, so the rate is
-probably not what sets it. The rebuilt node's cold JVM and the shared disk are the suspects; neither was isolated. The
-script's default of 20 GB needs 80 GB of disk, and has not been run.
+## One machine, 4 GB
 
-On an idle virtual machine with 8 cores, rule C with 4 GB (2) gave 2.4 / 12.9 / 275 ms, a ratio of 5.3, with 94% of the link in use. So the noise had been hiding the miss, not
-causing it. The pace's tolerance is evidently too loose for a 2 ms baseline. The 275 ms just after the rebuild is unexplained. Killing the sender and then the receiver resumed the copy.
+To get a network without stalls, the same three nodes, a manager and the load ran in network namespaces of one machine, with
+`tc tbf` at 1 Gbit/s. They shared its four cores and its disk. The big partition was again 2 GB.
+
+| Build | p99 before / during, ms | Median second's ratio | Link used | Longest wait in the next 30 s |
+|---|---|---|---|---|
+| The first answer | 5.5 / 16.0 | 2.8 | 42% | 147 ms |
+| The table's first five changes | 3.8 / 14.0 | 2.4 | 43% | 110 ms |
+| Also the slow handovers and the fading rate | 3.6 / 12.5 | 2.6 | 75% | 22 ms |
+| Everything | 8.8 / 11.3 | 1.2 | 45% | 34 ms |
+
+**Here the aim is missed.** The last ratio owes everything to a noisy first period. The p99 was already 15 to 25 ms while the wiped node's JVM started and nothing was
+being copied, so shared cores are much of it. Separate machines with a quiet network and a p99 of 2 ms have not been measured.
+
+## The emulator again
+
+The same scenario and seed, with all of the above and the emulator's newer prices for CPU. Without the fault the p99 is 3.55 ms.
+
+| | Write p99 | Ratio | Whole after |
+|---|---|---|---|
+| Windows and the rate | 4.26 ms | 1.20 | 159 s |
+| Windows alone (`--set pacing=false`) | 4.51 ms | 1.27 | 130 s |
+
+So the windows do most of the work: they take the unpaced ratio from 1.88 to 1.27, and cost no time.
 
 ## Wrong guesses
 
 - Rule A looked best in the emulator, whose latencies hardly vary. On a busy machine a window is often high by chance,
   and A left two thirds of the link idle for no gain.
-- A lower tolerance was expected to lower B's p99. It only made the rebuild slower. The tail came from still rising
-  after the first high window.
+- A lower tolerance was expected to lower B's p99. It only made the rebuild slower. The tail came from the queue that each
+  probe for more bandwidth built.
+- Collector pauses were a suspect, and were too small to matter.
 
 ## Limits
 
-Only a primary measures latency. A node that leads nothing, such as one that was just wiped, is paced only by its
-senders.
+- Only a primary measures latency. A node that leads nothing, such as one that was just wiped, is paced by its senders and its windows.
+- A copy waits for up to two flushes of the store, which are 250 ms apart. So a node takes in about eight copies a second, and
+  partitions under 15 MB cannot fill 1 Gbit/s.
