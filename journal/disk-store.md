@@ -52,34 +52,86 @@ to overlap the misses between cores, vanished in that noise, and was dropped wit
 - **Any other failed read** stops the process. The write is half applied, but what is stored is sound, and a restart
   replays it.
 
-The emulator's twin keeps a sorted map and a journal of flushes. Damage to it gives an older prefix, which RocksDB would
-not do, and that is how exploration found [a real bug](bugs/log-trusts-a-lost-checkpoint.md). It does not model
-compaction stalls or damage found by a read; `DamageTest` covers the second on RocksDB itself.
+- **Any flipped bit** in a table, the manifest or `CURRENT` gave the right answer, an older state, or a report of damage,
+  in 240 trials, except for [one kind](bugs/lost-store-manifest.md) that kept the node from starting.
+- **On three real nodes** under 4,000 requests a second, three bits were flipped in a table of a 400 MB store. A
+  compaction met them ten seconds later, before any read did. All 225 partitions were copied again, every answer was
+  right, and the longest write wait was 452 ms.
+- **A service that catches `Error`** could have gone on without the row that failed, and answered. The store now
+  remembers the failure, and the call's result is thrown away.
 
-## A large node
+## The twin
 
-`bench/stores/restart` fills nodes that have a 1 GB heap with 13 GB each, runs 5,000 requests a second, and then kills
-and restarts them all three times. The machine was heavily shared, with a load average of 60 to 100; the cluster and its
-load had four cores to themselves during the kills. The store's files were in the page cache.
+The emulator's twin keeps a sorted map and a journal of flushes. Damage to the journal gives an older prefix, which is
+how exploration found [a real bug](bugs/log-trusts-a-lost-checkpoint.md).
 
-One node, under steady load for 15 minutes, not the hour that the script defaults to:
+Stalls and bad blocks are faults of a scenario, `slow_store` and `corrupt_store`, and not rare branches. A rare branch
+goes on for the whole run, and P4 cannot be judged while a store may stall at any moment. A stall has to hold up all
+that is behind it on the worker, so the emulated worker can now be blocked; delaying only the store's own callbacks
+would have let a flush overtake a write.
 
-| Minute | 0 | 2 | 5 | 10 | 15 |
-|---|---|---|---|---|---|
-| Resident, MB | 1,312 | 1,333 | 1,336 | 1,333 | 1,342 |
-| Log, MB | 146 | 194 | 194 | 194 | 194 |
-| Store, MB | 12,746 | 13,013 | 13,280 | 13,629 | 13,842 |
+Neither found a bug in its first 1,600 or so explored seeds. A slow store did reproduce one that
+[real machines](large-restart.md#one-node) had shown.
 
-Memory and log were level. The store was still growing, with dropped messages that compaction had not reached; the run
-was too short to show where that stops. All 18 million requests passed the check.
+## Blocks and background threads
 
-| From the kill, with about a second for the launcher | Registered again | First write answered | Longest wait |
-|---|---|---|---|
-| One node | 2.7 to 3.7 s | 4 to 6.5 s | 8.2 s |
-| Two nodes on those four cores | 3.6 to 5.0 s | 7 to 10 s | 12.2 s |
+Filling three nodes with 13 GB each (`bench/stores/large`, 4-core virtual machines, 4,096 appends of 1 KB open), in
+periods of 30 s:
 
-So **serving within 5 s was not shown**. The time goes to starting the JVM and scanning the log, then to the grace that
-a restarted node owes, and then to replay. I had bounded replay by bytes, but in a large store an entry costs mostly its
-reads. A read now counts as 4 KB towards the next flush. That change took effect between the first and second kills of
-the two-node run: the gap from "all partitions serve" to the first answered write was about 3 s before it, and 1 and 2 s
-after. Replay cannot start earlier, during the grace, because a restarted node does not know what was committed.
+| | Appends a second | Longest wait |
+|---|---|---|
+| 4 KB blocks, one compaction at a time | 35,000 to 63,000 | 5.0 s |
+| **16 KB blocks, a second compaction when one falls behind, indexes favoured in the cache** | 70,000 to 78,000 | 0.37 s |
+
+The three were changed together, and the second run also had other changes to the log and the rows in it, so the table does not say which
+counted most. RocksDB sizes its thread pools for one database, so all loops of a process had been sharing one compaction
+thread. Each store now adds its own.
+
+## Reads that miss
+
+The worker runs one call at a time, so on a cold disk it did one read at a time, however many calls were waiting. The
+keys are the service's secret, but they can be guessed: the group is the call's key, and the first row is the one that
+the last call of that method asked for. While more than one lookup in nine takes over 100 µs, sixteen threads fetch the
+guesses for the next 64 calls. [Restarts](large-restart.md) show the effect.
+
+With the page cache dropped every second and users drawn uniformly, three nodes carried 5,000, 10,000 and 15,000 requests
+a second. The read p99 of five-second periods was 20 to 311, 73 to 348 and 72 to 89 ms. An earlier run at 5,000, with 4 KB
+blocks and no reading ahead, had given 12 to 25 ms. They were over an hour apart on a shared host, whose own cache cannot be
+dropped, so a gain in steady state is not shown, and a loss is not ruled out.
+
+At first a store that had once been cold stayed so if no more lookups came, as at peak load with every summary row on the
+heap. The judgement now lapses after 100 ms without a slow lookup.
+
+Running calls of different partitions on several threads would need no guess, but then the write-back, the slabs and the
+hot rows would all be shared. It was not built.
+
+The same guesses were tried for the processor's cache, as the memory store does it. In two alternating pairs of runs the
+store took 178,000 to 258,000 appends a second with that, and 216,000 to 279,000 without, so it was removed.
+
+## The collector
+
+When a page became three objects, the memory store gained and this one lost: changed rows live for about a second, just
+long enough to be copied. `bench/stores/appends disk 25` on two cores of a virtual machine, in five-second periods:
+
+| | Appends a second | Paused |
+|---|---|---|
+| Pages as single arrays | 289,000 to 378,000 | 4 to 6% |
+| Pages as three objects | 206,000 to 310,000 | 13 to 15% |
+| **Their rows in the memory store's slabs** | 244,000 to 307,000 | 11% |
+| Also `-XX:MaxTenuringThreshold=0` | 323,000 to 386,000 | 8 to 10% |
+| Also `-Xmn128m` | 372,000 to 448,000 | 7 to 8% |
+
+The two options were not made defaults, because whole nodes did not confirm them. Three nodes of two cores, on a machine
+with a load average of 45 to 68, one run each:
+
+| Writes a second, and p99 | 4,800 open | 768 open |
+|---|---|---|
+| The first release | 211,000, 117 ms | |
+| **Now** | 221,000, 77 ms | 123,000, 28 ms |
+| With both options | 239,000, 98 ms; 198,000, 104 ms with a profiler | 118,000, 28 ms |
+| The same, but `-Xmn48m` | 207,000, 90 ms | |
+| With both, and compaction at the lowest priority | 218,000, 102 ms | |
+
+All of that is within the noise. Some thirty more runs, on a machine that could not carry node and load together, say nothing.
+The worker takes 0.7 of a node's two cores, and RocksDB's threads 0.2. The tail is no better than it was; the next thing to
+try is a table of changes with no object for each group.

@@ -44,6 +44,7 @@ public final class LargeState {
   /** The highest id that each user is known to have. */
   private final AtomicIntegerArray newest;
 
+  private long printedNanos;
   private Semaphore room = new Semaphore(MOST_OPEN);
 
   private LargeState(String managers, int users) {
@@ -96,7 +97,7 @@ public final class LargeState {
       }
     }
     room.acquireUninterruptibly(MOST_OPEN);
-    print(0);
+    print();
   }
 
   private void send(int user, long due) {
@@ -178,27 +179,30 @@ public final class LargeState {
   }
 
   private void printEvery(int seconds) {
+    printedNanos = System.nanoTime();
     new Thread(
             () -> {
               while (true) {
                 LockSupport.parkNanos(seconds * SECOND);
-                print(seconds);
+                print();
               }
             })
         .start();
   }
 
   /** Waits count from when a request was due, and in the line in which they end. */
-  private void print(int seconds) {
+  private synchronized void print() {
+    long nanos = System.nanoTime() - printedNanos;
+    printedNanos += nanos;
     Histogram writes = writeWaits.getIntervalHistogram();
     Histogram reads = readWaits.getIntervalHistogram();
     System.out.printf(
         "%.12s %6d writes/s, p99 %7.1f, longest %5d ms; %6d reads/s, p50 %6.1f, p99 %7.1f ms%n",
         Instant.now().toString().substring(11),
-        writes.getTotalCount() / Math.max(1, seconds),
+        writes.getTotalCount() * SECOND / nanos,
         writes.getValueAtPercentile(99) / 1e3,
         writes.getMaxValue() / 1000,
-        reads.getTotalCount() / Math.max(1, seconds),
+        reads.getTotalCount() * SECOND / nanos,
         reads.getValueAtPercentile(50) / 1e3,
         reads.getValueAtPercentile(99) / 1e3);
   }
