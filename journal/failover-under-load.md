@@ -76,9 +76,15 @@ with less inlining. These runs include the paused node's return.
 
 The peak then rose to 410,000 on that machine, and with it the backlog. Five runs gave 1,069, 1,086, 1,174, 1,218 and 1,293 ms. The nodes served again 82 to 117 ms after the complaint in the three that
 we read, and in one of those the load generator, on two cores with the managers, paused for 122 ms just then. With six cores for it and a peak of 578,000, one run gave 933 ms.
-A young generation of 24 MB for the load, in turn with the usual 96, changed nothing: 1,287, 1,186 and 1,150 ms against 1,510 and 1,059.
+A young generation of 24 MB for the load, in turn with the usual 96, changed nothing: 1,287, 1,186 and 1,150 ms against 1,510, 1,059 and 971.
 
 **What is left is 700 ms of suspicion, about 100 ms to reconfigure, and the clients' pauses and lack of cores.** On the small machine that still breaks 1.2 s in some runs.
+
+## In return
+
+An hour at 90% of peak caused no reconfiguration: `bench/typed/run async:2560:30 async:2560:30 paced:90:3600` at commit a616c91, on the 8-core machine. It offered 243,415 writes/s against a peak of 270,462,
+and checked 890,724,293 ids. The p99 was 27 ms, and the longest wait 466 ms, in the first minute. The hour was not repeated once the peak had risen.
+It uses the typed benchmark because a drill's history of an hour would not fit in memory.
 
 ## What did not work
 
