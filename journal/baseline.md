@@ -21,3 +21,21 @@ no drill lost more than 7.
 
 In the four calmer pairs the p99 is lower by 10 to 29%, and the longest wait is shorter. The gain in throughput, -2 to 12%,
 lies inside the baseline's own range, so it is not established. [write-cost.md](write-cost.md) has what changed.
+
+## After the second attempt
+
+[busy-turns.md](busy-turns.md) has what changed. These alternate on an otherwise idle machine, for 20 s each, with 4,096 in flight from four clients.
+
+| Baseline: writes/s | p99, ms | Longest, ms | 2af22fa: writes/s | p99, ms | Longest, ms | Ratio |
+|---|---|---|---|---|---|---|
+| 405,886 | 31.4 | 88 | 576,180 | 17.5 | 41 | 1.42 |
+| 440,225 | 28.0 | 66 | 536,498 | 19.1 | 47 | 1.22 |
+| 439,991 | 27.1 | 112 | 647,099 | 15.5 | 31 | 1.47 |
+
+And against c313e4b, version 0.1.0, for 12 s each. It had 2,560 in flight, and dfde216 had 4,800, which was too many for the p99. JRaft ran just before each of the newer runs.
+
+| 0.1.0: writes/s | p99, ms | dfde216: writes/s | p99, ms | Ratio | JRaft |
+|---|---|---|---|---|---|
+| 287,180 | 22.5 | 488,426 | 23.7 | 1.70 | 281,117 |
+| 352,476 | 19.7 | 558,541 | 22.8 | 1.58 | 396,748 |
+| 383,940 | 18.2 | 557,569 | 21.4 | 1.45 | 401,395 |
