@@ -77,6 +77,10 @@ scripting mistake gave two loads and a restart of all nodes at once.
 | Everything, with the log of windows on | 14.8 / 9.0 | 6.8 / 8.2 | 1.2 | 78% |
 | Everything, with a sender and then the receiver killed | 7.2 / 20.1 | 6.4 / 9.5 | 1.5 | 52% |
 | Everything, while some 200 other machines started on that network; stopped at 19 GB | 13.3 / not kept | 7.5 / 8.3 | 1.1 | 48% |
+| Everything, on a cluster that had just been filled | 41.9 / 10.5 | 16.5 / 9.0 | 1.1 of the 8.1 ms afterwards | 63% |
+
+So the median second held in every run with the changes. The link's use fell short when the network was disturbed, probably because
+copies take any delay for their own doing, and yield.
 
 The run with kills includes two failovers. It also had four stalls of 140 to
 261 ms, 3 to 8 s after the receiver had compacted 2.5 GB at 550 MB/s. A loaded file can land above the lowest level, and be merged later. Writing and

@@ -9,6 +9,10 @@ its write there, and asked the backups only after its usual 200 ms. An emulated 
 
 **Fix.** Nodes and managers close their loops, and so their connections, before they halt. On the same busy machine
 four runs then gave 109, 120, 158 and 156 ms. A log of class loading showed the rest to be the first run of the handover's code in
-JVMs that were 10 s old. See [operations](../../docs/operations.md) for separate machines.
+JVMs that were 10 s old.
+
+Those JVMs also compete for cores. With all ten on one 4-core machine, which was then never idle, a single restart gave 363 to 450 ms
+in four runs, and a rolling one 384 ms with `--small` and 1,239 ms without. On the busy machine, with three times as much work as cores, it gave
+829 ms. With two nodes on each of three machines, rolling restarts gave 71 and 73 ms.
 
 **Kind.** A planned stop that looks like silence.
