@@ -33,7 +33,10 @@ final class Scan {
   /** Whether changes since the last manifest may be lost, with no way to tell whose. */
   boolean lostTrack = true;
 
-  /** Whether a batch is damaged that a later one shows to have been synced. */
+  /**
+   * Whether a batch is damaged that a later one shows to have been synced. Damage from before the
+   * disk took its present id does not count, as nobody relies on what it held then.
+   */
   boolean sawDamage;
 
   /** Whether something unreadable follows the last intact batch: a torn write, or damage. */
@@ -134,7 +137,9 @@ final class Scan {
       }
       case Batch.SHAPE -> partition(in.getVarInt()).onShape(in);
       case Batch.MANIFEST -> {
-        manifest = Manifest.CODEC.decode(in);
+        Manifest next = Manifest.CODEC.decode(in);
+        sawDamage &= manifest == null || manifest.self().sameDisk(next.self());
+        manifest = next;
         witnessed = manifest.witnessed();
         partitions.values().forEach(FoundPartition::forgetShape);
         lostTrack = false;

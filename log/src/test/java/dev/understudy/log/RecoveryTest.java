@@ -101,6 +101,19 @@ class RecoveryTest {
   }
 
   @Test
+  void damageThatHasCostTheDiskItsIdDoesNotCostItAnother() {
+    writeRounds(4);
+    host.damage(2, 2);
+    tearABatch();
+    assertTrue(host.open().log().lostUnknownPartitions());
+    Member renewed = host.log().self();
+
+    tearABatch();
+    assertFalse(host.open().log().lostUnknownPartitions());
+    assertTrue(host.log().self().sameDisk(renewed));
+  }
+
+  @Test
   void aReadThatFindsDamageCutsTheLogBack() {
     writeRounds(4);
     host.partition(2).uncacheThrough(4);
@@ -232,6 +245,18 @@ class RecoveryTest {
     for (int batch = 0; batch < 3 * rounds; batch++) {
       host.append(1 + batch % 3, 1);
       host.sync();
+    }
+  }
+
+  private void tearABatch() {
+    long first = host.partition(1).lastIndex() + 1;
+    host.append(1, 30);
+    host.sync();
+    host.machine.kill();
+    for (long index = first; index < first + 30; index++) {
+      if (Host.entry(1, index, 1).weightBytes() > 64) {
+        host.damage(1, index);
+      }
     }
   }
 
