@@ -20,7 +20,7 @@ class Faults:
         "clock_jumps", "cut_from_servers", "managers_down", "manager_disk", "during_copies",
         "during_handovers", "during_rolling_restart", "blackout_with_old_disk", "one_after_another",
         "rolling_power_loss", "last_member", "damaged_bytes", "one_bad_disk", "drifting_clocks", "during_drain",
-        "after_copies", "new_client_with_late_managers",
+        "rolling_reboots", "after_copies", "new_client_with_late_managers",
     ]
 
     def __init__(self, cluster, random, diary, toggle_reader):
@@ -197,6 +197,19 @@ class Faults:
             self._linger()
             lost = self.random.choice(order[-3:])
             self._bring_back(order, empty=[lost])
+
+    def rolling_reboots(self):
+        """The same, but refused connections give each away sooner. The last may go on alone, so its disk is needed."""
+        order = self._nodes(len(self.cluster.nodes))
+        self._note("rolling power loss", f"{order}, with resets")
+        with self._window("outage"):
+            for name in order:
+                due = time.monotonic() + 0.4
+                self.cluster.cut_power([name])
+                self.cluster.send(signal.SIGKILL, [name])
+                time.sleep(max(0, due - time.monotonic()))
+            self._linger()
+            self._bring_back(order, empty=[self.random.choice(order[-4:-1])])
 
     def last_member(self):
         """One rack takes writes beside stand-ins. Then one of its nodes loses its disk."""
