@@ -33,6 +33,7 @@ Three seeds were open as breaches of P4. With today's system and the **old** clo
 | The wire fuzzer's `Samples` builds well-formed writes and runs. | As strict. Random offsets could not be encoded, and the fuzzer still spoils the encoded bytes. |
 | `HeirTest` waits for a heartbeat before its rollback. | That story is new. The wait hides the rollback from the witness, which is the harder case. The older story only gained a helper. |
 | The rest of the excuse for unwitnessed rollbacks. | Stricter. It needs a real loss, counts peers as witnesses, and spares only that partition's history. A damaged last write needs two flipped bits. Entries applied during a grace count as commits. |
+| `StoreFaultsTest` ends a stall outright, where each held read used to wait 2.5 s of its own. | As strict. The stall covers the same checks, and no assertion changed. |
 | P4 is owed to heirs, a stalled disk is out at once, and a fresh stand-in is an obstacle. New members and early commits are checked. | Stricter. |
 | Calibrated processor costs. | Harsher on the whole: a frame costs 25 µs and not 15, and wake-ups and decisions cost something. Bytes and batched frames are cheaper. No limit in a scenario was raised. |
 | `all-restart` and `rebuild` run longer, and `tenth-fails` has five times the load. | Stricter, with the same limits. `cost-per-write` has another number of clients and requests in flight; it is a benchmark, whose figures cannot be compared with the older ones. |
