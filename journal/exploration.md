@@ -12,8 +12,9 @@ excuse, asked for service from heirs too, and explored each new build on seeds n
 | `0281dd5` to `b47dbfb` | 400,000 | 5 | Two cases of heirs, [a lost fetch](bugs/fetch-lost-in-a-reconnection.md), a preventable loss, and [one that is not](bugs/undetectable-losses.md). An unfinished batch found one more case of heirs. |
 | The last but one | 50,000 | 0 | |
 | `31f5165` | 100,000 | 0 | 31 ended early |
+| `e2e9904` | 100,000 | 0 | 46 ended early. This build fixes [a fault that only the outside check found](bugs/old-damage-counted-again.md). |
 
-The rate did not fall evenly: the last real loss was found only two builds before the final one. So a clean
+The rate did not fall evenly: the last real loss was found only two builds before `31f5165`. So a clean
 100,000 bounds the rate at about 3 in 100,000, and no more. One of the failures was caused by an earlier fix.
 
 A saved seed stops meeting its bug as soon as timings move. Several late fixes were therefore also applied to the very build that had
