@@ -286,7 +286,7 @@ class Faults:
         self.cluster.impose(self.cluster.nodes, drift_ppm=None)
 
     def new_client_with_late_managers(self):
-        """The call fails if its id has expired."""
+        """The call fails if its id has expired, so `id_window` must outlast the start of a JVM."""
         self._jump(self.cluster.managers, -HOUR_MILLIS)
         time.sleep(0.3)
         request_id = self.cluster.ask("call", "--new-id").strip()
