@@ -5,7 +5,7 @@ excuse, asked for service from heirs too, and explored each new build on seeds n
 
 | Build | Seeds | Failed | What failed |
 |---|---|---|---|
-| `d0126b9`, `d427b3a` | 70,000 | 8 | The checks: P4 counted from before latent damage was found, and injected yields never ended |
+| `d427b3a` and one before it | 70,000 | 8 | The checks: P4 counted from before latent damage was found, and injected yields never ended |
 | With the rule for heirs | 50,000 | 19 | Mostly [heirs that could not inherit](bugs/heirs-that-could-not-inherit.md) |
 | The next two | 90,000 | 19 | 12 undecided [histories](history-check.md), 6 more cases of heirs, and P3 judged after an excused loss |
 | `c1785b7` and the next two | 135,000 | 4 | Two [losses that a learner could have prevented](bugs/witnesses-never-asked.md), one undecided, and one excuse that missed entries applied during the grace |
