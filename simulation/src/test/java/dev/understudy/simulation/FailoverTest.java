@@ -80,15 +80,7 @@ class FailoverTest {
   @ParameterizedTest
   @ValueSource(strings = {"memory", "disk"})
   void anIdRetriedByAnotherProcessAfterEveryNodeRestartedIsAppliedOnce(String store) {
-    try (Story story =
-        new Story(
-            1,
-            "settings.store",
-            store,
-            "settings.segment_bytes",
-            "8KB",
-            "settings.checkpoint_bytes",
-            "8KB")) {
+    try (Story story = Story.withSmallLog(1, store, "8KB")) {
       RequestId id = story.client.client.newId();
       assertEquals(1L, story.client.sendAppend(id, "once").result());
       IntStream.range(0, 300).forEach(i -> story.client.append("x".repeat(300)));

@@ -224,17 +224,7 @@ class KnownFaultsTest {
   @ParameterizedTest
   @ValueSource(strings = {"memory", "disk"})
   void aRetryThatOutlivesItsIdIsNeverAppliedTwice(String store) {
-    try (Story story =
-        new Story(
-            1,
-            "settings.store",
-            store,
-            "settings.id_window",
-            "1s",
-            "settings.segment_bytes",
-            "8KB",
-            "settings.checkpoint_bytes",
-            "8KB")) {
+    try (Story story = Story.withSmallLog(1, store, "8KB", "settings.id_window", "1s")) {
       StoryClient other = new StoryClient(story);
       story.client.append("first");
       Runnable heal = story.world.cutOneWay(story.nodes(), List.of(story.client.machine));
@@ -253,15 +243,7 @@ class KnownFaultsTest {
   @ParameterizedTest
   @ValueSource(strings = {"memory", "disk"})
   void aCheckpointTakenAmidWritesMatchesItsPosition(String store) {
-    try (Story story =
-        new Story(
-            1,
-            "settings.store",
-            store,
-            "settings.segment_bytes",
-            "4KB",
-            "settings.checkpoint_bytes",
-            "4KB")) {
+    try (Story story = Story.withSmallLog(1, store, "4KB")) {
       List<StoryClient.Pending> sent = new ArrayList<>();
       for (int crash = 0; crash < 3; crash++) {
         for (int batch = 0; batch < 30; batch++) {

@@ -80,17 +80,7 @@ class StoreFaultsTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void aNodeThatReplaysSlowlyDelaysNoWriteWhenItReturns(long seed) {
-    try (Story story =
-        new Story(
-            seed,
-            "fleet.partitions",
-            24,
-            "settings.store",
-            "disk",
-            "settings.segment_bytes",
-            "256KB",
-            "settings.checkpoint_bytes",
-            "256KB")) {
+    try (Story story = Story.withSmallLog(seed, "disk", "256KB", "fleet.partitions", 24)) {
       appendLargeMessages(story, 100);
       story.stop(0, Machine::kill);
       appendLargeMessages(story, 1500);
@@ -109,17 +99,7 @@ class StoreFaultsTest {
 
   /** The write-back limit is so small that the messages are in the store, not on the heap. */
   private static Story storyWithStoredMessages(long seed) {
-    Story story =
-        new Story(
-            seed,
-            "fleet.partitions",
-            6,
-            "settings.store",
-            "disk",
-            "settings.segment_bytes",
-            "2KB",
-            "settings.checkpoint_bytes",
-            "2KB");
+    Story story = Story.withSmallLog(seed, "disk", "2KB", "fleet.partitions", 6);
     messages(40).forEach(story.client::append);
     story.run(ofSeconds(2));
     return story;

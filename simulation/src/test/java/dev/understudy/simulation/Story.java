@@ -13,6 +13,7 @@ import dev.understudy.simulation.trace.Trace;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.StringWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -57,6 +58,14 @@ final class Story implements AutoCloseable {
     client = new StoryClient(this);
     // A node that has just started owes the longest grace, which would hide a missing wait.
     run(Duration.ofSeconds(3));
+  }
+
+  /** The same with that store, and a log that rolls and asks for checkpoints at that size. */
+  static Story withSmallLog(long seed, String store, String size, Object... keysAndValues) {
+    List<Object> all = new ArrayList<>(List.of(keysAndValues));
+    all.addAll(List.of("settings.store", store));
+    all.addAll(List.of("settings.segment_bytes", size, "settings.checkpoint_bytes", size));
+    return new Story(seed, all.toArray());
   }
 
   Config config() {

@@ -16,15 +16,7 @@ class UnequalSettingsTest {
   @ParameterizedTest
   @ValueSource(strings = {"memory", "disk"})
   void backupsRememberIdsForAsLongAsTheirPrimary(String store) {
-    try (Story story =
-        new Story(
-            1,
-            "settings.store",
-            store,
-            "settings.segment_bytes",
-            "8KB",
-            "settings.checkpoint_bytes",
-            "8KB")) {
+    try (Story story = Story.withSmallLog(1, store, "8KB")) {
       RequestId late = story.client.client.newId();
       RequestId retried = story.client.client.newId();
       // Enough for checkpoints, so that the backups cannot take the window from the log again.
