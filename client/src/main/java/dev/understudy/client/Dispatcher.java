@@ -265,8 +265,7 @@ final class Dispatcher implements Link.Listener {
     RequestId old = Objects.requireNonNull(call.id);
     long horizonMillis = horizon.length == Long.BYTES ? ByteBuffer.wrap(horizon).getLong() : 0;
     if (call.reissues > 0 && horizonMillis >= clock.millis(env.nanos())) {
-      // A fresh clock reading did not help: the cluster's clocks were ahead, and the horizon still
-      // is.
+      // A fresh reading did not help: the clocks were ahead once, and the horizon still is.
       env.reached("client reissues an id beyond the horizon");
       call.reissues++;
       call.id = new RequestId(old.client(), old.sequence(), horizonMillis + 1);

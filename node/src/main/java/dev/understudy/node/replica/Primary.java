@@ -41,7 +41,10 @@ final class Primary {
   private @Nullable Takeover takeover;
   private Phase phase = Phase.FENCING;
   private List<Member> suggestedSuccessor = List.of();
+
+  /** Kept from the configuration, as every ack would otherwise walk its list of members. */
   private boolean verified;
+
   private boolean outwaitedGrace;
   private boolean graceTimerSet;
   private long firstIndex = Long.MAX_VALUE;
