@@ -220,7 +220,7 @@ final class EntryReader {
     }
     try {
       Section section = Section.parse(new Decoder(bytes, offset, piece.length));
-      if (section.partition() != piece.partition
+      if ((section.partition() | Partition.SHELF) != (piece.partition | Partition.SHELF)
           || section.firstIndex() > piece.first
           || section.lastIndex() < piece.last) {
         return null;

@@ -17,7 +17,7 @@ final class FoundPartition {
   /** Whether a batch that changed it was lost, and no whole shape has been seen since. */
   boolean missedChange;
 
-  /** For each section, oldest first: its first index, term, address, and count with length. */
+  /** For each section: its first index, term, address, and count with length. */
   private long[] seen = new long[WORDS];
 
   private long committedIndex;
@@ -65,6 +65,17 @@ final class FoundPartition {
     entriesSeen += section.count();
   }
 
+  /** Lets a log and its shelved one use each other's sections, as either may become the other. */
+  void shareSectionsWith(FoundPartition other) {
+    seen = Arrays.copyOf(seen, used + other.used + WORDS);
+    System.arraycopy(other.seen, 0, seen, used, other.used);
+    used += other.used;
+    entriesSeen += other.entriesSeen;
+    other.seen = seen;
+    other.used = used;
+    other.entriesSeen = entriesSeen;
+  }
+
   /**
    * Cuts the shape to the unbroken stretch of stored entries around the checkpoint, flags the
    * partition if that loses any after it, and says where they lie.
@@ -104,8 +115,10 @@ final class FoundPartition {
     for (int at = 0; at < used; at += WORDS) {
       long last = Math.min(high, seen[at] + (seen[at + 3] >>> 32) - 1);
       for (long index = Math.max(low + 1, seen[at]); index <= last; index++) {
-        if (shape.termAt(index) == seen[at + 1]) {
-          places[(int) (index - low - 1)] = at;
+        int slot = (int) (index - low - 1);
+        if (shape.termAt(index) == seen[at + 1]
+            && (places[slot] < 0 || seen[places[slot] + 2] < seen[at + 2])) {
+          places[slot] = at;
         }
       }
     }

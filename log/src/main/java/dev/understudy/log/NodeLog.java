@@ -3,6 +3,7 @@ package dev.understudy.log;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A node's log, recovered and synced, with one group sync for all partitions at a time. */
 public interface NodeLog {
@@ -21,8 +22,23 @@ public interface NodeLog {
   /** A partition's log: empty, with the base (0, 0), if there was none. It costs no disk write. */
   PartitionLog partition(int partition);
 
-  /** Forgets a partition's log. */
+  /** Forgets a partition's log, and any that is shelved. */
   void remove(int partition);
+
+  /**
+   * Resets a partition's log, but keeps what it held in place of any log shelved before. All of
+   * that must be durable. No entry is copied, and a crash keeps both changes or neither.
+   */
+  void shelve(int partition, long baseIndex, long baseTerm);
+
+  /** The partition's shelved log, if it has one. The listener hears nothing about it. */
+  @Nullable PartitionLog shelved(int partition);
+
+  /** Replaces a partition's log with its shelved one. */
+  void unshelve(int partition);
+
+  /** Forgets a partition's shelved log, if it has one. */
+  void removeShelved(int partition);
 
   /** The synced position now. */
   Mark mark();

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition's log. Its changes wait here until the {@link BatchWriter} collects them. */
 final class Partition implements PartitionLog {
+  /** A shelved log is stored under its partition's number with this bit set. */
+  static final int SHELF = 1 << 30;
+
   final int number;
   private final SharedLog log;
   private final Shape shape;
@@ -224,6 +227,25 @@ final class Partition implements PartitionLog {
     checkpointCost = 0;
   }
 
+  /** Takes the stored entries of another log, which the caller then resets. */
+  void takeOver(Partition other) {
+    if (other.storedIndex < other.lastIndex()) {
+      throw new IllegalStateException("log " + other.number + " has entries that are not durable");
+    }
+    reset(other.baseIndex(), other.termAt(other.baseIndex()));
+    shape.become(other.shape);
+    sections = other.sections;
+    other.sections = null;
+    storedIndex = lastIndex();
+    writtenIndex = storedIndex;
+    committedIndex = other.committedIndex;
+    checkpointedIndex = other.checkpointedIndex;
+  }
+
+  boolean isShelved() {
+    return (number & SHELF) != 0;
+  }
+
   boolean exists() {
     return damaged || !shape.isUntouched();
   }
@@ -284,8 +306,10 @@ final class Partition implements PartitionLog {
     if (last > safe) {
       log.env.reached("log: a read found damage");
       truncateAfter(Math.max(first - 1, safe));
-      setDamaged(true);
-      log.listener.onDamaged(number);
+      if (!isShelved()) {
+        setDamaged(true);
+        log.listener.onDamaged(number);
+      }
     }
   }
 

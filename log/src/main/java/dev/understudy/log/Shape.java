@@ -84,6 +84,14 @@ final class Shape {
     lastTermIndex = index;
   }
 
+  void become(Shape other) {
+    runs = other.runs;
+    baseIndex = other.baseIndex;
+    lastIndex = other.lastIndex;
+    lastTerm = other.lastTerm;
+    lastTermIndex = other.lastTermIndex;
+  }
+
   void encode(Encoder out) {
     out.putVar(runs.size());
     for (int i = 0; i < runs.size(); i++) {

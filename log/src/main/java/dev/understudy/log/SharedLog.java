@@ -108,11 +108,20 @@ public final class SharedLog implements NodeLog {
 
   @Override
   public List<Integer> partitions() {
-    return all().stream().filter(Partition::exists).map(each -> each.number).sorted().toList();
+    return all().stream()
+        .filter(Partition::exists)
+        .map(each -> each.number & ~Partition.SHELF)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   @Override
   public PartitionLog partition(int partition) {
+    return numbered(partition);
+  }
+
+  private Partition numbered(int partition) {
     Partition known = partitions.get(partition);
     if (known == null) {
       known = new Partition(this, partition);
@@ -123,7 +132,36 @@ public final class SharedLog implements NodeLog {
 
   @Override
   public void remove(int partition) {
-    Partition known = partitions.get(partition);
+    clear(partition);
+    removeShelved(partition);
+  }
+
+  @Override
+  public void shelve(int partition, long baseIndex, long baseTerm) {
+    Partition current = numbered(partition);
+    numbered(partition | Partition.SHELF).takeOver(current);
+    current.reset(baseIndex, baseTerm);
+  }
+
+  @Override
+  public @Nullable PartitionLog shelved(int partition) {
+    Partition known = partitions.get(partition | Partition.SHELF);
+    return known != null && known.exists() ? known : null;
+  }
+
+  @Override
+  public void unshelve(int partition) {
+    numbered(partition).takeOver(numbered(partition | Partition.SHELF));
+    removeShelved(partition);
+  }
+
+  @Override
+  public void removeShelved(int partition) {
+    clear(partition | Partition.SHELF);
+  }
+
+  private void clear(int number) {
+    Partition known = partitions.get(number);
     if (known != null) {
       known.clear();
     }
@@ -197,7 +235,9 @@ public final class SharedLog implements NodeLog {
 
   void reportDurable(Partition partition) {
     reportLogged(partition);
-    listener.onDurable(partition.number);
+    if (!partition.isShelved()) {
+      listener.onDurable(partition.number);
+    }
   }
 
   /** The first batch of a segment is durable. */
@@ -217,6 +257,15 @@ public final class SharedLog implements NodeLog {
   }
 
   private void boot(Scan scan, Consumer<NodeLog> ready) {
+    scan.partitions
+        .tailMap(Partition.SHELF)
+        .forEach(
+            (number, shelved) -> {
+              FoundPartition current = scan.partitions.get(number & ~Partition.SHELF);
+              if (current != null) {
+                current.shareSectionsWith(shelved);
+              }
+            });
     scan.partitions.forEach(this::adopt);
     // The last batch may be only in the page cache, and if its sync had failed, a second sync would
     // succeed without writing it. So its entries are written again, with this boot's manifest.
@@ -246,7 +295,8 @@ public final class SharedLog implements NodeLog {
   private void adopt(int number, FoundPartition found) {
     SectionIndex sections = found.settle();
     if (found.damaged || !found.shape.isUntouched()) {
-      boolean damaged = found.damaged || lostUnknown;
+      // Nobody counts on a shelved log to be complete.
+      boolean damaged = (found.damaged || lostUnknown) && number < Partition.SHELF;
       partitions.put(
           number,
           new Partition(this, number, found.shape, sections, damaged, found.committedIndex()));
@@ -272,7 +322,7 @@ public final class SharedLog implements NodeLog {
 
   private void reportLogged(Partition partition) {
     long index = partition.durableIndex();
-    if (index >= 0) {
+    if (index >= 0 && !partition.isShelved()) {
       observer.onLogged(partition.number, index, partition.termAt(index));
     }
   }

@@ -157,7 +157,9 @@ final class Trimmer {
       partition.checkpointAskedNanos = now;
       partition.unansweredAsks++;
       asksThisStep++;
-      log.listener.onCheckpointWanted(partition.number);
+      if (!partition.isShelved()) {
+        log.listener.onCheckpointWanted(partition.number);
+      }
     }
   }
 

@@ -2,7 +2,6 @@ package dev.understudy.state;
 
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
-import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.wire.Switchboard;
@@ -29,7 +28,7 @@ public final class NodeStates implements NodeState {
   final Engine engine;
 
   final Copies copies;
-  private final Environment env;
+  final Environment env;
   private final int idWindowMillis;
   private final Map<Integer, PartitionHandle> partitions = new HashMap<>();
   private final List<Listener> listeners = new ArrayList<>(1);
@@ -82,22 +81,10 @@ public final class NodeStates implements NodeState {
     all.addAll(log.partitions());
 
     for (int partition : all) {
-      Position position = found.getOrDefault(partition, Position.EMPTY);
-      PartitionLog entries = log.partition(partition);
-      PartitionHandle handle = new PartitionHandle(this, partition, position);
+      PartitionHandle handle =
+          new PartitionHandle(this, partition, found.getOrDefault(partition, Position.EMPTY));
       partitions.put(partition, handle);
-      if (position.index() < entries.baseIndex()) {
-        // A stand-in or learner has such a log. Whether a member has lost its state, the node
-        // knows.
-        handle.drop();
-      } else {
-        if (!position.isIn(entries)) {
-          env.reached("state is ahead of its log");
-          entries.reset(position.index(), position.term());
-        }
-        // The log remembers the last checkpoint that it was told of, which may have been lost.
-        handle.checkpoint();
-      }
+      handle.reconcile();
     }
   }
 
@@ -185,8 +172,11 @@ public final class NodeStates implements NodeState {
       env.log(
           Environment.Level.ALARM,
           "The state of partition " + partition + " is damaged, and needs a full copy: " + reason);
+      boolean countedOn = !partition(partition).isShelved();
       partition(partition).drop();
-      listeners.forEach(listener -> listener.onDamaged(partition));
+      if (countedOn) {
+        listeners.forEach(listener -> listener.onDamaged(partition));
+      }
     }
   }
 

@@ -7,20 +7,25 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A partition's state across its lives: it exists, is dropped, and comes back by a copy. */
+/**
+ * A partition's state across its lives: it exists, is dropped or shelved, and comes back by a copy.
+ */
 final class PartitionHandle implements PartitionState {
   private final NodeStates node;
   private final int partition;
 
-  /** Where the state is durable, or null if it does not exist. */
+  /** Where the state is durable, or null if there is none, not even shelved. */
   private @Nullable Position durable;
 
   /** Null until the state is first used. */
   private @Nullable LiveState live;
+
+  private boolean shelved;
 
   PartitionHandle(NodeStates node, int partition, @Nullable Position durable) {
     this.node = node;
@@ -30,22 +35,22 @@ final class PartitionHandle implements PartitionState {
 
   @Override
   public boolean exists() {
-    return durable != null;
+    return durable != null && !shelved;
   }
 
   @Override
   public long appliedIndex() {
-    return live != null ? live.appliedIndex() : durable != null ? durable.index() : 0;
+    return shelved ? 0 : live != null ? live.appliedIndex() : durable != null ? durable.index() : 0;
   }
 
   @Override
   public boolean isBusy() {
-    return durable != null && live().isBusy();
+    return exists() && live().isBusy();
   }
 
   @Override
   public boolean isBehind() {
-    return durable != null && live().isBehind();
+    return exists() && live().isBehind();
   }
 
   @Override
@@ -69,8 +74,9 @@ final class PartitionHandle implements PartitionState {
 
   @Override
   public void copy(long minIndex, Supplier<List<Address>> sources, boolean urgent) {
-    drop();
-
+    if (!shelved) {
+      drop();
+    }
     node.copies.receive(partition, minIndex, sources, urgent, () -> node.onReady(partition));
   }
 
@@ -80,27 +86,102 @@ final class PartitionHandle implements PartitionState {
     drop();
   }
 
+  @Override
+  public void shelve(long baseIndex, long baseTerm) {
+    node.log.shelve(partition, baseIndex, baseTerm);
+    shelved = true;
+  }
+
+  @Override
+  public @Nullable Position shelvedEnd() {
+    if (!shelved) {
+      return null;
+    }
+    PartitionLog log = ownLog();
+    Position state = Objects.requireNonNull(durable);
+    if (!state.isIn(log)) {
+      return state;
+    }
+    // Damage can cut the log back to before what has been applied, and then the two do not fit.
+    return live != null && live.appliedIndex() > log.lastIndex()
+        ? null
+        : new Position(log.lastIndex(), log.termAt(log.lastIndex()));
+  }
+
+  @Override
+  public void unshelve() {
+    node.copies.cancel(partition);
+    node.log.unshelve(partition);
+    shelved = false;
+    alignLog();
+  }
+
+  boolean isShelved() {
+    return shelved;
+  }
+
+  /** Makes a state that was found at the start agree with the logs that were. */
+  void reconcile() {
+    long index = Objects.requireNonNull(durable).index();
+    PartitionLog old = node.log.shelved(partition);
+    if (index >= node.log.partition(partition).baseIndex()) {
+      node.log.removeShelved(partition);
+      alignLog();
+    } else if (old != null && index >= old.baseIndex()) {
+      node.env.reached("a shelved state is found");
+      shelved = true;
+      node.log.partition(partition).checkpointed(0);
+      checkpoint();
+    } else {
+      // A stand-in or learner has such a log. Whether a member has lost its state, the node knows.
+      drop();
+    }
+  }
+
+  private void alignLog() {
+    Position position = Objects.requireNonNull(durable);
+    PartitionLog log = ownLog();
+    if (!position.isIn(log)) {
+      node.env.reached("state is ahead of its log");
+      log.reset(position.index(), position.term());
+    }
+    // The log remembers the last checkpoint that it was told of, which may have been lost.
+    checkpoint();
+  }
+
+  /** The log that goes on from the state. */
+  private PartitionLog ownLog() {
+    PartitionLog old = shelved ? node.log.shelved(partition) : null;
+    return old == null ? node.log.partition(partition) : old;
+  }
+
   /** Ends the state, and makes the log keep every entry that the next one may need. */
   void drop() {
     node.log.partition(partition).checkpointed(0);
     end();
   }
 
-  /** Ends the state, if it exists. */
+  /** Ends the state, if there is one. */
   void end() {
-    LiveState ended = live;
     if (durable != null) {
       durable = null;
-      live = null;
-      if (ended != null) {
-        ended.close();
-      }
+      close();
       node.engine.erase(partition);
     }
   }
 
+  private void close() {
+    LiveState ended = live;
+    live = null;
+    shelved = false;
+    node.log.removeShelved(partition);
+    if (ended != null) {
+      ended.close();
+    }
+  }
+
   void export(long minIndex, Consumer<Snapshots.@Nullable Export> then) {
-    if (durable != null && appliedIndex() >= minIndex) {
+    if (exists() && appliedIndex() >= minIndex) {
       live().export(then);
     } else {
       then.accept(null);
@@ -108,6 +189,7 @@ final class PartitionHandle implements PartitionState {
   }
 
   void install(LiveState copied, Position position) {
+    close();
     live = copied;
     durable = position;
     copied.checkpoint();
@@ -115,13 +197,12 @@ final class PartitionHandle implements PartitionState {
 
   void onDurable(Position position, long costBytes) {
     durable = position;
-    PartitionLog log = node.log.partition(partition);
+    PartitionLog log = ownLog();
     if (costBytes > 0) {
       log.checkpointCost(costBytes);
     }
     // A copy may be ahead of the log, which asks again when it wants to drop entries.
     if (position.isIn(log)) {
-
       log.checkpointed(position.index());
     }
   }

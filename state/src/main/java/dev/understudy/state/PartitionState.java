@@ -3,6 +3,7 @@ package dev.understudy.state;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Entry;
+import dev.understudy.state.machine.Position;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,8 +53,21 @@ public interface PartitionState {
    */
   void copy(long minIndex, Supplier<List<Address>> sources, boolean urgent);
 
-  /** Drops the state, and any copy in progress. */
+  /** Drops the state, a shelved one too, and any copy in progress. */
   void discard();
+
+  /**
+   * Resets the log to a base beyond the state, which stops existing. It and the old log, which must
+   * be durable, stay on the disk until a copy has taken their place: should every other replica be
+   * lost before then, they still hold the writes that this one had saved.
+   */
+  void shelve(long baseIndex, long baseTerm);
+
+  /** The last entry of what is shelved, if anything is. */
+  @Nullable Position shelvedEnd();
+
+  /** Gives up the present log and any copy, and goes back to what is shelved. */
+  void unshelve();
 
   /** Takes the outcome of a write or read. */
   @FunctionalInterface

@@ -72,7 +72,10 @@ final class Backup {
     }
     replica.node.onDiverged(replica.partition, false);
     if (align.how() == PeerMessage.Alignment.RESET) {
-      replica.resetTo(align.index(), align.term());
+      if (!replica.resetTo(align.index(), align.term())) {
+        replica.stopFollowing();
+        return;
+      }
     } else if (align.index() < log.baseIndex() || align.index() > log.lastIndex()) {
       // The log has been trimmed since the primary saw its summary.
       replica.stopFollowing();

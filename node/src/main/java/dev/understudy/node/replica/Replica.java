@@ -277,12 +277,28 @@ final class Replica {
     }
   }
 
-  /** Drops the log and state, to go on from a committed position. */
-  void resetTo(long index, long term) {
-    state.discard();
+  /**
+   * Goes on from a committed position that the log does not reach. The writes that were saved here
+   * stay until a copy has brought them anew (P1), unless an operator has given up their history.
+   *
+   * @return false if nothing was done, because the log must be synced first
+   */
+  boolean resetTo(long index, long term) {
+    boolean outranLog = state.appliedIndex() > log.lastIndex();
+    if (log.lastIndex() == 0 || config.forcedAt() > log.termAt(log.lastIndex())) {
+      state.discard();
+      log.reset(index, term);
+    } else if (!state.exists() || (outranLog && state.appliedIndex() >= index)) {
+      log.reset(index, term);
+    } else if (log.durableIndex() == log.lastIndex()) {
+      node.parts.env().reached("a replica shelves its state");
+      state.shelve(index, term);
+    } else {
+      return false;
+    }
     copying = false;
-    log.reset(index, term);
     commitIndex = index;
+    return true;
   }
 
   /** Fetches the state from another replica, unless it is here or on its way. */

@@ -12,6 +12,7 @@ import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.NodeState;
+import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -242,6 +243,10 @@ public final class ManagerSession implements Managers {
   private ReportMessage.Holding holding(int partition) {
     if (Collections.binarySearch(log.partitions(), partition) < 0) {
       return new ReportMessage.Holding(partition, false, 0, 0);
+    }
+    Position shelved = state.partition(partition).shelvedEnd();
+    if (shelved != null) {
+      return new ReportMessage.Holding(partition, true, shelved.term(), shelved.index());
     }
     LogSummary summary = log.partition(partition).summary();
     return new ReportMessage.Holding(

@@ -40,7 +40,7 @@ record Estate(List<Integer> heirs, int firstStandIn, boolean hasServed) {
     Config.StandIn earlier = before.standIn();
     List<Integer> heirs = new ArrayList<>(estate.heirs);
     if (ready && estate.hasServed && earlier != null && earlier.cover() == Config.Cover.PENDING) {
-      // An heir that stands in after missing writes may have had to discard its state.
+      // An heir that stands in after missing writes may have a gap between its two logs.
       heirs.remove((Integer) node);
     }
     int first = estate.firstStandIn == node ? node : NodeIds.NONE;

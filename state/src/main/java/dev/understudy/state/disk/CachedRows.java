@@ -30,7 +30,7 @@ final class CachedRows implements Groups {
   private final DiskStore store;
   private final LookAhead lookAhead;
   private final Slabs slabs;
-  private final int partition;
+  private final int area;
   private final long tableSeed;
   private GroupTable changes;
 
@@ -40,12 +40,12 @@ final class CachedRows implements Groups {
   /** Until then, the store may hold rows of an earlier life of the partition. */
   private boolean stored;
 
-  CachedRows(DiskEngine engine, int partition, boolean stored) {
+  CachedRows(DiskEngine engine, int area, boolean stored) {
     store = engine.store;
     lookAhead = engine.lookAhead;
     slabs = engine.slabs;
     tableSeed = engine.tableSeed;
-    this.partition = partition;
+    this.area = area;
     this.stored = stored;
     changes = new GroupTable(tableSeed);
     changes.use(slabs);
@@ -120,7 +120,7 @@ final class CachedRows implements Groups {
 
     @Override
     public void group(byte[] name) {
-      prefix = Keys.group(partition, name);
+      prefix = Keys.group(area, name);
       hotGroup = hot.group(name);
     }
 
@@ -179,7 +179,7 @@ final class CachedRows implements Groups {
         if (gets == 1) {
           lookAhead.onFirstRead(key);
         }
-        value = storedValue(Keys.row(Keys.group(partition, name), key));
+        value = storedValue(Keys.row(Keys.group(area, name), key));
       }
       HotRows.keep(hotGroup, key, Slot.of(value));
       return value;
@@ -204,7 +204,7 @@ final class CachedRows implements Groups {
       Rows known = highestStored.rows(name);
       byte[] slot = known.get(NO_KEY);
       if (slot == null) {
-        byte[] group = Keys.group(partition, name);
+        byte[] group = Keys.group(area, name);
         byte[][] highest = {Slot.of(null)};
         scanStored(
             group,
@@ -237,7 +237,7 @@ final class CachedRows implements Groups {
       }
       Merge merge = new Merge(changed().cursor(descending ? to : from, descending), visitor);
       if (stored) {
-        byte[] group = Keys.group(partition, name);
+        byte[] group = Keys.group(area, name);
         scanStored(
             Keys.row(group, from),
             DiskStore.after(Keys.row(group, to)),

@@ -70,12 +70,17 @@ public final class DiskEngine implements Engine {
             queue.add(
                 this::findPositions,
                 found -> {
-                  found.forEach(this::attach);
-                  then.accept(found);
+                  TreeMap<Integer, Position> positions = new TreeMap<>();
+                  found.forEach(
+                      (area, position) -> {
+                        states.put(Keys.partitionOf(area), new DiskState(this, area, position));
+                        positions.put(Keys.partitionOf(area), position);
+                      });
+                  then.accept(positions);
                 }));
   }
 
-  /** Runs on the worker. */
+  /** Runs on the worker. Gives the position in each area that holds a current state. */
   private TreeMap<Integer, Position> findPositions() {
     TreeMap<Integer, Position> found = new TreeMap<>();
     try {
@@ -84,7 +89,7 @@ public final class DiskEngine implements Engine {
           Keys.position(Integer.MAX_VALUE),
           false,
           (key, value) -> {
-            found.put(Keys.partitionOf(key), Keys.decodePosition(value));
+            found.put(Keys.areaOf(key), Keys.decodePosition(value));
             return true;
           });
     } catch (DiskStore.Failure failure) {
@@ -94,9 +99,11 @@ public final class DiskEngine implements Engine {
       writeBack.startOver();
       found.clear();
     }
-    for (int partition : List.copyOf(found.keySet())) {
-      if (found.remove(partition, Position.EMPTY)) {
-        writeBack.erase(partition);
+    for (int area : List.copyOf(found.keySet())) {
+      Position other = found.getOrDefault(Keys.otherArea(area), Position.EMPTY);
+      if (found.getOrDefault(area, Position.EMPTY).index() <= other.index()) {
+        found.remove(area);
+        writeBack.erase(area);
       }
     }
     return found;
@@ -109,13 +116,27 @@ public final class DiskEngine implements Engine {
 
   @Override
   public Snapshots.Import startImport(int partition, Position position, Consumer<LiveState> built) {
-    return new DiskImport(this, partition, position, built);
+    DiskState old = states.get(partition);
+    return new DiskImport(
+        this, old == null ? partition : Keys.otherArea(old.area()), position, built);
+  }
+
+  /** Hands over an imported state, whose taker closes the old one, and then erases that. */
+  void install(int area, Position position, Consumer<LiveState> built) {
+    DiskState imported = new DiskState(this, area, position);
+    DiskState old = states.put(Keys.partitionOf(area), imported);
+    built.accept(imported);
+    erase(old);
   }
 
   @Override
   public void erase(int partition) {
-    if (states.remove(partition) != null) {
-      queue.add(() -> writeBack.erase(partition));
+    erase(states.remove(partition));
+  }
+
+  private void erase(@Nullable DiskState state) {
+    if (state != null) {
+      queue.add(() -> writeBack.erase(state.area()));
     }
   }
 

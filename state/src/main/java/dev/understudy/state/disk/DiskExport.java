@@ -67,10 +67,10 @@ final class DiskExport implements Snapshots.Export {
     this.engine = engine;
     this.storeLife = storeLife;
     state = stored.state;
-    int partition = stored.partition;
+    int area = stored.area;
     byte[] ids = stored.machine().encodeIds();
-    view = engine.store.view(Keys.beforeRows(partition), Keys.beforeRows(partition + 1));
-    Identity identity = engine.host.identity(partition, stored.written());
+    view = engine.store.view(Keys.beforeRows(area), Keys.beforeRows(area + 1));
+    Identity identity = engine.host.identity(Keys.partitionOf(area), stored.written());
     snapshot = new SnapshotWriter(identity, ids, new HeapImage(), this::giveRows);
     estimatedBytes = ids.length + view.estimatedBytes();
   }

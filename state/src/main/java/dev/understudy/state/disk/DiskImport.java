@@ -20,15 +20,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a copy's rows in the store: the first ones as batches, and the rest as one load, which is
- * made beside the worker. Until the last block the partition is stored at the empty position, and
- * what a crash leaves of such a partition is erased at the next start.
+ * made beside the worker. Until the last block its area is stored at the empty position, and what a
+ * crash leaves of such an area is erased at the next start.
  */
 final class DiskImport implements Snapshots.Import {
   /** A small state is not worth files of its own. */
   private static final int BATCHED_BYTES = 200 << 10;
 
   private final DiskEngine engine;
-  private final int partition;
+  private final int area;
   private final Position position;
   private final Consumer<LiveState> built;
   private final SnapshotReader reader;
@@ -41,12 +41,12 @@ final class DiskImport implements Snapshots.Import {
   private @Nullable IOException markingFailure;
   private boolean ended;
 
-  DiskImport(DiskEngine engine, int partition, Position position, Consumer<LiveState> built) {
+  DiskImport(DiskEngine engine, int area, Position position, Consumer<LiveState> built) {
     this.engine = engine;
-    this.partition = partition;
+    this.area = area;
     this.position = position;
     this.built = built;
-    reader = new SnapshotReader(engine.host.identity(partition, position));
+    reader = new SnapshotReader(engine.host.identity(Keys.partitionOf(area), position));
     storeLife = engine.storeLife();
     batchedBytesLeft = engine.host.env().rarely("a small copy is loaded") ? 1 : BATCHED_BYTES;
   }
@@ -61,7 +61,7 @@ final class DiskImport implements Snapshots.Import {
     batchedBytesLeft -= block.length;
     write(
         batch -> {
-          batch.put(Keys.position(partition), Keys.encode(Position.EMPTY));
+          batch.put(Keys.position(area), Keys.encode(Position.EMPTY));
           read(block, batch::put);
         },
         done);
@@ -88,7 +88,7 @@ final class DiskImport implements Snapshots.Import {
         0,
         block.length,
         (name, count, bytes) -> {
-          byte[] group = Keys.group(partition, name);
+          byte[] group = Keys.group(area, name);
           return (key, value) -> {
             byte[] row = Keys.row(group, key);
             if (Arrays.compareUnsigned(row, lastKey) <= 0) {
@@ -128,14 +128,14 @@ final class DiskImport implements Snapshots.Import {
     if (load != null) {
       load.commit();
     }
-    batch.put(Keys.ids(partition), ids);
-    batch.put(Keys.position(partition), Keys.encode(position));
+    batch.put(Keys.ids(area), ids);
+    batch.put(Keys.position(area), Keys.encode(position));
   }
 
   private void onFlushed(@Nullable IOException failure, Completion done) {
     if (failure == null) {
       ended = true;
-      built.accept(engine.attach(partition, position));
+      engine.install(area, position, built);
     }
     done.onComplete(failure);
   }
@@ -147,8 +147,8 @@ final class DiskImport implements Snapshots.Import {
       // The load is let go only when the worker is past any commit of it.
       engine.queue.add(
           () -> {
-            engine.writeBack.erase(partition);
-            return partition;
+            engine.writeBack.erase(area);
+            return area;
           },
           erased -> {
             if (load != null) {

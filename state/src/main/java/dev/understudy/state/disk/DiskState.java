@@ -23,12 +23,16 @@ final class DiskState implements LiveState {
   private Position durable;
   private boolean closed;
 
-  DiskState(DiskEngine engine, int partition, Position position) {
+  DiskState(DiskEngine engine, int area, Position position) {
     this.engine = engine;
-    this.partition = partition;
-    stored = new StoredPartition(this, partition, position, engine);
+    partition = Keys.partitionOf(area);
+    stored = new StoredPartition(this, area, position, engine);
     appliedIndex = position.index();
     durable = position;
+  }
+
+  int area() {
+    return stored.area;
   }
 
   @Override

@@ -7,32 +7,43 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * The keys of the disk store. Each starts with a kind and a partition: its position, its request
- * ids, or one of its rows, where the group's length and name and the row's own key follow.
+ * The keys of the disk store. Each starts with a kind and an area: a state's position, its request
+ * ids, or one of its rows, where the group's length and name and the row's own key follow. A
+ * partition has two areas, so that a copy can arrive beside its old state. The first has the
+ * partition's number.
  */
 final class Keys {
   private static final int VERSION = 1;
   private static final int PREFIX = 1 + Integer.BYTES;
   private static final int NAME = PREFIX + Character.BYTES;
+  private static final int SECOND_AREA = 1 << 30;
 
   private Keys() {}
 
-  static byte[] position(int partition) {
-    return prefix('p', partition, 0).array();
+  static int partitionOf(int area) {
+    return area & ~SECOND_AREA;
   }
 
-  static byte[] ids(int partition) {
-    return prefix('i', partition, 0).array();
+  static int otherArea(int area) {
+    return area ^ SECOND_AREA;
   }
 
-  /** Sorts after all rows of lower partitions, and before all of this one. */
-  static byte[] beforeRows(int partition) {
-    return prefix('r', partition, 0).array();
+  static byte[] position(int area) {
+    return prefix('p', area, 0).array();
+  }
+
+  static byte[] ids(int area) {
+    return prefix('i', area, 0).array();
+  }
+
+  /** Sorts after all rows of lower areas, and before all of this one. */
+  static byte[] beforeRows(int area) {
+    return prefix('r', area, 0).array();
   }
 
   /** What the keys of all rows of a group start with. */
-  static byte[] group(int partition, byte[] name) {
-    return prefix('r', partition, Character.BYTES + name.length)
+  static byte[] group(int area, byte[] name) {
+    return prefix('r', area, Character.BYTES + name.length)
         .putChar((char) name.length)
         .put(name)
         .array();
@@ -55,7 +66,7 @@ final class Keys {
     return after;
   }
 
-  static int partitionOf(byte[] key) {
+  static int areaOf(byte[] key) {
     return ByteBuffer.wrap(key).getInt(1);
   }
 
@@ -86,7 +97,7 @@ final class Keys {
     return new Position(in.getVar(), in.getLong());
   }
 
-  private static ByteBuffer prefix(char kind, int partition, int more) {
-    return ByteBuffer.allocate(PREFIX + more).put((byte) kind).putInt(partition);
+  private static ByteBuffer prefix(char kind, int area, int more) {
+    return ByteBuffer.allocate(PREFIX + more).put((byte) kind).putInt(area);
   }
 }

@@ -49,7 +49,7 @@ final class LookAhead {
       return;
     }
     Habit habit = habitOf(bytes[offset]);
-    byte[] group = Keys.group(partition.partition, name);
+    byte[] group = Keys.group(partition.area, name);
     if (habit.firstKey != null && !rows.isOnHeap(name, habit.firstKey)) {
       store.readAhead(Keys.row(group, habit.firstKey));
     }

@@ -13,7 +13,7 @@ final class StoredPartition {
   /** The loop's side, which the worker only passes back. */
   final DiskState state;
 
-  final int partition;
+  final int area;
   private final DiskEngine engine;
   private Position written;
   private @Nullable CachedRows rows;
@@ -34,9 +34,9 @@ final class StoredPartition {
   /** Why the state is of no more use, if it is not. */
   @Nullable String damage;
 
-  StoredPartition(DiskState state, int partition, Position written, DiskEngine engine) {
+  StoredPartition(DiskState state, int area, Position written, DiskEngine engine) {
     this.state = state;
-    this.partition = partition;
+    this.area = area;
     this.written = written;
     this.engine = engine;
   }
@@ -48,7 +48,7 @@ final class StoredPartition {
 
   Machine machine() {
     if (machine == null) {
-      byte[] ids = written.index() == 0 ? NO_IDS : engine.store.get(Keys.ids(partition));
+      byte[] ids = written.index() == 0 ? NO_IDS : engine.store.get(Keys.ids(area));
       if (ids == null) {
         throw new DiskStore.Failure(true, new IOException("its request ids are missing"));
       }
@@ -86,8 +86,8 @@ final class StoredPartition {
 
   /** The rows, the request ids and the position go into one batch, so a crash keeps all or none. */
   void addChangesTo(DiskStore.Batch batch) {
-    batch.put(Keys.ids(partition), machine().encodeIds());
-    batch.put(Keys.position(partition), Keys.encode(machine().position()));
+    batch.put(Keys.ids(area), machine().encodeIds());
+    batch.put(Keys.position(area), Keys.encode(machine().position()));
     rows().addChangesTo(batch);
   }
 
@@ -98,7 +98,7 @@ final class StoredPartition {
 
   CachedRows rows() {
     if (rows == null) {
-      rows = new CachedRows(engine, partition, written.index() > 0);
+      rows = new CachedRows(engine, area, written.index() > 0);
     }
     return rows;
   }

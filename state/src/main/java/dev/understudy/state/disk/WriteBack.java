@@ -143,8 +143,8 @@ final class WriteBack {
     charge(partition, 0);
   }
 
-  void erase(int partition) {
-    toErase.add(partition);
+  void erase(int area) {
+    toErase.add(area);
     write(batch -> {});
   }
 
@@ -156,10 +156,10 @@ final class WriteBack {
     try {
       store.write(
           batch -> {
-            for (int partition : toErase) {
-              batch.delete(Keys.position(partition));
-              batch.delete(Keys.ids(partition));
-              batch.deleteRange(Keys.beforeRows(partition), Keys.beforeRows(partition + 1));
+            for (int area : toErase) {
+              batch.delete(Keys.position(area));
+              batch.delete(Keys.ids(area));
+              batch.deleteRange(Keys.beforeRows(area), Keys.beforeRows(area + 1));
             }
             changes.accept(batch);
           });

@@ -14,8 +14,8 @@ public interface Engine {
   LiveState attach(int partition, Position position);
 
   /**
-   * Builds a state for a partition that has none. Once it is durable, it is handed over, and then
-   * the import's {@code finish} completes.
+   * Builds a state beside any that the partition has. Once it is durable, it is handed over, the
+   * old one is deleted, and the import's {@code finish} completes.
    */
   Snapshots.Import startImport(int partition, Position position, Consumer<LiveState> built);
 

@@ -188,12 +188,26 @@ final class CheckpointFiles {
   /** Removes a partition's checkpoints, and stops those that are being written. */
   void erase(int partition) {
     List<Checkpoint> all = known.remove(partition);
-    for (Checkpoint checkpoint : all == null ? List.<Checkpoint>of() : all) {
-      checkpoint.erased = true;
-      checkpoint.setCurrent(false);
-      if (checkpoint.pack != null && checkpoint.pack.listed.contains(checkpoint)) {
-        packs.unlist(checkpoint.pack, checkpoint);
+    if (all != null) {
+      all.forEach(this::erase);
+    }
+  }
+
+  /** Stops the checkpoints of one position that are being written, and leaves the others. */
+  void eraseUnsaved(int partition, Position position) {
+    for (Checkpoint checkpoint : List.copyOf(known.getOrDefault(partition, List.of()))) {
+      if (checkpoint.position.equals(position) && !checkpoint.isCurrent()) {
+        forget(checkpoint);
+        erase(checkpoint);
       }
+    }
+  }
+
+  private void erase(Checkpoint checkpoint) {
+    checkpoint.erased = true;
+    checkpoint.setCurrent(false);
+    if (checkpoint.pack != null && checkpoint.pack.listed.contains(checkpoint)) {
+      packs.unlist(checkpoint.pack, checkpoint);
     }
   }
 

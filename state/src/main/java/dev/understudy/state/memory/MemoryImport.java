@@ -56,7 +56,7 @@ final class MemoryImport implements Snapshots.Import {
   @Override
   public void abandon() {
     if (!ended && saving) {
-      engine.erase(partition);
+      engine.files.eraseUnsaved(partition, position);
     }
     ended = true;
   }

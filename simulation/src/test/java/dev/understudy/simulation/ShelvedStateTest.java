@@ -1,0 +1,144 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.operations.OperatorMessage.Recover;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A former member that the log no longer reaches keeps what it saved until its copy is done. */
+class ShelvedStateTest {
+  private static final String LONG = "x".repeat(2_000);
+
+  @ParameterizedTest
+  @CsvSource({"memory,false", "memory,true", "disk,false", "disk,true"})
+  void aStandInStillHasItsOwnWritesWhenTheLastMemberIsLost(String store, boolean restart) {
+    try (Story story = smallLog(store, 2, "20GB")) {
+      int last = story.primary();
+      int former = story.backups().get(0);
+      List<String> saved = saveOnAll(story);
+      leaveBehind(story, former);
+      story.start(former);
+      story.await(() -> story.count("received a full copy") == 0 && isStandIn(story, former));
+      // Enough for the log to drop the segments in which the old entries were written.
+      fillLog(story);
+      if (restart) {
+        story.stop(former, Machine::powerLoss);
+        story.start(former);
+      }
+      story.wipe(last);
+      story.start(last);
+
+      assertRecovers(story, former, saved, 2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk"})
+  void aLearnerStillHasItsOwnWritesWhenBothMembersAreLost(String store) {
+    try (Story story = smallLog(store, 3, "20GB")) {
+      int former = story.backups().get(0);
+      List<String> saved = saveOnAll(story);
+      leaveBehind(story, former);
+      story.start(former);
+      story.run(ofSeconds(3));
+      List<Integer> members = story.config().members().stream().map(each -> each.node()).toList();
+      members.forEach(story::wipe);
+      members.forEach(story::start);
+
+      assertRecovers(story, former, saved, 3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk"})
+  void theCopyTakesThePlaceOfWhatWasShelvedEachTime(String store) {
+    try (Story story = smallLog(store, 2, "1MB")) {
+      int first = story.primary();
+      int former = story.backups().get(0);
+      saveOnAll(story);
+      for (int copies = 1; copies <= 2; copies++) {
+        leaveBehind(story, former);
+        story.start(former);
+        story.awaitWhole(2);
+        assertEquals(copies, story.count("received a full copy"));
+      }
+      story.client.append("after the copies");
+      List<String> all = story.client.bodies();
+      story.run(ofSeconds(3));
+      story.stop(former, Machine::powerLoss);
+      story.wipe(first);
+      story.start(former);
+      story.start(first);
+
+      assertEquals(all, story.client.bodies());
+    }
+  }
+
+  private static Story smallLog(String store, int nodes, String ballast) {
+    return Story.withSmallLog(
+        1,
+        store,
+        "16KiB",
+        "settings.log_bytes",
+        "128KiB",
+        "fleet.racks",
+        nodes,
+        "fleet.nodes",
+        nodes,
+        "fleet.replicas",
+        nodes,
+        "fleet.ballast",
+        ballast);
+  }
+
+  /** Leaves some writes in a checkpoint, and the last ones in the log alone. */
+  private static List<String> saveOnAll(Story story) {
+    IntStream.range(0, 30).forEach(i -> story.client.append(i + LONG));
+    story.run(ofSeconds(2));
+    story.client.append("in the log");
+    story.client.append("not yet known to be committed");
+    return story.client.bodies();
+  }
+
+  private static void leaveBehind(Story story, int node) {
+    story.stop(node, Machine::powerLoss);
+    fillLog(story);
+  }
+
+  private static void fillLog(Story story) {
+    for (int round = 0; round < 6; round++) {
+      IntStream.range(0, 30).forEach(i -> story.client.append(i + LONG));
+      story.run(ofSeconds(1));
+    }
+  }
+
+  private static boolean isStandIn(Story story, int node) {
+    return story.config().standIn() != null
+        && Objects.requireNonNull(story.config().standIn()).member().node() == node;
+  }
+
+  private static void assertRecovers(Story story, int source, List<String> saved, int nodes) {
+    StoryOperator operator = new StoryOperator(story);
+    story.run(Story.LIMIT);
+    assertEquals(1, operator.status().unavailable());
+    Recovery plan = operator.ask(new Recover(0, 0), Recovery.class);
+    assertEquals(source, plan.source(), plan.loss());
+    assertTrue(operator.ask(new Recover(0, plan.version()), Recovery.class).done());
+    assertEquals(saved, story.client.bodies());
+
+    story.client.append("after the recovery");
+    List<String> all = story.client.bodies();
+    IntStream.range(0, nodes).forEach(node -> story.stop(node, Machine::powerLoss));
+    IntStream.range(0, nodes).forEach(story::start);
+    assertEquals(all, story.client.bodies());
+  }
+}
