@@ -19,5 +19,5 @@ In the first, the loss of one machine also left the older state on no disk.
 | 10111342 | A dismissed stand-in was recalled as a learner and reported having no state, so its log counted as lost. | No such report while there is a stand-in. |
 
 **Kind of fault.** Between the last backup's drop and the stand-in's admission, the data lies in pieces. Each
-of these steps gave up one piece on the assumption that the last member would stay. None of them does so now,
-with one exception: where a former is the only node that can stand in, it still discards its state, because otherwise no write could commit.
+of these steps gave up one piece on the assumption that the last member would stay. None of them does so now.
+The last to go was a former that is the only node that can stand in: see [discarded-before-the-copy.md](discarded-before-the-copy.md).
