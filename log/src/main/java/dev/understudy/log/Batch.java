@@ -40,6 +40,10 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
   /** A partition's number, and the index and term of an entry known to be committed. */
   static final int COMMITTED = 5;
 
+  /** A {@link Damage.Known}. It follows each manifest, unless there is none. */
+  static final int KNOWN_DAMAGE = 6;
+
+  private static final int SEGMENT_AT = 8;
   private static final int LENGTH_AT = 12;
   private static final int CHECKSUM_AT = 16;
   private static final int FIXED_BYTES = 20;
@@ -64,6 +68,34 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
   static void finish(Encoder out) {
     out.setInt(LENGTH_AT, out.length());
     out.setInt(CHECKSUM_AT, checksum(out.array(), 0, out.length()));
+  }
+
+  /**
+   * Follows a finished batch with a mark that the next one overwrites. Where it still stands, the
+   * rest of a recycled file is only what it held before, and not a batch that was synced and
+   * spoilt.
+   */
+  static void putEndMark(Encoder out, long salt, int segment, long batchOffset) {
+    out.putLong(endMark(salt, segment, batchOffset + out.length()));
+  }
+
+  static boolean isEndMark(byte[] bytes, int offset, int limit, int segment, long salt) {
+    return limit - offset >= Long.BYTES
+        && new Decoder(bytes, offset, Long.BYTES).getLong() == endMark(salt, segment, offset);
+  }
+
+  /** It differs from the salt in most of its bits, so damage cannot make it of a batch. */
+  private static long endMark(long salt, int segment, long offset) {
+    return ~salt ^ ((long) segment << Integer.SIZE | offset);
+  }
+
+  /** Whether this is a recycled file that no batch has been written to yet. */
+  static boolean startsAnEarlierSegment(byte[] bytes, int limit, int segment) {
+    if (limit < FIXED_BYTES) {
+      return false;
+    }
+    int earlier = new Decoder(bytes, SEGMENT_AT, Integer.BYTES).getInt();
+    return earlier < segment && at(bytes, 0, limit, earlier) != null;
   }
 
   /** The intact batch of that segment that starts at an offset, whatever its salt, or null. */

@@ -134,7 +134,7 @@ final class BatchWriter {
       waiting = new Changes();
       encode(changes);
       lastStartNanos = env.nanos();
-      log.segments.append(out.array(), out.length(), failure -> onWritten(changes, failure));
+      log.segments.append(out, salt, failure -> onWritten(changes, failure));
     }
   }
 
@@ -214,6 +214,9 @@ final class BatchWriter {
         putShape(partition);
         CommitPoints.put(partition, out);
       }
+    }
+    if (!log.knownDamage.places().isEmpty()) {
+      Damage.Known.CODEC.encode(log.knownDamage, out.putByte(Batch.KNOWN_DAMAGE));
     }
     manifestBytes = (long) out.length() - start;
     bytesSinceManifest = 0;

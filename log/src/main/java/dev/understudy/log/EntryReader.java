@@ -204,8 +204,13 @@ final class EntryReader {
         start - segment.start,
         (int) (last.address + last.length - start),
         bytes -> {
-          span.forEach(
-              piece -> piece.entries = decode(piece, bytes, (int) (piece.address - start)));
+          for (Piece piece : span) {
+            piece.entries = decode(piece, bytes, (int) (piece.address - start));
+            if (piece.entries == null) {
+              long from = piece.address - segment.start;
+              log.onUnreadable(new Damage(segment.number, from, from + piece.length, false));
+            }
+          }
           onSpanDone(jobs);
         },
         failed -> {

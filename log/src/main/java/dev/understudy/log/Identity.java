@@ -22,8 +22,11 @@ record Identity(int node, long cluster, long salt, int newestSegment) {
   static final String FILE = "identity";
   static final int MAX_BYTES = 4096;
 
-  /** The version of this file and of the segments. Version 1 only lacks commit points. */
-  static final int FORMAT = 2;
+  /**
+   * The version of this file and of the segments. Version 2 only lacks known damage and end marks,
+   * and version 1 commit points too.
+   */
+  static final int FORMAT = 3;
 
   private static final String KIND = "Understudy node";
   private static final String DRAFT = FILE + ".new";

@@ -109,8 +109,8 @@ final class Recovery {
     int promised = identity == null ? 0 : identity.newestSegment();
     // The identity file follows the first batch, so without either nothing was ever stored.
     boolean formatted = files.containsKey(Identity.FILE) || scan.lastSegment > 0;
-    // On a disk that has damaged something else, a bad tail may well have been synced.
-    boolean damaged = scan.sawDamage || (identity == null && files.containsKey(Identity.FILE));
+    // On a disk that has just damaged something else, a bad tail may well have been synced.
+    boolean damaged = scan.sawNewDamage() || (identity == null && files.containsKey(Identity.FILE));
     boolean lostUnknown =
         formatted && (scan.lostTrack || scan.lastSegment < promised || (damaged && scan.badTail));
     long cluster = manifest == null ? 0 : manifest.cluster();

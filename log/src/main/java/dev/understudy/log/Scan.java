@@ -33,11 +33,14 @@ final class Scan {
   /** Whether changes since the last manifest may be lost, with no way to tell whose. */
   boolean lostTrack = true;
 
+  /** The damaged batches that a later one shows to have been synced. */
+  final List<Damage> damage = new ArrayList<>();
+
   /**
-   * Whether a batch is damaged that a later one shows to have been synced. Damage from before the
-   * disk took its present id does not count, as nobody relies on what it held then.
+   * Those of them that the node has not met before. Damage from before the disk took its present id
+   * does not count either, as nobody relies on what it held then.
    */
-  boolean sawDamage;
+  private final List<Damage> newDamage = new ArrayList<>();
 
   /** Whether something unreadable follows the last intact batch: a torn write, or damage. */
   boolean badTail;
@@ -81,14 +84,19 @@ final class Scan {
       last = mended;
     }
     if (last != null) {
-      segment.usedBytes = last.end();
-      badTail = IntStream.range(last.end(), length).anyMatch(at -> bytes[at] != 0);
+      badTail =
+          !Batch.isEndMark(bytes, last.end(), length, number, salt)
+              && !isBlank(bytes, last.end(), length);
       lastRecords = Arrays.copyOfRange(bytes, last.recordsAt(), last.end());
       lostTrack |= manifest != null && length < manifest.segmentBytes();
-    } else {
+    } else if (!Batch.startsAnEarlierSegment(bytes, length, number)) {
       // The bad batch may be the first of its segment.
-      badTail |= IntStream.range(0, length).anyMatch(at -> bytes[at] != 0);
+      badTail |= !isBlank(bytes, 0, length);
     }
+  }
+
+  boolean sawNewDamage() {
+    return !newDamage.isEmpty();
   }
 
   /** The entries of the last intact batch, section by section. */
@@ -97,15 +105,26 @@ final class Scan {
       Batch.forEachSection(lastRecords, 0, lastRecords.length, action);
     } catch (MalformedException unreadable) {
       // The scan has met the same bytes, and a later read of those entries reports them.
-      sawDamage = true;
     }
+  }
+
+  private static boolean isBlank(byte[] bytes, int from, int to) {
+    return IntStream.range(from, to).allMatch(at -> bytes[at] == 0);
+  }
+
+  private void onDamage(Segment segment, long from, long to) {
+    Damage place = new Damage(segment.number, from, to, true);
+    damage.add(place);
+    newDamage.add(place);
   }
 
   private void onBatch(Batch batch, Segment segment, byte[] bytes) {
     boolean sameSegment = segment.number == lastSegment;
     if (!sameSegment || batch.sequence() != sequence + 1) {
+      if (sameSegment) {
+        onDamage(segment, segment.usedBytes, batch.recordsAt());
+      }
       // Each segment starts with a manifest, which puts the scan on track again.
-      sawDamage |= sameSegment;
       if (sameSegment && batch.sequence() == sequence + 2 && !batch.before().everything()) {
         for (int partition : batch.before().partitions()) {
           partition(partition).missedChange = true;
@@ -114,6 +133,7 @@ final class Scan {
         lostTrack = true;
       }
     }
+    segment.usedBytes = batch.end();
     lastSegment = segment.number;
     sequence = batch.sequence();
     position = batch.position();
@@ -123,7 +143,7 @@ final class Scan {
         onRecord(in, segment);
       }
     } catch (MalformedException unreadable) {
-      sawDamage = true;
+      onDamage(segment, batch.recordsAt(), batch.end());
       lostTrack = true;
     }
   }
@@ -138,7 +158,9 @@ final class Scan {
       case Batch.SHAPE -> partition(in.getVarInt()).onShape(in);
       case Batch.MANIFEST -> {
         Manifest next = Manifest.CODEC.decode(in);
-        sawDamage &= manifest == null || manifest.self().sameDisk(next.self());
+        if (manifest != null && !manifest.self().sameDisk(next.self())) {
+          newDamage.clear();
+        }
         manifest = next;
         witnessed = manifest.witnessed();
         partitions.values().forEach(FoundPartition::forgetShape);
@@ -146,6 +168,7 @@ final class Scan {
       }
       case Batch.WITNESSED -> witnessed = Manifest.Witnessed.CODEC.decode(in).marks();
       case Batch.COMMITTED -> partition(in.getVarInt()).onCommitted(in);
+      case Batch.KNOWN_DAMAGE -> newDamage.removeIf(Damage.Known.CODEC.decode(in)::explains);
       default -> throw new MalformedException("unknown kind of record");
     }
   }

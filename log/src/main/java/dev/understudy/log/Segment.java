@@ -17,6 +17,9 @@ final class Segment {
   /** Whether a write to it has failed, which rules out using the file again. */
   boolean failed;
 
+  /** Whether its file was taken over, in this boot, with an older segment's bytes in it. */
+  boolean recycled;
+
   Segment(int number, long fileBytes) {
     this.number = number;
     this.fileBytes = fileBytes;

@@ -4,6 +4,7 @@ import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.wire.Encoder;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -115,13 +116,17 @@ final class Segments {
   }
 
   /** Writes and syncs a batch after the last. After a failure there is no writable segment. */
-  void append(byte[] bytes, int length, Completion done) {
+  void append(Encoder batch, long salt, Completion done) {
     Segment segment = newest();
+    int length = batch.length();
+    if (segment.recycled) {
+      Batch.putEndMark(batch, salt, segment.number, segment.usedBytes);
+    }
     DiskFile target = Objects.requireNonNull(file);
     target.writeAndSync(
         segment.usedBytes,
-        bytes,
-        length,
+        batch.array(),
+        batch.length(),
         failure -> {
           if (failure == null) {
             segment.usedBytes += length;
@@ -180,6 +185,7 @@ final class Segments {
     Completion listed = Steps.then(end, () -> disk.syncDirectory(Disk.Lane.BULK, end));
     if (old != null) {
       env.reached("log: recycled a segment");
+      next.recycled = true;
       disk.rename(old.name(), next.name(), Disk.Lane.BULK, listed);
     } else {
       DiskFile fresh = disk.open(next.name(), Disk.Lane.BULK);

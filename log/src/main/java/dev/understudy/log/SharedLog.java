@@ -26,6 +26,7 @@ public final class SharedLog implements NodeLog {
   final Trimmer trimmer;
   final RunTable cachedRuns = new RunTable();
   Listener listener = new Deaf();
+  Damage.Known knownDamage;
 
   private final LogSettings settings;
   private final Map<Integer, Partition> partitions = new LinkedHashMap<>();
@@ -62,6 +63,7 @@ public final class SharedLog implements NodeLog {
     cluster = found.cluster();
     lostUnknown = found.lostUnknown();
     witnessed = scan.witnessed;
+    knownDamage = new Damage.Known(scan.damage);
     salt = scan.salt == 0 ? Batch.newSalt(env.random()) : scan.salt;
     // After an untraced loss the disk takes a new id. Unlike a flag, that needs nobody to clear it,
     // and it still tells the managers if this boot ends before it has reached them.
@@ -249,6 +251,14 @@ public final class SharedLog implements NodeLog {
     }
   }
 
+  /** A read has met damage. The manifest also restates whatever the bad batches said. */
+  void onUnreadable(Damage place) {
+    if (!knownDamage.places().contains(place)) {
+      knownDamage = knownDamage.with(place);
+      writer.saveManifest(() -> {});
+    }
+  }
+
   void limitCache() {
     if (cachedRuns.weightBytes() - unsyncedBytes() > settings.cacheBytes()
         || env.rarely("log: an early eviction")) {
@@ -279,7 +289,7 @@ public final class SharedLog implements NodeLog {
             }
           }
         });
-    reportDamage(scan.sawDamage);
+    reportDamage(scan.sawNewDamage());
     if (scan.mendedTail) {
       env.reached("log: mended a last batch");
       env.log(Environment.Level.WARN, "a bit of the log was wrong on the disk, and was put right");

@@ -215,8 +215,8 @@ class RecoveryTest {
   @Test
   void anotherFormatIsRefused() {
     host.machine.kill();
-    host.drive.write(Identity.FILE, new Identity(Host.NODE, 0, 1, 1).toBytes(3));
-    assertRefused(Host.NODE, "log format 3");
+    host.drive.write(Identity.FILE, new Identity(Host.NODE, 0, 1, 1).toBytes(4));
+    assertRefused(Host.NODE, "log format 4");
   }
 
   @Test
