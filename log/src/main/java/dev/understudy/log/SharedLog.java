@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The log of one node, on its disk. */
 public final class SharedLog implements NodeLog {
+  /** The alarm of a boot that gives up the disk's id, and with it every copy on that disk. */
+  public static final String NEW_DISK_ALARM =
+      "part of the log is damaged or missing; this node counts as having a new disk";
+
   private static final int KEPT_BOOTS = 32;
 
   final Environment env;
@@ -317,9 +321,7 @@ public final class SharedLog implements NodeLog {
     long flagged = all().stream().filter(Partition::isDamaged).count();
     if (lostUnknown) {
       env.reached("log: untraced damage");
-      env.log(
-          Environment.Level.ALARM,
-          "part of the log is damaged or missing; this node counts as having a new disk");
+      env.log(Environment.Level.ALARM, NEW_DISK_ALARM);
     } else if (flagged > 0) {
       env.reached("log: traced damage");
       env.log(

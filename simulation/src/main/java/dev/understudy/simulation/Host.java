@@ -31,6 +31,9 @@ final class Host {
   final List<Fault> faults = new ArrayList<>();
   boolean damaged;
 
+  /** When a fault of the scenario last damaged its disks, or the end of time if none has. */
+  long damagedNanos = Long.MAX_VALUE;
+
   /** Whether an operator is replacing this manager, so that it may have no vote. */
   boolean unseated;
 

@@ -185,7 +185,8 @@ final class Injector {
     return host::release;
   }
 
-  private static Host damage(Host host) {
+  private Host damage(Host host) {
+    host.damagedNanos = world.nanos();
     host.damaged = true;
     host.mayHalt = true;
     return host;

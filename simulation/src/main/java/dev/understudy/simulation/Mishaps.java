@@ -4,6 +4,7 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
+import dev.understudy.log.SharedLog;
 import java.time.Duration;
 import java.util.Arrays;
 
@@ -41,6 +42,15 @@ final class Mishaps implements Monitor {
     if (level == Environment.Level.ALARM && !cluster.mayAlarm()) {
       watch.verdicts.broken("alarm", -1, machine + ": " + message);
     }
+    if (message.equals(SharedLog.NEW_DISK_ALARM) && hasServedSinceItsDamage(machine)) {
+      watch.verdicts.broken("P4", -1, machine + " gave up its copies for damage that was old");
+    }
+  }
+
+  /** The check of P4 never counts on a disk that was once damaged, so it cannot see this. */
+  private boolean hasServedSinceItsDamage(Machine machine) {
+    Host host = cluster.hostOf(machine);
+    return host != null && host.damagedNanos < watch.activity(machine).registeredBootNanos;
   }
 
   @Override

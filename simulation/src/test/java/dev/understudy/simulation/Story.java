@@ -85,6 +85,10 @@ final class Story implements AutoCloseable {
     return config().members().stream().map(Member::node).filter(node -> node != primary()).toList();
   }
 
+  int standIn() {
+    return Objects.requireNonNull(config().standIn()).member().node();
+  }
+
   Machine node(int number) {
     return cluster.nodes.get(number).loops.get(0);
   }

@@ -36,13 +36,14 @@ final class Ambushes {
       ambush.backupsForgetTheirGrants();
       return ambush.faults;
     }
-    switch (dice.below(mayDamageDisk ? 7 : 5)) {
+    switch (dice.below(mayDamageDisk ? 8 : 5)) {
       case 0 -> ambush.deafAfterHandover();
       case 1 -> ambush.delayedProposal();
       case 2 -> ambush.backupsForgetTheirGrants();
       case 3 -> ambush.repeatedBlackouts();
       case 4 -> ambush.rollingPowerLoss(false);
       case 5 -> ambush.rollingPowerLoss(true);
+      case 6 -> ambush.blackoutsAfterARepair();
       default -> ambush.slightlyOldDiskAfterBlackout();
     }
     return ambush.faults;
@@ -101,6 +102,15 @@ final class Ambushes {
     }
     if (losesDisk) {
       faults.add(fault(allDown, Kind.WIPE, dice.pick("primary:u0", "primary:u0", "any:1"), 500));
+    }
+  }
+
+  /** The damage is still in the log when later boots find a torn write or a recycled file. */
+  private void blackoutsAfterARepair() {
+    String node = "node:" + dice.below(fleet.nodes());
+    faults.add(Fault.of(start, Kind.CORRUPT_DISK, FaultDraw.targets(node), Fault.NEVER));
+    for (int at = dice.pick(0, 300); at < LONGEST_MILLIS - 100; at += 100 + dice.below(900)) {
+      faults.add(fault(at, Kind.POWER_LOSS, node, 5));
     }
   }
 
