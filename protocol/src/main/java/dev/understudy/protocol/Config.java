@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param formers dropped members, which keep their data until the partition is whole again
  * @param released whether the previous primary gave up its leases, so that no grace is owed
  * @param successor a member to which the primary should hand over, or {@link NodeIds#NONE}
- * @param alone whether one member may commit with no stand-in
+ * @param alone whether one member may commit and read with no stand-in
  * @param forcedAt the version at which an operator last accepted a loss of writes, or 0
  */
 public record Config(
@@ -66,6 +66,14 @@ public record Config(
       }
     }
     return null;
+  }
+
+  /**
+   * Whether the last member has neither a ready stand-in nor leave to do without. It then neither
+   * commits nor reads, so the managers may hand the partition to an heir without telling it.
+   */
+  public boolean awaitsStandIn() {
+    return standIn == null ? members.size() == 1 && !alone : standIn.cover() != Cover.READY;
   }
 
   /** Every node that the configuration names in any role, each once. */

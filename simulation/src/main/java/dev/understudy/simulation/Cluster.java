@@ -249,6 +249,11 @@ final class Cluster implements Targets.View, Conditions {
   }
 
   @Override
+  public boolean hasHadPlannedStop() {
+    return nodes.stream().anyMatch(host -> host.wasAskedToLeave);
+  }
+
+  @Override
   public boolean hasManagerQuorum() {
     return managers.stream().filter(host -> host.isIntact() && !host.unseated).count()
         > managers.size() / 2;

@@ -40,6 +40,8 @@ final class Host {
   /** Whether its disk has ever given it a reason to stop. */
   boolean mayHalt;
 
+  boolean wasAskedToLeave;
+
   private final World world;
   private final Program program;
   private final Consumer<Boolean> onRunning;
@@ -87,6 +89,7 @@ final class Host {
       return;
     }
     afterLeaving = then;
+    wasAskedToLeave = true;
     int leavingLife = life;
     Runnable stop =
         () -> {

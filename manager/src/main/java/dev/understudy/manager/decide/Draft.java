@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition's next configuration, while a batch is being decided. */
 final class Draft {
-  /** Formers beyond this many are forgotten, oldest first. */
-  private static final int MAX_FORMERS = 8;
+  /**
+   * Formers beyond this many are forgotten, oldest first. The oldest may be the only ones with the
+   * state, while a spreading failure adds one stand-in after another.
+   */
+  private static final int MAX_FORMERS = 32;
 
   final int partition;
   final Config base;
@@ -130,6 +133,11 @@ final class Draft {
   /** Whether the primary is a former member, or the stand-in, that has yet to be admitted. */
   boolean hasHeir() {
     return primary.node() != NodeIds.NONE && !isMember(primary.node());
+  }
+
+  /** See {@link Config#awaitsStandIn}. */
+  boolean awaitsStandIn() {
+    return members.size() == 1 && config().awaitsStandIn();
   }
 
   /** Makes a member a former. */

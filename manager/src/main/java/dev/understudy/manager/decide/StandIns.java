@@ -9,7 +9,9 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +19,15 @@ import org.jspecify.annotations.Nullable;
  * Sees to it that a partition with one member has a second disk for its writes, if there is one.
  */
 final class StandIns {
+  /** Long enough for a power loss that took the other nodes to have reached the last one too. */
+  private static final long ALONE_AFTER_NANOS = 4_000_000_000L;
+
   private final Standing standing;
   private final Suspicions suspicions;
   private final Fleet fleet;
+
+  /** When a partition whose heirs are current first found no node to stand in. */
+  private final Map<Integer, Long> starvedNanos = new HashMap<>();
 
   StandIns(Standing standing, Suspicions suspicions) {
     this.standing = standing;
@@ -43,16 +51,45 @@ final class StandIns {
       name(draft, Config.Cover.PENDING);
     }
     noteHeirs(draft);
+    if (draft.standIn == null && draft.awaitsStandIn() && mayGoOnAlone(draft)) {
+      draft.alone = true;
+      draft.heirsAreCurrent = false;
+    }
+    if (!draft.heirsAreCurrent && !starvedNanos.isEmpty()) {
+      starvedNanos.remove(draft.partition);
+    }
+  }
+
+  /** This gives up the heirs, so the last member must first show that it has outlived them. */
+  private boolean mayGoOnAlone(Draft draft) {
+    if (!allowsOneCopy() || !standing.isLed(draft)) {
+      return false;
+    }
+    if (!draft.heirsAreCurrent
+        || draft.heirs.stream().anyMatch(heir -> isLeaving(fleet.find(heir)))) {
+      return true;
+    }
+    long since = starvedNanos.computeIfAbsent(draft.partition, unused -> standing.agenda.now());
+    return standing.hasPassed(since + ALONE_AFTER_NANOS, draft)
+        && standing.confirm(draft.primary(), draft);
+  }
+
+  private boolean allowsOneCopy() {
+    return standing.state.plan().minCopies() == 1;
+  }
+
+  private static boolean isLeaving(@Nullable NodeView view) {
+    return view != null && view.health() == Health.LEAVING;
   }
 
   /** Keeps track of who holds every committed write for as long as no stand-in is ready. */
   private static void noteHeirs(Draft draft) {
     Config before = draft.base;
     draft.heirs.removeIf(draft::isMember);
-    if (!isAwaited(draft.standIn)) {
+    if (!draft.awaitsStandIn()) {
       // Only a member serves, so an heir's takeover alone changes nothing.
       draft.heirsAreCurrent &= draft.standIn != null && !draft.isMember(draft.primary().node());
-    } else if (!draft.heirsAreCurrent && !isAwaited(before.standIn())) {
+    } else if (!draft.heirsAreCurrent && !before.awaitsStandIn()) {
       List<Member> holders = new ArrayList<>(before.members());
       if (before.standIn() != null) {
         holders.add(before.standIn().member());
@@ -64,10 +101,6 @@ final class StandIns {
           .forEach(draft.heirs::add);
       draft.heirsAreCurrent = !draft.heirs.isEmpty();
     }
-  }
-
-  private static boolean isAwaited(Config.@Nullable StandIn standIn) {
-    return standIn != null && standIn.cover() != Config.Cover.READY;
   }
 
   /** A stand-in may hold the only other copy of recent writes, so the member must be sound. */
@@ -86,17 +119,14 @@ final class StandIns {
    * When the last member is leaving too, as when a whole cluster stops, any second disk will do.
    */
   private boolean leavesFirst(NodeView view, Draft draft) {
-    return view.health() == Health.LEAVING
-        && standing.view(draft.members.get(0)).health() != Health.LEAVING;
+    return isLeaving(view) && !isLeaving(standing.view(draft.members.get(0)));
   }
 
   private void name(Draft draft, Config.Cover cover) {
-    boolean mayBeAlone = standing.state.plan().minCopies() == 1;
-    NodeView chosen = choose(draft, mayBeAlone);
+    NodeView chosen = choose(draft);
     if (chosen == null) {
       standing.agenda.reached("manager: no node can stand in");
       draft.dismissStandIn();
-      draft.alone = mayBeAlone;
       fleet.starve(draft.partition);
     } else if (draft.standIn == null || !draft.standIn.member().equals(chosen.life())) {
       // One that was a member a moment ago has no more to offer than its own old log.
@@ -128,14 +158,14 @@ final class StandIns {
     return placed == NodeIds.NONE ? null : fleet.view(placed);
   }
 
-  private @Nullable NodeView choose(Draft draft, boolean mayBeAlone) {
+  private @Nullable NodeView choose(Draft draft) {
     int last = draft.members.get(0).node();
     Predicate<NodeView> possible =
         view ->
             NodeIds.machine(view.node()) != NodeIds.machine(last)
                 && view.health().isAlive()
                 && !leavesFirst(view, draft)
-                && (!mayBeAlone
+                && (!allowsOneCopy()
                     || standing.hasPassed(standing.mayFollowAtNanos(draft, view.node()), draft));
     Predicate<NodeView> sound =
         possible.and(

@@ -112,10 +112,8 @@ final class Primary {
     return firstIndex;
   }
 
-  /** Until a stand-in is ready, the managers may hand the partition to an heir without it (R7). */
   boolean awaitsStandIn() {
-    Config.StandIn standIn = replica.config().standIn();
-    return standIn != null && standIn.cover() != Config.Cover.READY;
+    return replica.config().awaitsStandIn();
   }
 
   boolean canTakeWrites() {
@@ -244,10 +242,7 @@ final class Primary {
   private void commit() {
     long index = Math.min(replica.log.durableIndex(), followers.ackedByAll());
     // An entry of an earlier term is safe only under one of this term.
-    if (index < firstIndex
-        || index <= replica.commitIndex()
-        || !hasSecondCopy()
-        || awaitsStandIn()) {
+    if (index < firstIndex || index <= replica.commitIndex() || awaitsStandIn()) {
       return;
     }
     if (!hasOutwaitedGrace()) {

@@ -80,13 +80,14 @@ public final class BackInTime {
   }
 
   /**
-   * R7: a partition outlives its last member if an heir and the stand-in that followed it are
-   * intact, or if that member is the only failure and an heir has all that was committed.
+   * R7: a partition outlives its last member if an heir is intact and no stand-in has served, or
+   * the one that followed it is intact too, or that member is the only failure and the heir has all
+   * that was committed. Only a planned stop excuses going on alone without a wait.
    */
   private boolean hasIntactHeir(Config config, Conditions conditions) {
     int partition = config.partition();
     Estate estate = configurations.estate(partition);
-    if (estate == null) {
+    if (estate == null || (estate.wasRushed() && conditions.hasHadPlannedStop())) {
       return false;
     }
     int standIn = estate.firstStandIn();
@@ -97,7 +98,10 @@ public final class BackInTime {
     return estate.heirs().stream()
         .filter(heir -> heir != standIn && conditions.isIntact(heir))
         .anyMatch(
-            heir -> hasStandIn || (onlyFailure && saved.covers(partition, heir, index, term)));
+            heir ->
+                !estate.hasServed()
+                    || hasStandIn
+                    || (onlyFailure && saved.covers(partition, heir, index, term)));
   }
 
   private @Nullable String obstacle(Config config, Conditions conditions) {

@@ -11,6 +11,9 @@ public interface Conditions {
   /** Whether the node is stopped, frozen, cut off from all, or cannot write. */
   boolean isOut(int node);
 
+  /** Whether any node has been asked to hand over its roles and stop. */
+  boolean hasHadPlannedStop();
+
   /** Whether a majority of the managers is healthy, on disks that were never damaged. */
   boolean hasManagerQuorum();
 

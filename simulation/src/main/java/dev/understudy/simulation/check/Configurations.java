@@ -40,7 +40,9 @@ public final class Configurations {
       return false;
     }
     newest[config.partition()] = config;
-    estates.compute(config.partition(), (key, estate) -> Estate.after(estate, known, config));
+    estates.compute(
+        config.partition(),
+        (key, estate) -> Estate.after(estate, known, config, clock.getAsLong()));
     listener.accept(config);
     if (known != null) {
       changes++;

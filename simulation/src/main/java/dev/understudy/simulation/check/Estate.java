@@ -11,39 +11,65 @@ import org.jspecify.annotations.Nullable;
  * What a partition with one member could go on from if that member were lost (R7).
  *
  * @param heirs the nodes that were dropped last
- * @param firstStandIn the one named as they were dropped while it is still in place, or {@link
- *     NodeIds#NONE}
+ * @param firstStandIn the one named as they were dropped, while it is in place or is the only one
+ *     that has served, or {@link NodeIds#NONE}
  * @param hasServed whether any stand-in has been ready since
+ * @param awaitedSinceNanos when the partition last came to await a stand-in
+ * @param wasRushed whether the last member got leave to go on alone before it had waited
  */
-record Estate(List<Integer> heirs, int firstStandIn, boolean hasServed) {
-  /** Null with several members, and once the last one has had leave to serve by itself. */
-  static @Nullable Estate after(@Nullable Estate estate, @Nullable Config before, Config config) {
-    Config.StandIn standIn = config.standIn();
-    if (before == null || config.members().size() > 1 || standIn == null) {
+record Estate(
+    List<Integer> heirs,
+    int firstStandIn,
+    boolean hasServed,
+    long awaitedSinceNanos,
+    boolean wasRushed) {
+  /** What the managers wait, less the time that a slow commit may take. */
+  private static final long LEAST_WAIT_NANOS = 3_000_000_000L;
+
+  /** Null with several members, and once the last one has waited and then gone on alone. */
+  static @Nullable Estate after(
+      @Nullable Estate estate, @Nullable Config before, Config config, long nowNanos) {
+    if (before == null || config.members().size() > 1) {
       return null;
     }
-    int node = standIn.cover() == Config.Cover.PENDING ? NodeIds.NONE : standIn.member().node();
+    Config.StandIn standIn = config.standIn();
+    int node = nodeUnlessPending(standIn);
     if (before.members().size() > 1) {
-      return new Estate(
+      List<Integer> dropped =
           before.members().stream()
               .filter(member -> member.boot() != Member.LOST)
               .map(Member::node)
-              .filter(dropped -> config.member(dropped) == null)
-              .toList(),
-          node,
-          false);
+              .filter(each -> config.member(each) == null)
+              .toList();
+      return new Estate(dropped, node, false, nowNanos, config.alone());
     }
     if (estate == null) {
       return null;
     }
-    boolean ready = standIn.cover() == Config.Cover.READY;
+    long since = before.awaitsStandIn() ? estate.awaitedSinceNanos : nowNanos;
+    if (config.alone() && nowNanos - since >= LEAST_WAIT_NANOS) {
+      return null;
+    }
+    boolean ready = standIn != null && standIn.cover() == Config.Cover.READY;
     Config.StandIn earlier = before.standIn();
     List<Integer> heirs = new ArrayList<>(estate.heirs);
     if (ready && estate.hasServed && earlier != null && earlier.cover() == Config.Cover.PENDING) {
       // An heir that stands in after missing writes may have a gap between its two logs.
       heirs.remove((Integer) node);
     }
-    int first = estate.firstStandIn == node ? node : NodeIds.NONE;
-    return new Estate(heirs, first, estate.hasServed || ready);
+    boolean firstCounts =
+        node == NodeIds.NONE ? estate.hasServed : node == nodeUnlessPending(earlier);
+    return new Estate(
+        heirs,
+        firstCounts ? estate.firstStandIn : NodeIds.NONE,
+        estate.hasServed || ready,
+        since,
+        estate.wasRushed || config.alone());
+  }
+
+  private static int nodeUnlessPending(Config.@Nullable StandIn standIn) {
+    return standIn == null || standIn.cover() == Config.Cover.PENDING
+        ? NodeIds.NONE
+        : standIn.member().node();
   }
 }

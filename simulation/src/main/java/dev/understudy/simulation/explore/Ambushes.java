@@ -86,7 +86,7 @@ final class Ambushes {
 
   /**
    * The managers stay up and shrink each partition as its nodes go, so the last to go may be all
-   * that they still count on.
+   * that they still count on. Refused connections give a killed node away sooner than silence does.
    */
   private void rollingPowerLoss(boolean losesDisk) {
     long allDown = 2400;
@@ -95,13 +95,18 @@ final class Ambushes {
     for (int node = 0; node < fleet.nodes(); node++) {
       order.add(dice.below(node + 1), node);
     }
+    Kind kind = dice.pick(Kind.POWER_LOSS, Kind.KILL);
     long at = 0;
     for (int node : order) {
-      faults.add(fault(at, Kind.POWER_LOSS, "node:" + node, allDown - at + 1 + dice.below(500)));
+      faults.add(fault(at, kind, "node:" + node, allDown - at + 1 + dice.below(500)));
       at = Math.min(allDown, at + dice.below(widestGap));
     }
+    String last = "node:" + order.get(order.size() - 1);
     if (losesDisk) {
-      faults.add(fault(allDown, Kind.WIPE, dice.pick("primary:u0", "primary:u0", "any:1"), 500));
+      faults.add(fault(allDown, Kind.WIPE, dice.pick(last, last, "primary:u0", "any:1"), 500));
+    } else if (dice.oneIn(3)) {
+      Fault gone = fault(allDown, Kind.POWER_LOSS, last, 0);
+      faults.add(gone.withTimes(gone.atNanos(), Fault.NEVER));
     }
   }
 

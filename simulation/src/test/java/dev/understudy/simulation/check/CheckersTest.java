@@ -158,6 +158,11 @@ class CheckersTest {
     }
 
     @Override
+    public boolean hasHadPlannedStop() {
+      return false;
+    }
+
+    @Override
     public boolean hasEnoughNodes() {
       return true;
     }

@@ -1,0 +1,120 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.CallMessage.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The last node alive is lost too. A killed node refuses connections, so it is found out soon. */
+class LastDiskTest {
+  @ParameterizedTest
+  @CsvSource({
+    "1, 3, 1, 0B, true", "2, 3, 2, 0B, true", "3, 3, 1, 0B, false", "4, 3, 2, 0B, false",
+    "1, 6, 1, 0B, true", "2, 6, 2, 0B, false", "3, 6, 1, 20GB, false", "4, 6, 2, 20GB, true",
+    "1, 16, 1, 20GB, true", "2, 16, 2, 20GB, false"
+  })
+  void nodesThatFailInTurnComeBackWithoutTheLast(
+      long seed, int nodes, int minCopies, String ballast, boolean returnsEmpty) {
+    try (Story story =
+        new Story(
+            seed,
+            "fleet.nodes",
+            nodes,
+            "fleet.ballast",
+            ballast,
+            "settings.min_copies",
+            minCopies)) {
+      int last = story.primary();
+      List<Integer> others = IntStream.range(0, nodes).filter(n -> n != last).boxed().toList();
+      List<StoryClient.Pending> writes = new ArrayList<>();
+      for (int turn = 0; turn < others.size(); turn++) {
+        story.stop(nextToFail(story, others), Machine::kill);
+        writes.add(story.client.sendAppend("after failure " + turn));
+        story.run(ofMillis(400));
+      }
+      story.run(ofSeconds(1));
+      assertNull(writes.get(writes.size() - 1).outcome, "acknowledged on one disk");
+      story.wipe(last);
+      story.run(ofSeconds(10));
+
+      others.forEach(story::start);
+      if (returnsEmpty) {
+        story.start(last);
+      }
+      story.client.append("without the last disk");
+      writes.forEach(StoryClient.Pending::result);
+      assertEquals(nodes, story.client.bodies().size());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void withTwoCopiesRequiredTheLastIsNeverNeededAndNeverReadsStale(long seed) {
+    try (Story story = new Story(seed, "settings.min_copies", 2)) {
+      int last = story.primary();
+      List<Integer> heirs = story.backups();
+      StoryClient.Probe probe = story.client.probe(last);
+      story.client.append("on three disks");
+      heirs.forEach(heir -> story.stop(heir, Machine::kill));
+      story.run(ofSeconds(60));
+      story.world.cut(List.of(story.node(last)), story.managers());
+      story.world.cut(List.of(story.node(last)), heirs.stream().map(story::node).toList());
+
+      heirs.forEach(story::start);
+      assertEquals(2, story.client.append("on the heirs"));
+      probe.read();
+      story.run(ofSeconds(5));
+      assertFalse(probe.answers.contains(Status.OK));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void oneThatWentOnAloneIsWaitedFor(long seed) {
+    try (Story story = new Story(seed)) {
+      int last = story.primary();
+      List<Integer> formers = story.backups();
+      formers.forEach(former -> story.stop(former, Machine::powerLoss));
+      story.client.append("on one disk");
+      story.stop(last, Machine::powerLoss);
+      formers.forEach(story::start);
+      StoryClient.Pending read = story.client.send("unread", Story.USER);
+      story.run(ofSeconds(20));
+      assertNull(read.outcome, "answered without a saved write");
+
+      story.start(last);
+      assertEquals(List.of("on one disk"), story.client.bodies());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aPlannedStopOfTheOnlyOtherNodeHoldsUpNoWrite(long seed) {
+    try (Story story = new Story(seed, "fleet.racks", 2, "fleet.nodes", 2, "fleet.replicas", 2)) {
+      int leaving = story.backups().get(0);
+      story.cluster.nodes.get(leaving).leave(() -> {}, () -> {});
+      story.await(() -> !story.node(leaving).isRunning());
+      long start = story.world.nanos();
+      story.client.append("alone");
+      assertTrue(story.world.nanos() - start < ofMillis(100).toNanos());
+    }
+  }
+
+  /** Whichever the partition would miss most. */
+  private static int nextToFail(Story story, List<Integer> others) {
+    List<Integer> order = new ArrayList<>(story.config().route().backups());
+    order.addAll(others);
+    return order.stream().filter(node -> story.node(node).isRunning()).findFirst().orElseThrow();
+  }
+}
