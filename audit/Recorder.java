@@ -10,27 +10,34 @@ import dev.understudy.remote.Cluster;
 import dev.understudy.remote.Remote;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.Tls;
+import io.netty.handler.ssl.JdkSslContext;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
  * Loads the inbox through the typed client, and writes down what was sent and what came back. It
- * judges nothing. Arguments: ADDRESS KEYS RECORD SEED RATE SECONDS; with 0 seconds it runs until its
- * standard input closes, and each byte there stops or restarts the client that only reads.
+ * judges nothing. Arguments: ADDRESS KEYS RECORD SEED RATE SECONDS GATEWAY_PORT...; with 0 seconds it
+ * obeys the lines of its standard input, and runs until that closes.
  */
 public final class Recorder {
   private static final int RANKS = 2000;
@@ -50,6 +57,8 @@ public final class Recorder {
 
   private static final int OPEN_READS_PER_USER = 12;
   private static final int WHOLE_INBOX = 1000;
+  private static final int BALLAST_MESSAGES = 1000;
+  private static final int BALLAST_BYTES = 24_000;
   private static final long SECOND = 1_000_000_000L;
   private static final long GIVE_UP = 60 * SECOND;
 
@@ -57,16 +66,26 @@ public final class Recorder {
   private final String run = Long.toString(System.currentTimeMillis(), 36);
   private final List<Cluster> clusters = new ArrayList<>();
   private final List<Remote<Inbox>> inboxes = new ArrayList<>();
+
+  /** As clients, these are numbered after the typed ones. */
+  private final List<Gateway> gateways = new ArrayList<>();
+
   private final List<User> everyone = new ArrayList<>();
   private final User[] byRank = new User[RANKS];
   private final double[] popularity = new double[RANKS];
   private final AtomicInteger open = new AtomicInteger();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final Queue<Request> keptForRepeats = new ConcurrentLinkedQueue<>();
   private final PrintWriter record;
   private final Random random;
   private long serial;
   private volatile boolean stopped;
   private volatile boolean readerRests;
+
+  /** No request is tried again, so that none is open when the operator accepts a loss. */
+  private volatile boolean givingUp;
+
+  private volatile boolean keepsForRepeats;
 
   /** Once an inbox cannot be read back the run has failed, and the rest get one short try each. */
   private volatile boolean hopeless;
@@ -84,7 +103,7 @@ public final class Recorder {
   }
 
   private enum Role {
-    /** The client library picks the id and does all the retrying. */
+    /** The client library or the gateway picks the id and does all the retrying. */
     PLAIN,
     /** Retried under one id, through any client, until it is answered. */
     PERSISTENT,
@@ -107,6 +126,7 @@ public final class Recorder {
     long start;
     int attempts;
     boolean doubtful;
+    List<Long> piped;
 
     Request(long number, User user, String method, Object argument, Role role) {
       this.number = number;
@@ -127,24 +147,61 @@ public final class Recorder {
     void begin(int client) {
       open.incrementAndGet();
       openOfUser().incrementAndGet();
-      clusters.get(client).environment().execute(() -> beginOnLoop(client));
+      if (client < CLIENTS) {
+        clusters.get(client).environment().execute(() -> beginTyped(client));
+      } else {
+        beginAtGateway(client);
+      }
     }
 
-    void beginOnLoop(int client) {
+    boolean needsId() {
+      return role == Role.PERSISTENT || role == Role.QUITTER;
+    }
+
+    void beginTyped(int client) {
       start = now();
-      if (role == Role.PERSISTENT || role == Role.QUITTER) {
+      if (needsId()) {
         id = clusters.get(client).newId();
       }
+      firstAttempt(client);
+    }
+
+    void beginAtGateway(int client) {
+      start = now();
+      if (!needsId()) {
+        firstAttempt(client);
+        return;
+      }
+      gateways
+          .get(client - CLIENTS)
+          .send(List.of("NEWID"))
+          .thenApply(reply -> id = RequestId.parse((String) reply.value()))
+          .whenComplete(
+              (given, failure) -> {
+                if (failure == null) {
+                  firstAttempt(client);
+                } else {
+                  finish(failure.getCause() instanceof Gateway.Failure ? "refused" : "error", "" + failure);
+                }
+              });
+    }
+
+    void firstAttempt(int client) {
       if (role == Role.PERSISTENT && ThreadLocalRandom.current().nextInt(4) == 0) {
         repeatLater();
       }
       attempt(client);
     }
 
-    /** At once, to race the first call, or late enough to meet another primary. */
-    void repeatLater() {
+    Request repeat() {
       Request again = new Request(number, user, method, argument, Role.REPEAT);
       again.id = id;
+      return again;
+    }
+
+    /** At once, to race the first call, or late enough to meet another primary. */
+    void repeatLater() {
+      Request again = repeat();
       int longest = new int[] {1, 50, 3000, 15_000}[ThreadLocalRandom.current().nextInt(4)];
       Runnable begin =
           () -> {
@@ -157,8 +214,32 @@ public final class Recorder {
 
     void attempt(int client) {
       attempts++;
-      CompletableFuture<Object> answer = inboxes.get(client).async(id, call());
+      CompletableFuture<Object> answer =
+          client < CLIENTS
+              ? inboxes.get(client).async(id, call())
+              : gateways.get(client - CLIENTS).send(command()).thenApply(this::typed);
       answer.whenComplete((result, failure) -> onAnswer(client, result, failure));
+    }
+
+    List<Object> command() {
+      List<Object> words = new ArrayList<>(List.of("INBOX." + method, user.name));
+      if (!method.equals("unread")) {
+        words.add(argument);
+      }
+      if (id != null) {
+        words.addAll(List.of("ID", id));
+      }
+      return words;
+    }
+
+    /** What the typed client would have returned. */
+    Object typed(Gateway.Reply reply) {
+      piped = List.of(reply.connection(), reply.position());
+      return switch (method) {
+        case "delete" -> reply.value().equals(1L);
+        case "list" -> ((List<?>) reply.value()).stream().map(each -> message((List<?>) each)).toList();
+        default -> reply.value();
+      };
     }
 
     Function<Inbox, Object> call() {
@@ -173,19 +254,29 @@ public final class Recorder {
 
     void onAnswer(int client, Object result, Throwable failure) {
       if (failure == null) {
+        if (keepsForRepeats && role == Role.PERSISTENT) {
+          keptForRepeats.add(this);
+        }
         finish("ok", result);
       } else if (failure instanceof CallFailedException failed) {
-        doubtful |= failed.outcome() == Outcome.UNKNOWN;
-        boolean quits = role == Role.PLAIN || (role == Role.QUITTER && !doubtful);
-        if (quits || hopeless || failed.reason().contains("expired") || now() - start > GIVE_UP) {
-          hopeless |= role == Role.FINAL;
-          finish(doubtful ? "unknown" : "refused", failed.reason());
-        } else {
-          int next = reads() ? client : anyWriter();
-          timer.schedule(() -> attempt(next), 20, TimeUnit.MILLISECONDS);
-        }
+        onFailure(client, failed.outcome() == Outcome.UNKNOWN, failed.reason());
+      } else if (failure.getCause() instanceof Gateway.Failure failed
+          && failed.getMessage().matches("(REFUSED|UNKNOWN)\\b.*")) {
+        onFailure(client, failed.getMessage().startsWith("UNKNOWN"), failed.getMessage());
       } else {
         finish("error", failure.toString());
+      }
+    }
+
+    void onFailure(int client, boolean unknown, String reason) {
+      doubtful |= unknown;
+      boolean quits = givingUp || role == Role.PLAIN || (role == Role.QUITTER && !doubtful);
+      if (quits || hopeless || reason.contains("expired") || now() - start > GIVE_UP) {
+        hopeless |= role == Role.FINAL;
+        finish(doubtful ? "unknown" : "refused", reason);
+      } else {
+        int next = reads() && client < CLIENTS ? client : anyWriter();
+        timer.schedule(() -> attempt(next), 20, TimeUnit.MILLISECONDS);
       }
     }
 
@@ -194,20 +285,26 @@ public final class Recorder {
           json(
               Arrays.asList(
                   user.name, number, role.name(), method, argument, start, now(), attempts, outcome,
-                  result)));
+                  result, piped)));
       openOfUser().decrementAndGet();
       open.decrementAndGet();
     }
   }
 
-  private Recorder(String address, Path keys, Path file, long seed) throws IOException {
+  private Recorder(String address, Path keys, Path file, long seed, List<String> gatewayPorts)
+      throws IOException {
     record = new PrintWriter(Files.newBufferedWriter(file));
     random = new Random(seed);
-    Security security = new Security(Tls.load(keys, Rights.CLIENT), false);
+    Tls tls = Tls.load(keys, Rights.CLIENT);
+    Security security = new Security(tls, false);
     for (int client = 0; client < CLIENTS; client++) {
       long patience = client >= FIRST_IMPATIENT ? SECOND * 6 / 10 : 60 * SECOND;
       clusters.add(connect(address, security, patience));
       inboxes.add(clusters.get(client).service(Inbox.class));
+    }
+    for (String port : gatewayPorts) {
+      JdkSslContext dialing = (JdkSslContext) tls.dialing();
+      gateways.add(new Gateway(dialing.context().getSocketFactory(), Integer.parseInt(port)));
     }
     for (int rank = 0; rank < RANKS; rank++) {
       popularity[rank] = (rank == 0 ? 0 : popularity[rank - 1]) + 1.0 / (rank + 1);
@@ -232,8 +329,8 @@ public final class Recorder {
     return origin + System.nanoTime();
   }
 
-  private static int anyWriter() {
-    return ThreadLocalRandom.current().nextInt(READER + 1, CLIENTS);
+  private int anyWriter() {
+    return ThreadLocalRandom.current().nextInt(READER + 1, CLIENTS + gateways.size());
   }
 
   private User drawUser() {
@@ -264,7 +361,7 @@ public final class Recorder {
       return;
     }
     int client = anyWriter();
-    boolean plain = client < FIRST_IMPATIENT && random.nextInt(4) > 0;
+    boolean plain = (client < FIRST_IMPATIENT || client >= CLIENTS) && random.nextInt(4) > 0;
     Role role = plain ? Role.PLAIN : kind % 5 == 0 ? Role.QUITTER : Role.PERSISTENT;
     if (kind < 48) {
       user.appends++;
@@ -276,19 +373,40 @@ public final class Recorder {
     }
   }
 
-  private void load(int rate, int seconds) throws InterruptedException {
+  private void load(int rate) {
     long began = now();
-    for (long sent = 0; !stopped && (seconds == 0 || now() - began < seconds * SECOND); ) {
+    for (long sent = 0; !stopped; ) {
       long due = (long) ((now() - began) / 1e9 * rate);
       for (sent = Math.max(sent, due - rate / 10); sent < due; sent++) {
         sendOne();
       }
-      Thread.sleep(2);
+      LockSupport.parkNanos(SECOND / 500);
     }
+  }
+
+  /** Fills logs and makes copies long. These inboxes are not recorded. */
+  private void addBallast() {
+    byte[] noise = new byte[BALLAST_BYTES];
+    for (int n = 0; n < BALLAST_MESSAGES; n++) {
+      ThreadLocalRandom.current().nextBytes(noise);
+      String body = Base64.getEncoder().encodeToString(noise);
+      inboxes.get(READER + 1).blocking().append("ballast-" + n, body);
+    }
+  }
+
+  private void giveUp() throws InterruptedException {
     stopped = true;
+    givingUp = true;
+    awaitOpenAtMost(0);
+    givingUp = false;
   }
 
   private void readEverythingBack() throws InterruptedException {
+    awaitOpenAtMost(0);
+    for (Request answered : keptForRepeats) {
+      answered.repeat().begin(anyWriter());
+      awaitOpenAtMost(255);
+    }
     awaitOpenAtMost(0);
     for (User user : everyone) {
       new Request(++serial, user, "list", WHOLE_INBOX, Role.FINAL).begin(FIRST_IMPATIENT);
@@ -303,6 +421,11 @@ public final class Recorder {
     while (open.get() > limit) {
       Thread.sleep(2);
     }
+  }
+
+  private static Message message(List<?> namesAndValues) {
+    Function<String, Object> field = name -> namesAndValues.get(namesAndValues.indexOf(name) + 1);
+    return new Message((Long) field.apply("id"), (String) field.apply("body"), field.apply("read").equals(1L));
   }
 
   private static String json(Object value) {
@@ -324,27 +447,44 @@ public final class Recorder {
     return String.valueOf(value);
   }
 
-  private void obeyInput() {
-    try {
-      while (System.in.read() >= 0) {
-        readerRests = !readerRests;
+  /** Echoes each order once it has been carried out. */
+  private void obeyInput() throws IOException, InterruptedException {
+    BufferedReader orders = new BufferedReader(new InputStreamReader(System.in));
+    for (String order; (order = orders.readLine()) != null; System.out.println(order)) {
+      switch (order) {
+        case "toggle reader" -> readerRests = !readerRests;
+        case "toggle keeping for repeats" -> keepsForRepeats = !keepsForRepeats;
+        case "add ballast" -> addBallast();
+        case "give up" -> giveUp();
+        default -> throw new IllegalArgumentException(order);
       }
-    } catch (IOException closed) {
-      // That is an end of input too.
     }
-    stopped = true;
   }
 
   public static void main(String[] arguments) throws Exception {
     Recorder recorder =
         new Recorder(
-            arguments[0], Path.of(arguments[1]), Path.of(arguments[2]), Long.parseLong(arguments[3]));
+            arguments[0],
+            Path.of(arguments[1]),
+            Path.of(arguments[2]),
+            Long.parseLong(arguments[3]),
+            List.of(arguments).subList(6, arguments.length));
     int seconds = Integer.parseInt(arguments[5]);
-    if (seconds == 0) {
-      new Thread(recorder::obeyInput).start();
-    }
+    // The clients' threads would keep a failed recorder alive.
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, failure) -> {
+          failure.printStackTrace();
+          System.exit(1);
+        });
+    Thread load = new Thread(() -> recorder.load(Integer.parseInt(arguments[4])));
+    load.start();
     System.out.println("recording");
-    recorder.load(Integer.parseInt(arguments[4]), seconds);
+    if (seconds == 0) {
+      recorder.obeyInput();
+    }
+    Thread.sleep(seconds * 1000L);
+    recorder.stopped = true;
+    load.join();
     recorder.readEverythingBack();
     System.exit(0);
   }

@@ -13,9 +13,15 @@ from pathlib import Path
 
 from record import LAUNCHER
 
+DEFAULT_LEASE = "300ms"
+
 
 class Broken(Exception):
     """The cluster did something that ends the run."""
+
+    def __init__(self, evidence, promise="P4"):
+        super().__init__(evidence)
+        self.promise = promise
 
 
 def understudy(*arguments, timeout=180, launcher=LAUNCHER):
@@ -33,24 +39,45 @@ def wait_until(condition, what, seconds, step=0.01):
         time.sleep(step)
 
 
+def _as_options(settings):
+    return [f"--set={key}={value}" for key, value in settings.items()]
+
+
+def listens(port):
+    with socket.socket() as probe:
+        probe.settimeout(1)
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
 class Cluster:
-    def __init__(self, directory, nodes, racks, loops):
+    def __init__(self, directory, nodes, racks, loops, settings):
         self.root = directory / "cluster"
         self.keys = directory / "keys"
         self.nodes = [f"node:{n}" for n in range(nodes)]
         self.managers = [f"manager:{n}" for n in range(3)]
-        self.everyone = self.managers + self.nodes
-        self.racks = [self.nodes[rack::racks] for rack in range(racks)]
+        self.rack_count = racks
+        self.settings = settings
         self.loops = loops
         self.conditions = defaultdict(dict)
         self.address = None
 
+    @property
+    def everyone(self):
+        return self.managers + self.nodes
+
+    @property
+    def racks(self):
+        return [
+            [name for name in self.nodes if int(name.split(":")[1]) % self.rack_count == rack]
+            for rack in range(self.rack_count)
+        ]
+
     def create(self, options, launcher):
         understudy("keys", self.keys)
         self.address = understudy(
-            "cluster", "up", "--dir", self.root, "--nodes", len(self.nodes), "--racks", len(self.racks),
+            "cluster", "up", "--dir", self.root, "--nodes", len(self.nodes), "--racks", self.rack_count,
             "--tls", self.keys, "--loops", self.loops, "--faults", "--small", "--jvm=-XX:TieredStopAtLevel=1",
-            *options, launcher=launcher,
+            *_as_options(self.settings), *options, launcher=launcher,
         ).strip()
 
     def destroy(self):
@@ -79,11 +106,6 @@ class Cluster:
             for loop in range(self.loops if name in self.nodes else 1)
         ]
 
-    def _listens(self, name):
-        with socket.socket() as probe:
-            probe.settimeout(1)
-            return probe.connect_ex(("127.0.0.1", self._entry(name)["port"])) == 0
-
     def send(self, number, names):
         pids = [pid for pid in map(self._pid, names) if pid]
         for pid in pids:
@@ -108,7 +130,27 @@ class Cluster:
         down = self.stopped()
         self.launch()
         for name in down:
-            wait_until(lambda: self._listens(name) or not self._pid(name), f"{name} listened", 90, 0.2)
+            port = self._entry(name)["port"]
+            wait_until(lambda: listens(port) or not self._pid(name), f"{name} listened", 90, 0.2)
+
+    def restart_with_lease(self, name, lease):
+        """Only that process has it, until it next starts."""
+        understudy("cluster", "up", "--dir", self.root, *_as_options(self.settings | {"lease": lease}))
+        understudy("cluster", "restart", "--dir", self.root, name)
+        understudy("cluster", "up", "--dir", self.root, *_as_options({"lease": DEFAULT_LEASE} | self.settings))
+
+    def add_node(self):
+        ever = json.loads((self.root / "cluster.json").read_text())["shape"]["nodes"]
+        self.nodes.append(f"node:{ever}")
+        understudy("cluster", "up", "--dir", self.root, "--nodes", ever + 1, "--timeout", 0)
+        return self.nodes[-1]
+
+    def remove_node(self, name):
+        """Its files go too, so nothing may depend on them any more."""
+        files = self._entry(name)["dir"]
+        understudy("cluster", "remove", "--dir", self.root, name)
+        self.nodes.remove(name)
+        shutil.rmtree(files)
 
     def ask(self, command, *arguments):
         return understudy(command, "--cluster", self.address, "--tls", self.keys, *arguments)
@@ -156,6 +198,10 @@ class Cluster:
             wait_until(lambda: mark.exists() or not self._pid(name), f"{name} lost power", 60)
         self.send(signal.SIGSTOP, names)
         self.impose(names, power_off=None)
+
+    def stored_bytes(self, name):
+        du = subprocess.run(["du", "-sB1", self._entry(name)["dir"]], capture_output=True, text=True)
+        return int(du.stdout.split()[0])  # It fails when a file goes while it counts, but still gives a sum.
 
     def photograph(self, name):
         """Keeps an image of its disk at one moment."""

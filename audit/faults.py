@@ -7,27 +7,27 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Broken, understudy
-from promises import SLOW_SYNC, Window
+from promises import MOST_DRIFT_PPM, SLOW_SYNC, Window, id_window_seconds
 
 HOUR_MILLIS = 3_600_000
-MOST_DRIFT_PPM = 90_000
 
 
 class Faults:
-    SHORT = ["pauses", "sleeping_primary", "kill_with_leader", "lose_two_disks", "blackout"]
+    SHORT = ["pauses", "sleeping_primary", "kill_with_leader", "lose_two_disks", "blackout", "last_to_reboot"]
     ALL = SHORT + [
         "kill_rack", "power_loss", "old_disk", "full_disk", "hung_disks", "slow_disks", "cut_pair", "isolate",
         "clock_jumps", "cut_from_servers", "managers_down", "manager_disk", "during_copies",
         "during_handovers", "during_rolling_restart", "blackout_with_old_disk", "one_after_another",
         "rolling_power_loss", "last_member", "damaged_bytes", "one_bad_disk", "drifting_clocks", "during_drain",
-        "rolling_reboots", "after_copies", "new_client_with_late_managers",
+        "rolling_reboots", "after_copies", "new_client_with_late_managers", "gateway_dies",
     ]
 
-    def __init__(self, cluster, random, diary, toggle_reader):
+    def __init__(self, cluster, gateways, random, diary, tell_recorder):
         self.cluster = cluster
+        self.gateways = gateways
         self.random = random
         self.diary = diary
-        self.toggle_reader = toggle_reader
+        self.tell_recorder = tell_recorder
         self.windows = []
         self.counts = Counter()
         self.leader = self.busiest = None
@@ -40,8 +40,8 @@ class Faults:
         self.busiest = next(n for n in self.cluster.nodes if busiest["address"] in self.cluster.listeners([n]))
         self.diary(f"{name}:")
         getattr(self, name)()
-        if self.cluster.stopped():
-            raise Broken(f"{self.cluster.stopped()} stopped for no reason, in {name}")
+        if stopped := self.cluster.stopped() + self.gateways.stopped():
+            raise Broken(f"{stopped} stopped for no reason, in {name}")
 
     def _note(self, fault, detail):
         self.counts[fault] += 1
@@ -139,6 +139,16 @@ class Faults:
         self._linger()
         self._bring_back(victims)
 
+    def gateway_dies(self):
+        """While it holds commands for a silent primary. They are repeated through the other clients."""
+        self._cut_power([self.busiest])
+        time.sleep(self.random.uniform(0.1, 0.8))
+        for port in self.random.sample(self.gateways.ports, min(1, len(self.gateways.ports))):
+            self._note("killed gateway", port)
+            self.gateways.kill([port])
+        self._bring_back([self.busiest])
+        self.gateways.start()
+
     def power_loss(self):
         victims = self._nodes(2)
         self._cut_power(victims)
@@ -198,8 +208,8 @@ class Faults:
             lost = self.random.choice(order[-3:])
             self._bring_back(order, empty=[lost])
 
-    def rolling_reboots(self):
-        """The same, but refused connections give each away sooner. The last may go on alone, so its disk is needed."""
+    def rolling_reboots(self, losers=slice(-4, None)):
+        """The same, but refused connections give each away sooner."""
         order = self._nodes(len(self.cluster.nodes))
         self._note("rolling power loss", f"{order}, with resets")
         with self._window("outage"):
@@ -209,7 +219,11 @@ class Faults:
                 self.cluster.send(signal.SIGKILL, [name])
                 time.sleep(max(0, due - time.monotonic()))
             self._linger()
-            self._bring_back(order, empty=[self.random.choice(order[-4:-1])])
+            self._bring_back(order, empty=[self.random.choice(order[losers])])
+
+    def last_to_reboot(self):
+        """The node that outlived all others loses its disk, so it must not have become the only holder."""
+        self.rolling_reboots(losers=slice(-1, None))
 
     def last_member(self):
         """One rack takes writes beside stand-ins. Then one of its nodes loses its disk."""
@@ -286,24 +300,34 @@ class Faults:
         self.cluster.impose(self.cluster.nodes, drift_ppm=None)
 
     def new_client_with_late_managers(self):
-        """The call fails if its id has expired, so `id_window` must outlast the start of a JVM."""
+        """A new client must date its ids rightly. Only an id that is really older than the window may expire."""
         self._jump(self.cluster.managers, -HOUR_MILLIS)
         time.sleep(0.3)
+        self.cluster.ask("call", "append", "newcomer", "hello")
+        asked = time.time()
         request_id = self.cluster.ask("call", "--new-id").strip()
-        self.cluster.ask("call", "--id", request_id, "append", "newcomer", "hello")
+        issued = int(request_id.rsplit("-", 1)[1]) / 1000
+        if not asked <= issued <= time.time():
+            raise Broken(f"{request_id} was asked for at {asked:.3f}, and is dated wrongly", "P3")
+        try:
+            self.cluster.ask("call", "--id", request_id, "append", "newcomer", "hello")
+        except Broken as failed:
+            if "expired" not in str(failed) or time.time() - issued < id_window_seconds(self.cluster.settings):
+                raise
+            self._note("id outlived its window", f"after {time.time() - issued:.1f} s")
         self._jump(self.cluster.managers, 0)
 
     def sleeping_primary(self):
         """It wakes deposed and hears no news, and a client that has heard none either reads from it."""
         node = [self.busiest]
-        self.toggle_reader()
+        self.tell_recorder("toggle reader")
         with self._cut(node, self._all_but(node)):
             time.sleep(0.1)
             set_back = self.random.random() < 0.5
             if set_back:
                 self._jump(node, -2500)
             self._pause(node, 2.5)
-            self.toggle_reader()
+            self.tell_recorder("toggle reader")
             time.sleep(1)
         if set_back:
             self._jump(node, 0)

@@ -12,22 +12,42 @@ SECOND = 10**9
 READS = ("list", "unread")
 
 # A line of the record. Repeats of one request id share a number. Times are Unix nanoseconds, counted
-# on one monotonic clock. Unless the outcome is "ok", the result is the reason.
-Call = namedtuple("Call", "user number role method argument start end attempts outcome result")
+# on one monotonic clock. Unless the outcome is "ok", the result is the reason. If a gateway answered,
+# `piped` names the connection and the command's place on it.
+Call = namedtuple("Call", "user number role method argument start end attempts outcome result piped", defaults=[None])
 
 
-def start_recorder(address, keys, file, seed, rate, seconds):
-    """Returns once the load runs. With 0 seconds, it runs until its standard input is closed."""
+def _jdk(tool):
+    return Path(os.environ["JAVA_HOME"], "bin", tool) if "JAVA_HOME" in os.environ else tool
+
+
+def _jars():
     subprocess.run([LAUNCHER, "--help"], check=True, stdout=subprocess.DEVNULL)  # Builds if need be.
     lib = HOME / "lib" if (HOME / "lib").is_dir() else HOME / "target/launcher/current/lib"
-    java = Path(os.environ["JAVA_HOME"], "bin/java") if "JAVA_HOME" in os.environ else "java"
-    command = [java, f"@{HOME}/bin/common.options", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
-    command += ["-cp", ":".join(map(str, sorted(lib.resolve().glob("*.jar"))))]
-    command += [HOME / "audit/Recorder.java", address, keys, file, seed, rate, seconds]
+    return ":".join(map(str, sorted(lib.resolve().glob("*.jar"))))
+
+
+def compile_classes(classes):
+    sources = (HOME / "audit").glob("*.java")
+    subprocess.run([_jdk("javac"), "-proc:none", "-parameters", "-cp", _jars(), "-d", classes, *sources], check=True)
+
+
+def start_recorder(classes, address, keys, file, seed, rate, seconds, gateway_ports=()):
+    """Returns once the load runs. With 0 seconds, it runs until its standard input is closed."""
+    command = [_jdk("java"), f"@{HOME}/bin/common.options", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
+    command += ["-cp", f"{classes}:{_jars()}", "Recorder", address, keys, file, seed, rate, seconds, *gateway_ports]
     recorder = subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     if not recorder.stdout.readline():
         raise RuntimeError("the recorder did not start")
     return recorder
+
+
+def tell(recorder, order):
+    """Returns once the recorder has carried it out."""
+    recorder.stdin.write(f"{order}\n".encode())
+    recorder.stdin.flush()
+    if not recorder.stdout.readline():
+        raise RuntimeError(f"the recorder stopped at the order to {order}")
 
 
 def read_record(file):
