@@ -20,6 +20,7 @@ class Faults:
         "during_handovers", "during_rolling_restart", "blackout_with_old_disk", "one_after_another",
         "rolling_power_loss", "last_member", "damaged_bytes", "one_bad_disk", "drifting_clocks", "during_drain",
         "rolling_reboots", "after_copies", "new_client_with_late_managers", "gateway_dies",
+        "last_never_returns",
     ]
 
     def __init__(self, cluster, gateways, random, diary, tell_recorder):
@@ -29,6 +30,7 @@ class Faults:
         self.diary = diary
         self.tell_recorder = tell_recorder
         self.windows = []
+        self.violations = []
         self.counts = Counter()
         self.leader = self.busiest = None
 
@@ -208,22 +210,41 @@ class Faults:
             lost = self.random.choice(order[-3:])
             self._bring_back(order, empty=[lost])
 
-    def rolling_reboots(self, losers=slice(-4, None)):
-        """The same, but refused connections give each away sooner."""
+    def _reboot_in_turn(self, last_gap):
+        """Refused connections give each away sooner than silence would. Returns the order."""
         order = self._nodes(len(self.cluster.nodes))
-        self._note("rolling power loss", f"{order}, with resets")
+        self._note("rolling power loss", f"{order}, with resets, the last after {last_gap:.1f} s")
+        for name in order:
+            due = time.monotonic() + (last_gap if name == order[-2] else 0.4)
+            self.cluster.cut_power([name])
+            self.cluster.send(signal.SIGKILL, [name])
+            time.sleep(max(0, due - time.monotonic()))
+        self._linger()
+        return order
+
+    def _long_last_gap(self):
+        """Long enough for the managers to act. After 4 s the last may go on alone, unless that is forbidden."""
+        return self.random.uniform(1.2, 8 if self.cluster.settings.get("min_copies") == "2" else 3)
+
+    def rolling_reboots(self):
         with self._window("outage"):
-            for name in order:
-                due = time.monotonic() + 0.4
-                self.cluster.cut_power([name])
-                self.cluster.send(signal.SIGKILL, [name])
-                time.sleep(max(0, due - time.monotonic()))
-            self._linger()
-            self._bring_back(order, empty=[self.random.choice(order[losers])])
+            order = self._reboot_in_turn(0.4)
+            self._bring_back(order, empty=[self.random.choice(order[-4:])])
 
     def last_to_reboot(self):
         """The node that outlived all others loses its disk, so it must not have become the only holder."""
-        self.rolling_reboots(losers=slice(-1, None))
+        with self._window("outage"):
+            order = self._reboot_in_turn(self._long_last_gap())
+            self._bring_back(order, empty=order[-1:])
+
+    def last_never_returns(self):
+        """The same, but it stays silent for longer than P4 allows, so the others must not wait for it."""
+        with self._window("outage"):
+            order = self._reboot_in_turn(self._long_last_gap())
+            self.cluster.impose(order[-1:], loss=1)
+            self._bring_back(order, empty=order[-1:])
+        time.sleep(17)
+        self.cluster.impose(order[-1:], loss=None)
 
     def last_member(self):
         """One rack takes writes beside stand-ins. Then one of its nodes loses its disk."""

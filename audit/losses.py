@@ -11,8 +11,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Broken, wait_until
 from faults import Faults
+from promises import Violation
 
 COPY_MBIT = 8
+OPERATOR_READS_SECONDS = 10
 
 
 class Losses(Faults):
@@ -65,18 +67,29 @@ class Losses(Faults):
 
     def _recover_all(self):
         with ThreadPoolExecutor(3) as pool:
-            recovered = sum(pool.map(self._recover, range(self.cluster.status()["partitions"])))
-        if not recovered:
-            raise Broken("no partition needed `recover`, so this run shows nothing", "audit")
+            offers = [offer for offer in pool.map(self._offer, range(self.cluster.status()["partitions"])) if offer]
+            if not offers:
+                raise Broken("no partition needed `recover`, so this run shows nothing", "audit")
+            time.sleep(OPERATOR_READS_SECONDS)
+            for offer in offers:
+                self._note("recover", f"{offer['partition']}: {offer['loss']}")
+            list(pool.map(self._accept, offers))
 
-    def _recover(self, partition):
-        """False if its copy had ended in time."""
+    def _offer(self, partition):
+        """None if its copy had ended in time."""
         try:
-            offer = json.loads(self.cluster.ask("recover", "--json", partition).splitlines()[-1])
+            return json.loads(self.cluster.ask("recover", "--json", partition).splitlines()[-1])
         except Broken as refusal:
             if "has a live primary" in str(refusal):
-                return False
+                return None
             raise
-        self._note("recover", f"{partition}: {offer['loss']}")
-        self.cluster.ask("recover", "--accept-loss", offer["version"], partition)
-        return True
+
+    def _accept(self, offer):
+        """Nothing has happened since the offer, so it must hold. If not, new ones let the data be judged still."""
+        for _ in range(10):
+            try:
+                self.cluster.ask("recover", "--accept-loss", offer["version"], offer["partition"])
+                return
+            except Broken as refusal:
+                self.violations.append(Violation("operations", "`recover` refused its own offer", str(refusal)))
+                offer = self._offer(offer["partition"]) or offer
