@@ -34,6 +34,6 @@ disk and then cuts that node's power several times. With both, of seeds 23,000,0
 
 | The `log` module of | Seeds that fail |
 |---|---|
-| `31f5165`, before any fix | 19 |
+| `31f5165`, before any fix | 19, of which 5 did not draw that ambush |
 | `3ab6632`, with the first fix | 12 |
 | This fix | 0, and none in the next 1,000 |

@@ -101,6 +101,26 @@ class OldDamageTest {
     assertTrue(host.open().log().lostUnknownPartitions());
   }
 
+  @Test
+  void aBadFirstBatchOfASegmentCountsAsABadTail() {
+    writeThrough(6);
+    host.damage(1, 3);
+    // The identity file learns of a new segment only later.
+    byte[] identity = host.drive.read(Identity.FILE);
+    while (host.segments().size() == 1) {
+      writeThrough(host.partition(1).lastIndex() + 1);
+    }
+    host.machine.kill();
+    String name = newest();
+    byte[] bytes = host.drive.read(name);
+    // Nothing but the first batch is left, and that with its start destroyed.
+    Arrays.fill(bytes, batches(name).get(0).end(), bytes.length, (byte) 0);
+    Arrays.fill(bytes, 0, 32, (byte) 0);
+    host.drive.write(name, bytes);
+    host.drive.write(Identity.FILE, identity);
+    assertTrue(host.open().log().lostUnknownPartitions());
+  }
+
   /** Gives the last index. The last few entries are beyond the checkpoint. */
   private long writeIntoARecycledFile(int extra) {
     do {

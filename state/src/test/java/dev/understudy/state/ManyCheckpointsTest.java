@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +71,31 @@ class ManyCheckpointsTest {
         assertEquals(1, rig.states.partition(partition).appliedIndex(), "seed " + seed);
       }
     }
+  }
+
+  /** Then it does not matter which of the head's sectors a power loss keeps. */
+  @Test
+  void erasingOneOnlyZeroesBytesOfTheHead() {
+    StateRig rig = new StateRig(new World(1), Kind.MEMORY);
+    checkpointAll(rig, 0, 100);
+    Map<String, byte[]> before = new TreeMap<>();
+    packs(rig).keySet().forEach(name -> before.put(name, rig.machine.drive().read(name)));
+    for (int partition = 0; partition < 100; partition += 10) {
+      rig.states.remove(partition);
+      rig.log.remove(partition);
+    }
+    rig.world.runFor(Duration.ofSeconds(1));
+    int zeroed = 0;
+    for (Map.Entry<String, byte[]> file : before.entrySet()) {
+      byte[] after = rig.machine.drive().read(file.getKey());
+      for (int at = 0; at < Pack.HEAD_BYTES; at++) {
+        if (after[at] != file.getValue()[at]) {
+          assertEquals(0, after[at], file.getKey() + " at " + at);
+          zeroed++;
+        }
+      }
+    }
+    assertTrue(zeroed > 0);
   }
 
   @Test

@@ -1,0 +1,117 @@
+package dev.understudy.node.replica;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.World;
+import dev.understudy.env.Environment;
+import dev.understudy.log.LogSettings;
+import dev.understudy.log.NodeLog;
+import dev.understudy.log.SharedLog;
+import dev.understudy.node.Timing;
+import dev.understudy.node.link.NodeClock;
+import dev.understudy.node.link.NodeParts;
+import dev.understudy.node.session.Managers;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Write;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.service.Service;
+import dev.understudy.state.NodeState;
+import dev.understudy.state.NodeStates;
+import dev.understudy.state.StateSettings;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** One replica on a real log, in a state that a whole cluster reaches only by rare timing. */
+class ReplicaTest {
+  private static final long TERM = 1;
+
+  private final World world = new World(1);
+  private final Environment env = world.add("learner").start();
+
+  @Test
+  void aCommitPointMayLieBelowTheBaseThatACopyHasRaised() {
+    Replica replica = learner();
+    replica.resetTo(0, 0);
+    for (int index = 1; index <= 200; index++) {
+      replica.log.append(new Entry(TERM, index, 0, 0, new Write(1, index, 0, 0, new byte[1000])));
+      // So does a copy that was taken after commits of which the learner has yet to hear.
+      replica.log.checkpointed(index);
+      world.runFor(ofSeconds(1));
+    }
+    assertTrue(replica.log.baseIndex() > 1);
+
+    replica.commit(1);
+    assertEquals(1, replica.commitIndex());
+    assertTrue(replica.graceEndNanos() > 0, "an entry of unknown term ended the grace");
+    replica.commit(200);
+    assertEquals(0, replica.graceEndNanos());
+  }
+
+  private Replica learner() {
+    NodeLog log = await(ready -> SharedLog.open(env, 0, LogSettings.TINY, Observer.NONE, ready));
+    Switchboard switchboard = new Switchboard(env, 0, log.self());
+    NodeState state =
+        await(
+            ready ->
+                NodeStates.open(
+                    env,
+                    switchboard,
+                    log,
+                    idle(Service.class),
+                    StateSettings.DEFAULTS,
+                    null,
+                    Observer.NONE,
+                    ready));
+    NodeParts parts =
+        new NodeParts(
+            env,
+            Timing.DEFAULTS,
+            new NodeClock(env),
+            switchboard,
+            log,
+            state,
+            idle(Managers.class),
+            Observer.NONE);
+    Member primary = new Member(1, 1, 1);
+    Config config =
+        new Config(
+            0,
+            TERM,
+            TERM,
+            primary,
+            List.of(primary),
+            null,
+            List.of(new Config.Learner(0, log.self().disk(), 1)),
+            List.of(),
+            false,
+            NodeIds.NONE,
+            true,
+            0);
+    return new Replica(new Replicas(parts, env.nanos(), TERM, partition -> {}), config);
+  }
+
+  private <T> T await(Consumer<Consumer<T>> open) {
+    List<T> opened = new ArrayList<>();
+    open.accept(opened::add);
+    world.await(() -> !opened.isEmpty(), ofSeconds(5));
+    return opened.get(0);
+  }
+
+  /** A part that this test never gives anything to do. */
+  private static <T> T idle(Class<T> type) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (self, method, arguments) -> method.getReturnType() == boolean.class ? false : null));
+  }
+}

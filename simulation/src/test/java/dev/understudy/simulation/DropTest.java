@@ -1,0 +1,75 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import dev.understudy.emulator.Drive;
+import dev.understudy.emulator.Machine;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the managers make of a primary's request to drop its only backup (L5, R7). */
+class DropTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aPrimaryWhoseDiskHangsCannotMakeItselfTheLastMember(long seed) {
+    try (Story story = new Story(seed, "fleet.replicas", 2)) {
+      int sick = story.primary();
+      int backup = story.backups().get(0);
+      story.client.append("on both members");
+      // The backup cannot be appointed while the managers do not hear it.
+      story.world.cut(List.of(story.node(backup)), story.managers());
+      story.node(sick).drive().stall(true);
+      story.client.sendAppend("stuck");
+      story.awaitEvent("INFO node:" + sick + " .*disk");
+      story.stop(backup, Machine::kill);
+      story.awaitEvent("manager.* receive Propose.*DROP");
+      story.run(ofSeconds(1));
+      assertNotNull(story.config().member(backup));
+
+      story.world.heal();
+      story.start(backup);
+      assertEquals("on both members", story.client.bodies().get(0));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aBackupThatItsPrimarySawLackCommitsIsNoHeir(long seed) {
+    // A hung disk goes unreported for so long that it is the primary who asks for the drop.
+    try (Story story = new Story(seed, "fleet.replicas", 2, "settings.disk_stall", "60s")) {
+      int last = story.primary();
+      int backup = story.backups().get(0);
+      Drive disk = story.node(backup).drive();
+      story.client.append("in the image");
+      story.run(ofSeconds(2));
+      Drive.Snapshot image = disk.snapshot();
+      Runnable heal = story.world.cut(List.of(story.node(backup)), story.managers());
+      // A heartbeat that rode on the next ack would expose the rollback.
+      story.awaitEvent("node:" + backup + " send Heartbeat");
+      story.client.append("after it");
+      story.stop(backup, machine -> machine.rollback(image));
+      heal.run();
+      story.start(backup);
+      story.awaitEvent("node:" + backup + " p0 is following");
+      disk.stall(true);
+      Drive.Snapshot stalled = disk.snapshot();
+      story.await(() -> story.config().standIn() != null);
+      assertEquals(0, story.count("less than"), "the story needs a rollback that nobody saw");
+
+      story.stop(last, Machine::powerLoss);
+      story.stop(backup, machine -> machine.rollback(stalled));
+      disk.stall(false);
+      story.start(backup);
+      StoryClient.Pending read = story.client.send("unread", Story.USER);
+      story.run(ofSeconds(10));
+      assertNull(read.outcome, "answered without a saved write");
+
+      story.start(last);
+      assertEquals(List.of("in the image", "after it"), story.client.bodies());
+    }
+  }
+}

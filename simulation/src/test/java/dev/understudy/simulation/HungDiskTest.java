@@ -1,0 +1,80 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only a sync shows that a disk has hung (L5), so a node with nothing to write must make one. */
+class HungDiskTest {
+  /** A second until the next sync, 1.5 s until that is overdue, and a moment to say so. */
+  private static final Duration WHILE_READING = ofMillis(3000);
+
+  private static final String SLOW_TO_READ = "x".repeat(900_000);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void anIdleNodeFindsOut(long seed) {
+    try (Story story = new Story(seed)) {
+      int hung = story.backups().get(0);
+      story.node(hung).drive().stall(true);
+      story.run(ofSeconds(7));
+      assertNull(story.config().member(hung));
+    }
+  }
+
+  /** The seeds spread the fault over the 4 s between an idle node's syncs. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3})
+  void aStandInFindsOutSoonerWhileAnHeirWaitsForItsLog(long seed) {
+    try (Story story =
+        new Story(seed, "fleet.replicas", 2, "fleet.ballast", "20GB", "fleet.disk_mb_s", 1)) {
+      int last = story.primary();
+      int heir = story.backups().get(0);
+      story.stop(heir, Machine::kill);
+      story.client.append(SLOW_TO_READ);
+      int standIn = story.standIn();
+      story.run(ofSeconds(1));
+      story.stop(last, Machine::kill);
+      story.run(ofSeconds(1 + seed));
+      story.start(heir);
+      story.awaitEvent("node:" + heir + " p0 send Fetch\\[");
+      // Within a second it saves the heir's mark, and that sync would show the hang anyway.
+      story.run(ofMillis(800));
+      assertNoticed(story, standIn);
+
+      story.node(standIn).drive().stall(false);
+      assertEquals(List.of(SLOW_TO_READ), story.client.bodies());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aPrimaryFindsOutSoonerWhileItReplays(long seed) {
+    try (Story story = new Story(seed, "fleet.replicas", 1, "fleet.disk_mb_s", 1)) {
+      int primary = story.primary();
+      for (int write = 0; write < 100; write++) {
+        story.client.append("x".repeat(30_000));
+      }
+      story.stop(primary, Machine::kill);
+      story.start(primary);
+      story.awaitEvent("node:" + primary + " p0 is leading");
+      story.run(ofMillis(2000 + 200 * seed));
+      assertTrue(story.count("applied 101,") < 2, "the story needs a replay that is under way");
+      assertNoticed(story, primary);
+    }
+  }
+
+  private static void assertNoticed(Story story, int node) {
+    story.node(node).drive().stall(true);
+    story.run(WHILE_READING);
+    assertTrue(story.count("INFO node:" + node + " .*disk") > 0, "the hang went unnoticed");
+  }
+}

@@ -1,0 +1,50 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.operations.OperatorMessage;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Knowledge that was right once, and must not lock anyone out when it no longer is. */
+class OutdatedKnowledgeTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void writesPassAHorizonThatWrongClocksLeftInTheFuture(long seed) {
+    try (Story story = new Story(seed, "settings.id_window", "1s")) {
+      story.nodes().forEach(node -> node.clock().jump(ofHours(1)));
+      for (int write = 0; write < 8; write++) {
+        story.run(ofSeconds(1));
+        new StoryClient(story).append("an hour ahead");
+      }
+      story.nodes().forEach(node -> node.clock().jump(ofHours(-1)));
+      story.run(ofSeconds(2));
+      assertEquals(9, new StoryClient(story).append("on time"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void nodesHearOfANewManagerFromFollowers(long seed) {
+    try (Story story = new Story(seed)) {
+      StoryOperator operator = new StoryOperator(story);
+      int leader = operator.status().leader();
+      int added = (leader + 1) % 3;
+      operator.finish(new OperatorMessage.RemoveManager(added));
+      Host host = story.cluster.managers.get(added);
+      host.hold(Machine::wipe);
+      // Every node gets an answer that no longer lists it.
+      story.run(ofSeconds(5));
+
+      story.world.cut(List.of(story.managers().get(leader)), story.nodes());
+      host.release();
+      operator.finish(
+          new OperatorMessage.AddManager(added, story.cluster.managerAddresses.get(added)));
+      story.awaitEvent("manager:" + added + " receive (Ping|Report)\\[");
+    }
+  }
+}
