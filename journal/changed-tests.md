@@ -65,5 +65,5 @@ The files are unchanged, but new prices and timings give each seed another run. 
 | `commit-below-the-base` | No | 0 | None of the stories |
 | `hung-disk-during-a-fetch`, `hung-disk-during-replay` (with the idle probe out too) | No | 0 | The idle probe now covers both, and has a seed that works |
 
-The other files were not tried. A saved seed guards a fix only until the next change of timing; a story that waits for its events goes on doing so.
+The other files were not tried. Each of these bugs has since been given [a test of its own](exploration.md#which-test-guards-which-bug). A saved seed guards a fix only until the next change of timing; a story that waits for its events goes on doing so.
 No story failed either when a primary committed or read beside a stand-in that was not ready, on which the heirs' takeover rests. `StandInTest` now does.

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Only a sync shows that a disk has hung (L5), so a node with nothing to write must make one. */
 class HungDiskTest {
   /** A second until the next sync, 1.5 s until that is overdue, and a moment to say so. */
-  private static final Duration WHILE_READING = ofMillis(3000);
+  private static final Duration WHILE_READING = ofSeconds(3);
 
   private static final String SLOW_TO_READ = "x".repeat(900_000);
 
