@@ -42,6 +42,9 @@ final class Mishaps implements Monitor {
     if (level == Environment.Level.ALARM && !cluster.mayAlarm()) {
       watch.verdicts.broken("alarm", -1, machine + ": " + message);
     }
+    if (message.contains(" found its copies ") && !cluster.mayAlarm()) {
+      watch.verdicts.broken("alarm", -1, machine + ": " + message);
+    }
     if (message.equals(SharedLog.NEW_DISK_ALARM) && hasServedSinceItsDamage(machine)) {
       watch.verdicts.broken("P4", -1, machine + " gave up its copies for damage that was old");
     }

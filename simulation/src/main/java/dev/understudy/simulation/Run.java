@@ -291,6 +291,7 @@ final class Run implements Injector.Listener {
   public void onDisturbance() {
     int disturbance = ++disturbances;
     disturbedAt = world.nanos();
+    watch.checkers.onDisturbance();
     BackInTime back = watch.checkers.backInTime();
     world.after(
         BackInTime.LIMIT.minus(HANDOVER),

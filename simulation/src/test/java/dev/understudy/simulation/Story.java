@@ -103,6 +103,7 @@ final class Story implements AutoCloseable {
 
   /** Stops a node in the given way. It stays down until {@link #start}. */
   void stop(int node, Consumer<Machine> how) {
+    watch.checkers.onDisturbance();
     cluster.nodes.get(node).hold(how);
   }
 
@@ -117,6 +118,7 @@ final class Story implements AutoCloseable {
   }
 
   void start(int node) {
+    watch.checkers.onDisturbance();
     cluster.nodes.get(node).release();
   }
 

@@ -40,6 +40,9 @@ final class Heirs {
       draft.vacate();
     }
     appointedNanos.remove(draft.partition);
+    if (standing.isLed(draft)) {
+      standing.failedHeirs.forget(draft);
+    }
     return false;
   }
 
@@ -66,6 +69,7 @@ final class Heirs {
             former ->
                 (standIn.cover() == Config.Cover.READY || draft.heirs.contains(former.node()))
                     && isFit(former, draft)
+                    && !standing.failedHeirs.wouldFailAgain(draft, standing.view(former))
                     && standing.hasPassed(
                         standing.cuts.untilNanos(former.node(), standIn.member().node()), draft)
                     && standing.mayLead(draft, former.node())
@@ -78,6 +82,7 @@ final class Heirs {
       Member heir = standing.choosePrimary(draft, able);
       draft.removeLearner(heir.node());
       draft.appoint(heir, false);
+      standing.failedHeirs.onAppointed(draft);
     }
   }
 

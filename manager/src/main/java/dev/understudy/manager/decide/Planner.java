@@ -62,6 +62,7 @@ public final class Planner {
   private final Repairs repairs;
   private final CopySlots slots;
   private final Balancer balancer;
+  private final Tally tally;
   private final Map<Integer, Proposal> proposed = new LinkedHashMap<>();
 
   /** Proposals for which no write waits. A restarted fleet makes one for each partition. */
@@ -103,6 +104,7 @@ public final class Planner {
     slots = new CopySlots(fleet, policy);
     repairs = new Repairs(standing, slots, policy);
     balancer = new Balancer(standing, handovers, repairs);
+    tally = new Tally(agenda);
     for (int partition : state.isLaidOut() ? state.unsettled() : Set.<Integer>of()) {
       slots.track(new Draft(state.config(partition), state.notes(partition)));
       agenda.review(partition);
@@ -143,7 +145,7 @@ public final class Planner {
     submit(
         round -> {
           registrar.onTestimony(view, marks, round);
-          registrar.onDamage(view, damaged, round);
+          registrar.onUnusableCopies(view, damaged, round);
           marksDue = true;
           round.afterCommit.add(then);
         });
@@ -336,7 +338,7 @@ public final class Planner {
         batch.notes.add(draft.notes());
       }
     }
-    Tally.note(round.drafts.values(), agenda);
+    tally.note(round.drafts.values());
     batch.events.addAll(agenda.takeEvents());
     fleet.drainInto(batch, marksDue);
     marksDue = false;

@@ -38,6 +38,7 @@ final class Proposals {
       case YIELD -> {
         standing.agenda.reached("manager: a primary yields");
         standing.onFailedToLead(draft, draft.primary().node());
+        standing.failedHeirs.onYielded(draft);
         passOn(draft, proposal, false);
       }
     }

@@ -7,6 +7,7 @@ import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Commits nodes' new boots together with what they have lost, and the schema that all can run. */
@@ -178,8 +180,42 @@ final class Registrar {
     }
   }
 
-  /** Takes note of partitions whose copies the node itself has found damaged. */
-  void onDamage(NodeView view, List<Integer> partitions, Round round) {
+  /**
+   * Takes a running node's word that copies of its own no longer count. A former says that of a
+   * sound copy too, once it has been told to start afresh because it missed too much.
+   */
+  void onUnusableCopies(NodeView view, List<Integer> partitions, Round round) {
+    Map<Boolean, List<Integer>> byFormer =
+        partitions.stream().collect(Collectors.partitioningBy(each -> isOnlyFormer(view, each)));
+    onDamage(view, byFormer.getOrDefault(false, List.of()), round);
+    int replaced = lose(view, byFormer.getOrDefault(true, List.of()), round);
+    if (replaced > 0) {
+      String reason = view.name() + " needs full copies of " + replaced + " partitions";
+      standing.agenda.note(Event.Kind.RECONFIGURED, NodeIds.NONE, reason);
+    }
+  }
+
+  private boolean isOnlyFormer(NodeView view, int partition) {
+    if (!state.hasPartition(partition)) {
+      return false;
+    }
+    Config config = state.config(partition);
+    Config.StandIn standIn = config.standIn();
+    return Draft.on(view.node(), config.formers()) != null
+        && config.primary().node() != view.node()
+        && (standIn == null || standIn.member().node() != view.node());
+  }
+
+  private void onDamage(NodeView view, List<Integer> partitions, Round round) {
+    int lost = lose(view, partitions, round);
+    if (lost > 0) {
+      String reason = view.name() + " found its copies of " + lost + " partitions damaged";
+      standing.agenda.note(Event.Kind.DISK_DAMAGED, view.node(), reason);
+    }
+  }
+
+  /** Returns how many of the partitions name the node. */
+  private int lose(NodeView view, List<Integer> partitions, Round round) {
     int lost = 0;
     for (int partition : partitions) {
       if (state.hasPartition(partition) && state.config(partition).nodes().contains(view.node())) {
@@ -190,10 +226,7 @@ final class Registrar {
         lost++;
       }
     }
-    if (lost > 0) {
-      String reason = view.name() + " found its copies of " + lost + " partitions damaged";
-      standing.agenda.note(Event.Kind.DISK_DAMAGED, view.node(), reason);
-    }
+    return lost;
   }
 
   /** Takes the marks in a report. A witness that includes its own has left none out. */

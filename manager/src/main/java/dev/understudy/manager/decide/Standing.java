@@ -22,6 +22,7 @@ final class Standing {
   final Cuts cuts;
   final Silence silence;
   final Witnesses witnesses;
+  final FailedHeirs failedHeirs;
   private final Backoff leading;
   private final Backoff following;
 
@@ -32,6 +33,7 @@ final class Standing {
     this.cuts = cuts;
     this.silence = silence;
     witnesses = new Witnesses(state, agenda, fleet);
+    failedHeirs = new FailedHeirs(agenda, fleet);
     leading = new Backoff(agenda, SECOND_NANOS, 6 * SECOND_NANOS);
     following = new Backoff(agenda, SECOND_NANOS / 10, 60 * SECOND_NANOS);
   }

@@ -6,12 +6,19 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Sums up for the history what a batch does about failures. */
 final class Tally {
-  private Tally() {}
+  private final Agenda agenda;
+  private final Set<Integer> reportedUnavailable = new HashSet<>();
 
-  static void note(Collection<Draft> drafts, Agenda agenda) {
+  Tally(Agenda agenda) {
+    this.agenda = agenda;
+  }
+
+  void note(Collection<Draft> drafts) {
     int appointed = 0;
     int dropped = 0;
     int standIns = 0;
@@ -24,7 +31,11 @@ final class Tally {
       dropped += draft.members.size() < before.members().size() && !draft.formers.isEmpty() ? 1 : 0;
       standIns += draft.standIn != null && before.standIn() == null ? 1 : 0;
       alone += draft.alone && !before.alone() && !draft.formers.isEmpty() ? 1 : 0;
-      leaderless += vacant && draft.members.stream().allMatch(Draft::isLost) ? 1 : 0;
+      if (!draft.members.stream().allMatch(Draft::isLost)) {
+        reportedUnavailable.remove(draft.partition);
+      } else if (vacant && reportedUnavailable.add(draft.partition)) {
+        leaderless++;
+      }
     }
     if (appointed + dropped + standIns > 0) {
       String reason =

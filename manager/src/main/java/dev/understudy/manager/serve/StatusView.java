@@ -29,7 +29,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -65,7 +64,7 @@ public final class StatusView {
     int replicas = state.hasPlan() ? state.plan().replicas() : 0;
     int alone = replicas == 1 ? 0 : (int) unsettled.stream().filter(Config::alone).count();
     List<CopyStatus> copies =
-        slots == null ? List.of() : slots.running().stream().map(this::copy).toList();
+        slots == null ? List.of() : running(slots).stream().map(this::copy).toList();
     int waiting = slots == null ? 0 : slots.waitingCount();
     Seat leader = raft.leader();
     return new OperatorMessage.Status(
@@ -241,9 +240,42 @@ public final class StatusView {
     return racks.values().stream().limit(OperatorMessage.MAX_PAGE).toList();
   }
 
+  /** A former takes no slot, as the log's tail usually does for it. Its reports show if not. */
+  private List<CopySlots.Copy> running(CopySlots admitted) {
+    Set<CopySlots.Copy> copies =
+        new TreeSet<>(
+            Comparator.comparingInt(CopySlots.Copy::partition)
+                .thenComparingInt(CopySlots.Copy::to));
+    copies.addAll(admitted.running());
+    for (NodeEntry entry : state.entries()) {
+      int node = entry.record().node();
+      for (CopyProgress progress : copiesOf(node)) {
+        if (state.hasPartition(progress.partition()) && entry.record().health().isAlive()) {
+          Config config = state.config(progress.partition());
+          if (config.member(node) == null && config.nodes().contains(node)) {
+            copies.add(new CopySlots.Copy(config.partition(), sourceFor(node, config), node));
+          }
+        }
+      }
+    }
+    return List.copyOf(copies);
+  }
+
+  private static int sourceFor(int node, Config config) {
+    return config.learners().stream()
+        .filter(learner -> learner.node() == node)
+        .map(Config.Learner::source)
+        .findFirst()
+        .orElse(config.members().get(0).node());
+  }
+
+  private List<CopyProgress> copiesOf(int node) {
+    ReportMessage.Report report = reportOf(node);
+    return report == null ? List.of() : report.copies();
+  }
+
   private CopyStatus copy(CopySlots.Copy copy) {
-    ReportMessage.Report report = reportOf(copy.to());
-    for (CopyProgress progress : report == null ? List.<CopyProgress>of() : report.copies()) {
+    for (CopyProgress progress : copiesOf(copy.to())) {
       if (progress.partition() == copy.partition()) {
         long left = Math.max(0, progress.totalBytes() - progress.receivedBytes());
         return new CopyStatus(
@@ -265,9 +297,7 @@ public final class StatusView {
     }
     double meanSeconds =
         state.entries().stream()
-            .map(entry -> reportOf(entry.record().node()))
-            .filter(Objects::nonNull)
-            .flatMap(report -> report.copies().stream())
+            .flatMap(entry -> copiesOf(entry.record().node()).stream())
             .filter(progress -> progress.bytesPerSecond() > 0)
             .mapToDouble(progress -> (double) progress.totalBytes() / progress.bytesPerSecond())
             .average()

@@ -25,6 +25,7 @@ public final class Checkers {
   private final AppliedOnce once;
   private final BackInTime back;
   private final TrueOrder order;
+  private final RestlessHeirs heirs;
 
   /** For each partition, the last forced recovery that the checkers have allowed for. */
   private final long[] forgivenAt;
@@ -43,6 +44,7 @@ public final class Checkers {
     replicas = new EqualReplicas(partitions, describe, verdicts);
     once = new AppliedOnce(partitions, describe, verdicts);
     order = new TrueOrder(partitions);
+    heirs = new RestlessHeirs(verdicts);
     forgivenAt = new long[partitions];
     losses = new AllowedLosses(partitions, primaries, replicas);
     back = new BackInTime(configurations, primaries, saved, verdicts);
@@ -58,6 +60,11 @@ public final class Checkers {
 
   public BackInTime backInTime() {
     return back;
+  }
+
+  /** A fault has begun or ended. */
+  public void onDisturbance() {
+    heirs.onDisturbance();
   }
 
   /** Whether every partition has committed an entry. */
@@ -137,6 +144,7 @@ public final class Checkers {
           () -> {
             if (configurations.onConfigured(config)) {
               requireWholeMembers(config);
+              heirs.onConfigured(config);
             }
           });
     }

@@ -46,12 +46,12 @@ record Estate(
     if (estate == null) {
       return null;
     }
-    long since = before.awaitsStandIn() ? estate.awaitedSinceNanos : nowNanos;
+    Config.StandIn earlier = before.standIn();
+    long since = before.alone() || isReady(earlier) ? nowNanos : estate.awaitedSinceNanos;
     if (config.alone() && nowNanos - since >= LEAST_WAIT_NANOS) {
       return null;
     }
-    boolean ready = standIn != null && standIn.cover() == Config.Cover.READY;
-    Config.StandIn earlier = before.standIn();
+    boolean ready = isReady(standIn);
     List<Integer> heirs = new ArrayList<>(estate.heirs);
     if (ready && estate.hasServed && earlier != null && earlier.cover() == Config.Cover.PENDING) {
       // An heir that stands in after missing writes may have a gap between its two logs.
@@ -65,6 +65,10 @@ record Estate(
         estate.hasServed || ready,
         since,
         estate.wasRushed || config.alone());
+  }
+
+  private static boolean isReady(Config.@Nullable StandIn standIn) {
+    return standIn != null && standIn.cover() == Config.Cover.READY;
   }
 
   private static int nodeUnlessPending(Config.@Nullable StandIn standIn) {
