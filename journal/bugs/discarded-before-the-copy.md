@@ -16,9 +16,16 @@ We first saw it only for a former that must stand in. It holds for every learner
 | **Shelve it: store the old log's shape under a second number** | Chosen. Recovery already takes any stored entry of the right index and term, so nothing is copied, and the reset is as quick as before. |
 
 The memory store needed only to stop erasing, since the checkpoint with the highest index counts. The disk store imported in place, so each
-partition now has two key areas. The price is disk space for both states, and the old log's entries, while a copy runs.
+partition now has two key areas. The price is disk space for both states, heap too if the memory store had loaded the old one, and the old log's entries, while a copy runs.
 
 A shelved state never serves by itself: between its end and the new base lie writes that it lacks. Only `recover` goes back to it.
+
+**What a second reader found.**
+
+- A copy that arrived ahead of its log took the shelved state's place, and `recover`, after naming that node, started it empty. It now goes on from the copy.
+- If damage took a whole shelved log, a state that had applied it was offered as the empty one.
+- A copy that `recover` gave up at its very end stayed in the disk store until some later flush, and a restart took it for the state.
+  Its erasure is now flushed at once. Nothing waits for that, in either store, so a crash within that moment still brings the copy back.
 
 **Why exploration missed it.** Its checkers judge answers and availability. Here the partition is rightly unavailable, and no answer is wrong.
 The loss shows only after `recover`, which exploration does not run. The stories and the outside check now do.

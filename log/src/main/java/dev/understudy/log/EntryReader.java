@@ -288,7 +288,7 @@ final class EntryReader {
       log.env.log(
           Environment.Level.ALARM,
           "entries %d to %d of partition %d are damaged on disk"
-              .formatted(piece.first, piece.last, partition.number));
+              .formatted(piece.first, piece.last, partition.number & ~Partition.SHELF));
       partition.onUnreadable(index.firstIndex(index.slotOf(piece.last)), piece.last);
     }
   }

@@ -131,7 +131,7 @@ final class Partition implements PartitionLog {
     shape.truncateAfter(index);
     boolean lowered = index < durableIndex();
     cutAfter(index);
-    if (lowered) {
+    if (lowered && !isShelved()) {
       log.observer.onLogged(number, index, termAt(index));
     }
   }

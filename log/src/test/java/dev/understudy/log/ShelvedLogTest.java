@@ -7,8 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.protocol.LogSummary;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -53,6 +56,23 @@ class ShelvedLogTest {
       assertNull(host.log().shelved(0));
       host.verify(0);
     }
+  }
+
+  @Test
+  void damageCutsAShelvedLogAndIsReportedToNobody() {
+    Host host = new Host(1, LogSettings.TINY).open();
+    for (int entry = 0; entry < 10; entry++) {
+      host.append(0, 1);
+      host.sync();
+    }
+    host.log().shelve(0, 50, 2);
+    host.sync();
+    host.damage(0, 6);
+    churn(host);
+
+    assertEquals(5, Objects.requireNonNull(host.log().shelved(0)).lastIndex());
+    assertEquals(List.of(), host.damaged);
+    assertEquals(Set.of(0, 1), host.logged.keySet());
   }
 
   /** Writes enough elsewhere for every segment to be dropped. */

@@ -115,7 +115,19 @@ final class EngineRig implements Host.Events, AutoCloseable {
   /** Adds the blocks, but leaves the import unfinished. */
   Snapshots.Import startImport(Position position, List<byte[]> blocks) {
     erase();
-    Snapshots.Import copy = engine.startImport(PARTITION, position, built -> state = built);
+    return startImportBeside(position, blocks);
+  }
+
+  /** The same, but the present state stays until the import has finished. */
+  Snapshots.Import startImportBeside(Position position, List<byte[]> blocks) {
+    Snapshots.Import copy =
+        engine.startImport(
+            PARTITION,
+            position,
+            built -> {
+              state.close();
+              state = built;
+            });
     for (byte[] block : blocks) {
       assertNull(this.<IOException>await(then -> copy.add(block, then::accept)));
     }

@@ -148,9 +148,42 @@ class StoreContractTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void theOldStateStaysBesideAnImportUntilThatHasFinished(Kind kind) {
+    try (EngineRig rig = new EngineRig(kind, directory)) {
+      applyAndCompare(rig, 1000);
+      for (int copied = 8000; copied <= 10_000; copied += 1000) {
+        rig.checkpoint();
+        long old = rig.state.appliedIndex();
+        Position position = new Position(copied, 1);
+        List<byte[]> blocks = exportOf(copied);
+        rig.startImportBeside(position, blocks);
+        rig.crash();
+        rig.start();
+        rig.startImportBeside(position, blocks).abandon();
+        rebuildModel(old);
+        applyAndCompare(rig, 100);
+
+        Snapshots.Import copy = rig.startImportBeside(position, blocks);
+        assertNull(rig.<IOException>await(then -> copy.finish(then::accept)));
+        rig.crash();
+        rig.start();
+        assertEquals(position, rig.durable);
+        rebuildModel(copied);
+        applyAndCompare(rig, 100);
+      }
+    }
+  }
+
   private List<byte[]> largeExport() {
+    return exportOf(8000);
+  }
+
+  private List<byte[]> exportOf(int entries) {
     try (EngineRig source = new EngineRig(Kind.EMULATED, directory)) {
-      applyAndCompare(source, 8000);
+      rebuildModel(0);
+      applyAndCompare(source, entries);
       return source.drain(source.await(source.state::export));
     }
   }

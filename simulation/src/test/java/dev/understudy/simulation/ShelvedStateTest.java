@@ -60,6 +60,31 @@ class ShelvedStateTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"memory", "disk"})
+  void aCopyThatArrivedAheadOfItsLogCanBeRecoveredFrom(String store) {
+    try (Story story = smallLog(store, 3, "1MB")) {
+      int primary = story.primary();
+      int former = story.backups().get(0);
+      int source = story.backups().get(1);
+      saveOnAll(story);
+      leaveBehind(story, former);
+      List<Machine> learner = List.of(story.node(former));
+      Runnable reachSource = story.world.cut(learner, List.of(story.node(source)));
+      story.start(former);
+      story.await(() -> story.world.coverage().counts().containsKey("a replica shelves its state"));
+      story.world.cut(learner, List.of(story.node(primary)));
+      story.client.append("in the copy alone");
+      List<String> saved = story.client.bodies();
+      reachSource.run();
+      story.await(() -> story.count("received a full copy") == 1);
+      List.of(primary, source).forEach(story::wipe);
+      List.of(primary, source).forEach(story::start);
+
+      assertRecovers(story, former, saved, 3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk"})
   void theCopyTakesThePlaceOfWhatWasShelvedEachTime(String store) {
     try (Story story = smallLog(store, 2, "1MB")) {
       int first = story.primary();

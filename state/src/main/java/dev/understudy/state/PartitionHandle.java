@@ -93,26 +93,25 @@ final class PartitionHandle implements PartitionState {
   }
 
   @Override
-  public @Nullable Position shelvedEnd() {
-    if (!shelved) {
+  public @Nullable Position recoverableEnd() {
+    if (durable == null) {
       return null;
     }
     PartitionLog log = ownLog();
-    Position state = Objects.requireNonNull(durable);
-    if (!state.isIn(log)) {
-      return state;
-    }
+    Position end =
+        durable.isIn(log) ? new Position(log.lastIndex(), log.termAt(log.lastIndex())) : durable;
     // Damage can cut the log back to before what has been applied, and then the two do not fit.
-    return live != null && live.appliedIndex() > log.lastIndex()
-        ? null
-        : new Position(log.lastIndex(), log.termAt(log.lastIndex()));
+    return live != null && live.appliedIndex() > end.index() ? null : end;
   }
 
   @Override
-  public void unshelve() {
+  public void recover() {
     node.copies.cancel(partition);
-    node.log.unshelve(partition);
-    shelved = false;
+    if (shelved) {
+      node.env.reached("an operator goes back to a shelved state");
+      node.log.unshelve(partition);
+      shelved = false;
+    }
     alignLog();
   }
 

@@ -63,11 +63,14 @@ public interface PartitionState {
    */
   void shelve(long baseIndex, long baseTerm);
 
-  /** The last entry of what is shelved, if anything is. */
-  @Nullable Position shelvedEnd();
+  /** The last entry that this node could go on from by itself, or null if it has no such state. */
+  @Nullable Position recoverableEnd();
 
-  /** Gives up the present log and any copy, and goes back to what is shelved. */
-  void unshelve();
+  /**
+   * Gives up any copy, and makes the log end at {@link #recoverableEnd}: it goes back to what is
+   * shelved, or forward to a copy that arrived ahead of it.
+   */
+  void recover();
 
   /** Takes the outcome of a write or read. */
   @FunctionalInterface

@@ -152,11 +152,9 @@ public final class Replicas implements Links.Listener {
     int partition = config.partition();
     if (mustStartAfresh(config)) {
       PartitionState state = parts.state().partition(partition);
-      if (state.shelvedEnd() != null) {
-        parts.env().reached("an operator goes back to a shelved state");
-        state.unshelve();
-      } else if (!state.exists()
-          || state.appliedIndex() > parts.log().partition(partition).lastIndex()) {
+      if (state.recoverableEnd() != null) {
+        state.recover();
+      } else {
         parts.state().remove(partition);
         parts.log().remove(partition);
       }

@@ -4,7 +4,6 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.Proposal;
@@ -241,16 +240,11 @@ public final class ManagerSession implements Managers {
   }
 
   private ReportMessage.Holding holding(int partition) {
-    if (Collections.binarySearch(log.partitions(), partition) < 0) {
-      return new ReportMessage.Holding(partition, false, 0, 0);
-    }
-    Position shelved = state.partition(partition).shelvedEnd();
-    if (shelved != null) {
-      return new ReportMessage.Holding(partition, true, shelved.term(), shelved.index());
-    }
-    LogSummary summary = log.partition(partition).summary();
-    return new ReportMessage.Holding(
-        partition, state.partition(partition).exists(), summary.lastTerm(), summary.lastIndex());
+    boolean held = Collections.binarySearch(log.partitions(), partition) >= 0;
+    Position end = held ? state.partition(partition).recoverableEnd() : null;
+    return end == null
+        ? new ReportMessage.Holding(partition, false, 0, 0)
+        : new ReportMessage.Holding(partition, true, end.term(), end.index());
   }
 
   /** What one manager says. */

@@ -1,0 +1,130 @@
+package dev.understudy.state;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Drive;
+import dev.understudy.emulator.World;
+import dev.understudy.protocol.Entry;
+import dev.understudy.state.StateRig.Kind;
+import dev.understudy.state.machine.Position;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ShelvingTest {
+  private static final int OLD_END = 60;
+  private static final int BASE = 400;
+  private static final int COPIED = 500;
+
+  @ParameterizedTest
+  @EnumSource
+  void theOldStateOrTheCopyIsWholeWhereverThePowerFails(Kind kind) {
+    int copies = 0;
+    int seeds = 100;
+    for (int seed = 0; seed < seeds; seed++) {
+      Random random = new Random(seed);
+      StateRig rig = copying(seed, kind);
+      rig.machine.drive().fill(random.nextInt(5) == 0);
+      rig.world.runFor(Duration.ofNanos(random.nextLong(copyNanos(seed, kind) * 3 / 2)));
+      rig.machine.drive().fill(false);
+      rig.restart();
+      rig.world.runFor(Duration.ofNanos(random.nextInt(5_000_000)));
+      rig.restart();
+
+      PartitionState state = rig.states.partition(0);
+      long end = state.exists() && state.appliedIndex() == COPIED ? COPIED : OLD_END;
+      assertEquals(new Position(end, 1), state.recoverableEnd(), "seed " + seed);
+      state.recover();
+      rig.replay(0);
+      rig.assertExact(0);
+      assertEquals(end, state.appliedIndex(), "seed " + seed);
+      assertNull(rig.log.shelved(0));
+      copies += end == COPIED ? 1 : 0;
+    }
+    assertTrue(copies > 0 && copies < seeds, copies + " copies");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCopyGivenUpAtItsVeryEndHasLeftTheDiskASecondLater(Kind kind) {
+    int givenUp = 0;
+    for (int seed = 0; seed < 100; seed++) {
+      StateRig rig = copying(seed, kind);
+      rig.world.runFor(
+          Duration.ofNanos(copyNanos(seed, kind) - 1 - new Random(seed).nextInt(3_000_000)));
+      PartitionState state = rig.states.partition(0);
+      if (!state.exists()) {
+        givenUp++;
+        state.recover();
+        rig.log.partition(0).append(new Entry(2, OLD_END + 1, 0, 0, null));
+        rig.world.runFor(Duration.ofSeconds(1));
+        rig.restart();
+        assertEquals(OLD_END + 1, rig.log.partition(0).lastIndex(), "seed " + seed);
+      }
+    }
+    assertTrue(givenUp > 50, givenUp + " copies were given up");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aStateIsNotOfferedOnceDamageHasTakenTheWholeLogThatItHasApplied(Kind kind) {
+    StateRig rig = new StateRig(new World(1), kind);
+    rig.add(0, 10);
+    rig.world.runFor(Duration.ofSeconds(1));
+    PartitionState state = rig.states.partition(0);
+    state.shelve(BASE, 1);
+    rig.world.runFor(Duration.ofSeconds(1));
+    Drive drive = rig.machine.drive();
+    for (String name : drive.list().keySet()) {
+      if (name.startsWith("log-")) {
+        int at = latin(drive.read(name)).indexOf(latin(rig.increment("c1")));
+        if (at >= 0) {
+          drive.flipBit(name, at);
+        }
+      }
+    }
+    Objects.requireNonNull(rig.log.shelved(0)).read(1, 1, entries -> {});
+    rig.world.runFor(Duration.ofSeconds(1));
+
+    assertFalse(state.exists());
+    assertNull(state.recoverableEnd());
+  }
+
+  private static long copyNanos(int seed, Kind kind) {
+    StateRig rig = copying(seed, kind);
+    long start = rig.world.nanos();
+    rig.world.await(rig.states.partition(0)::exists, StateRig.LIMIT);
+    return rig.world.nanos() - start;
+  }
+
+  private static String latin(byte[] bytes) {
+    return new String(bytes, ISO_8859_1);
+  }
+
+  /** A node that has just shelved partition 0, partly checkpointed, and asked for a copy. */
+  private static StateRig copying(int seed, Kind kind) {
+    World world = new World(seed);
+    world.takeRareBranches(seed % 3 == 0);
+    StateRig source = new StateRig(world, kind);
+    StateRig rig = new StateRig(world, kind);
+    source.add(0, COPIED);
+    rig.add(0, OLD_END / 2);
+    rig.checkpoint(0);
+    rig.add(0, OLD_END / 2);
+    world.await(() -> rig.log.partition(0).durableIndex() == OLD_END, StateRig.LIMIT);
+    PartitionState state = rig.states.partition(0);
+    if (seed % 5 == 0) {
+      state.checkpoint();
+    }
+    state.shelve(BASE, 1);
+    state.copy(BASE, () -> List.of(source.machine.address()), false);
+    return rig;
+  }
+}
