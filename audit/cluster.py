@@ -14,6 +14,7 @@ from pathlib import Path
 from record import LAUNCHER
 
 DEFAULT_LEASE = "300ms"
+QUICK_COMPILER = "-XX:TieredStopAtLevel=1"
 
 
 class Broken(Exception):
@@ -24,8 +25,11 @@ class Broken(Exception):
         self.promise = promise
 
 
-def understudy(*arguments, timeout=180, launcher=LAUNCHER):
-    done = subprocess.run([launcher, *map(str, arguments)], capture_output=True, text=True, timeout=timeout)
+def understudy(*arguments, timeout=180, launcher=LAUNCHER, jvm=""):
+    environment = os.environ | {"UNDERSTUDY_OPTS": f"{os.environ.get('UNDERSTUDY_OPTS', '')} {jvm}"}
+    done = subprocess.run(
+        [launcher, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, env=environment
+    )
     if done.returncode:
         raise Broken(f"{' '.join(map(str, arguments[:2]))} failed: {done.stderr[-1500:]}")
     return done.stdout
@@ -60,6 +64,7 @@ class Cluster:
         self.loops = loops
         self.conditions = defaultdict(dict)
         self.address = None
+        self.shared_classes = ""
 
     @property
     def everyone(self):
@@ -76,9 +81,16 @@ class Cluster:
         understudy("keys", self.keys)
         self.address = understudy(
             "cluster", "up", "--dir", self.root, "--nodes", len(self.nodes), "--racks", self.rack_count,
-            "--tls", self.keys, "--loops", self.loops, "--faults", "--small", "--jvm=-XX:TieredStopAtLevel=1",
+            "--tls", self.keys, "--loops", self.loops, "--faults", "--small", f"--jvm={QUICK_COMPILER}",
             *_as_options(self.settings), *options, launcher=launcher,
         ).strip()
+        self._share_classes()
+
+    def _share_classes(self):
+        """Most of a short run goes on starting JVMs, and this saves a third of that."""
+        archive = self.root / "classes.jsa"
+        understudy("status", "--cluster", self.address, "--tls", self.keys, jvm=f"-XX:ArchiveClassesAtExit={archive}")
+        self.shared_classes = f"-XX:SharedArchiveFile={archive}"
 
     def destroy(self):
         if (self.root / "cluster.json").exists():
@@ -123,7 +135,8 @@ class Cluster:
         wait_until(lambda: all(threads(pid) <= 1 for pid in pids), f"{names} ended", 60)
 
     def launch(self):
-        understudy("cluster", "up", "--dir", self.root, "--timeout", 0)
+        understudy("cluster", "up", "--dir", self.root, "--timeout", 0,
+                   f"--jvm={QUICK_COMPILER}", f"--jvm={self.shared_classes}", jvm=self.shared_classes)
 
     def start(self):
         """Starts whatever is down, and returns when it listens."""
@@ -153,7 +166,7 @@ class Cluster:
         shutil.rmtree(files)
 
     def ask(self, command, *arguments):
-        return understudy(command, "--cluster", self.address, "--tls", self.keys, *arguments)
+        return understudy(command, "--cluster", self.address, "--tls", self.keys, *arguments, jvm=self.shared_classes)
 
     def status(self):
         return json.loads(self.ask("status", "--nodes", "--json"))

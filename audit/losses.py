@@ -68,12 +68,12 @@ class Losses(Faults):
     def _recover_all(self):
         with ThreadPoolExecutor(3) as pool:
             offers = [offer for offer in pool.map(self._offer, range(self.cluster.status()["partitions"])) if offer]
-            if not offers:
-                raise Broken("no partition needed `recover`, so this run shows nothing", "audit")
-            time.sleep(OPERATOR_READS_SECONDS)
-            for offer in offers:
-                self._note("recover", f"{offer['partition']}: {offer['loss']}")
-            list(pool.map(self._accept, offers))
+        if not offers:
+            raise Broken("no partition needed `recover`, so this run shows nothing", "audit")
+        time.sleep(OPERATOR_READS_SECONDS)
+        for offer in offers:
+            self._note("recover", f"{offer['partition']}: {offer['loss']}")
+            self._accept(offer)
 
     def _offer(self, partition):
         """None if its copy had ended in time."""
