@@ -25,7 +25,7 @@ A shelved state never serves by itself: between its end and the new base lie wri
 - A copy that arrived ahead of its log took the shelved state's place, and `recover`, after naming that node, started it empty. It now goes on from the copy.
 - If damage took a whole shelved log, a state that had applied it was offered as the empty one.
 - A copy that `recover` gave up at its very end stayed in the disk store until some later flush, and a restart took it for the state.
-  Its erasure is now flushed at once. Nothing waits for that, in either store, so a crash within that moment still brings the copy back.
+  In either store a crash just after the recovery could do that (12 of 50 aimed seeds). A recovered primary now starts its term only once what it gave up has left the disk.
 
 **Why exploration missed it.** Its checkers judge answers and availability. Here the partition is rightly unavailable, and no answer is wrong.
 The loss shows only after `recover`, which exploration does not run. The stories and the outside check now do.

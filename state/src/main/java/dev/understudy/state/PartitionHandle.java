@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * A partition's state across its lives: it exists, is dropped or shelved, and comes back by a copy.
  */
 final class PartitionHandle implements PartitionState {
+  private static final long RETRY_NANOS = 1_000_000_000;
+
   private final NodeStates node;
   private final int partition;
 
@@ -26,6 +28,7 @@ final class PartitionHandle implements PartitionState {
   private @Nullable LiveState live;
 
   private boolean shelved;
+  private int erasures;
 
   PartitionHandle(NodeStates node, int partition, @Nullable Position durable) {
     this.node = node;
@@ -113,6 +116,29 @@ final class PartitionHandle implements PartitionState {
       shelved = false;
     }
     alignLog();
+  }
+
+  @Override
+  public void finishErasing() {
+    erasures++;
+    node.engine.syncErasures(
+        failure -> {
+          if (failure == null) {
+            erasures--;
+          } else {
+            node.env.schedule(
+                RETRY_NANOS,
+                () -> {
+                  erasures--;
+                  finishErasing();
+                });
+          }
+        });
+  }
+
+  @Override
+  public boolean isErasing() {
+    return erasures > 0;
   }
 
   boolean isShelved() {

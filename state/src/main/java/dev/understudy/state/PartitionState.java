@@ -72,6 +72,12 @@ public interface PartitionState {
    */
   void recover();
 
+  /** Sees to it that whatever has been given up so far leaves the disk for good. */
+  void finishErasing();
+
+  /** Whether that is under way. Until it is done, a crash could bring back a longer history. */
+  boolean isErasing();
+
   /** Takes the outcome of a write or read. */
   @FunctionalInterface
   interface Answer {

@@ -53,7 +53,7 @@ class ShelvingTest {
 
   @ParameterizedTest
   @EnumSource
-  void aCopyGivenUpAtItsVeryEndHasLeftTheDiskASecondLater(Kind kind) {
+  void aCopyGivenUpAtItsVeryEndHasLeftTheDiskBeforeTheNextWrite(Kind kind) {
     int givenUp = 0;
     for (int seed = 0; seed < 100; seed++) {
       StateRig rig = copying(seed, kind);
@@ -63,8 +63,10 @@ class ShelvingTest {
       if (!state.exists()) {
         givenUp++;
         state.recover();
+        state.finishErasing();
+        rig.world.await(() -> !state.isErasing(), Duration.ofSeconds(1));
         rig.log.partition(0).append(new Entry(2, OLD_END + 1, 0, 0, null));
-        rig.world.runFor(Duration.ofSeconds(1));
+        rig.world.await(() -> rig.log.partition(0).durableIndex() > OLD_END, StateRig.LIMIT);
         rig.restart();
         assertEquals(OLD_END + 1, rig.log.partition(0).lastIndex(), "seed " + seed);
       }

@@ -43,7 +43,7 @@ final class Takeover {
       primary.giveUp(null);
       return false;
     }
-    if (source != null) {
+    if (source != null || replica.state.isErasing()) {
       return false;
     }
     LogSummary own = log.summary();

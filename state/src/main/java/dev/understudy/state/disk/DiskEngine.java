@@ -1,5 +1,6 @@
 package dev.understudy.state.disk;
 
+import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.copy.Snapshots;
@@ -138,6 +139,19 @@ public final class DiskEngine implements Engine {
     if (state != null) {
       queue.add(() -> writeBack.erase(state.area()));
     }
+  }
+
+  @Override
+  public void syncErasures(Completion done) {
+    queue.add(
+        () -> writeBack.write(batch -> {}),
+        written -> {
+          if (written) {
+            flusher.flush(done);
+          } else {
+            done.onComplete(new IOException("the disk store takes no writes"));
+          }
+        });
   }
 
   @Override

@@ -39,7 +39,6 @@ final class DiskImport implements Snapshots.Import {
   private boolean marking;
   private @Nullable Runnable afterMarking;
   private @Nullable IOException markingFailure;
-  private boolean committing;
   private boolean ended;
 
   DiskImport(DiskEngine engine, int area, Position position, Consumer<LiveState> built) {
@@ -114,7 +113,6 @@ final class DiskImport implements Snapshots.Import {
     if (marking) {
       afterMarking = () -> commit(done);
     } else {
-      committing = true;
       Runnable flush = () -> engine.flusher.flush(unlessEnded(failure -> onFlushed(failure, done)));
       Runnable write = () -> write(this::addLast, orFail(flush, done));
       unlessEnded(orFail(write, done)).onComplete(markingFailure);
@@ -153,10 +151,6 @@ final class DiskImport implements Snapshots.Import {
             return area;
           },
           erased -> {
-            if (committing) {
-              // A start would take the whole copy for the state, whatever has been written since.
-              engine.flusher.flush();
-            }
             if (load != null) {
               besideWorker(load::discard, harmless -> {});
             }

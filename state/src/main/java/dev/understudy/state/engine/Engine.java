@@ -1,5 +1,6 @@
 package dev.understudy.state.engine;
 
+import dev.understudy.env.Completion;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
 import java.util.TreeMap;
@@ -21,6 +22,9 @@ public interface Engine {
 
   /** Deletes a partition's stored state, which is not attached. A crash may bring it back. */
   void erase(int partition);
+
+  /** Makes durable the deletion of every state and import so far. */
+  void syncErasures(Completion done);
 
   /** As {@link NodeState#isSaturated}. */
   boolean isSaturated();

@@ -1,5 +1,6 @@
 package dev.understudy.state.memory;
 
+import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
@@ -54,6 +55,11 @@ public final class MemoryEngine implements Engine {
   @Override
   public void erase(int partition) {
     files.erase(partition);
+  }
+
+  @Override
+  public void syncErasures(Completion done) {
+    files.packs.syncRemovals(done);
   }
 
   /** Entries are applied within their turn, so none pile up here. */

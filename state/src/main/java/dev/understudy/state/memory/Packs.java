@@ -4,6 +4,7 @@ import dev.understudy.env.Completion;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -34,6 +35,9 @@ final class Packs {
   private final Set<Pack> inUse = new LinkedHashSet<>();
   private final List<Pack> spares = new ArrayList<>(0);
   private long nextNumber;
+
+  /** The heads that still list a removed checkpoint, because rewriting them has failed. */
+  private int staleHeads;
 
   /** The consumer hears of each superseded checkpoint that leaves the disk. */
   Packs(Environment env, Consumer<Checkpoint> forget) {
@@ -111,6 +115,18 @@ final class Packs {
     }
   }
 
+  /** Completes once no start can find a checkpoint that has been removed so far. */
+  void syncRemovals(Completion done) {
+    env.disk()
+        .syncDirectory(
+            Lane.BULK,
+            failure ->
+                done.onComplete(
+                    staleHeads > 0
+                        ? new IOException("a file of checkpoints cannot be changed")
+                        : failure));
+  }
+
   private void rewriteHead(Pack pack) {
     if (inUse.contains(pack)) {
       pack.users++;
@@ -120,9 +136,11 @@ final class Packs {
             if (failure == null) {
               release(pack);
             } else {
+              staleHeads++;
               env.schedule(
                   RETRY_NANOS,
                   () -> {
+                    staleHeads--;
                     rewriteHead(pack);
                     release(pack);
                   });
