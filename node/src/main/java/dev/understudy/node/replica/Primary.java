@@ -202,7 +202,8 @@ final class Primary {
     }
     if (phase == Phase.RELEASED) {
       proposer.insist(Kind.RELEASE, suggestedSuccessor);
-    } else if (phase == Phase.YIELDED) {
+    } else if (phase == Phase.YIELDED && !replica.isDamageUnheard()) {
+      // Otherwise the managers could appoint a successor that still counts on this log.
       proposer.insist(Kind.YIELD, suggestedSuccessor);
     }
   }

@@ -391,9 +391,15 @@ final class Replica {
 
   private void onDamageHeard() {
     damageUnheard = false;
-    if (backup != null) {
+    if (primary != null) {
+      primary.advance();
+    } else if (backup != null) {
       backup.acknowledge();
     }
+  }
+
+  boolean isDamageUnheard() {
+    return damageUnheard;
   }
 
   /** A report of damage that arrived after an admission would condemn the mended copy. */
