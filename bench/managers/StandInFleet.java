@@ -9,6 +9,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.wire.Switchboard;
@@ -22,6 +23,7 @@ import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,12 +33,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
 /**
  * A fleet whose nodes talk to the managers as real ones do, but hold no data and have no peers. It
  * silences racks, complains as their peers would, and times the managers' part of the failover:
- * from the first complaint until every affected partition's primary has its new configuration.
+ * from the first complaint until every affected partition's primary has its new configuration. Or
+ * it restarts with the managers, and times them until every partition has a primary again.
  */
 public final class StandInFleet {
   private static final int RACKS = 80;
@@ -47,16 +51,21 @@ public final class StandInFleet {
   private static final long SPREAD_NANOS = 50_000_000;
   private static final long SUSPICION_MILLIS = 700;
 
+  private static final long RESTART_GRACE_NANOS = 2_000_000_000;
+
   private final List<RealEnvironment> loops = new ArrayList<>();
-  private final List<StandIn> nodes = new ArrayList<>();
+  private final List<StandIn> nodes = new CopyOnWriteArrayList<>();
   private final Set<Integer> silentRacks = ConcurrentHashMap.newKeySet();
   private final Set<Integer> stalled = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> unverified = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<Long> firstRegisteredNanos = new CompletableFuture<>();
   private volatile CompletableFuture<Long> resumedNanos = new CompletableFuture<>();
 
   public static void main(String[] args) throws Exception {
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> Halt.process(failure));
     List<Address> managers = Address.parseAll(args[0]);
-    StandInFleet fleet = new StandInFleet(managers, Integer.parseInt(args[1]));
+    StandInFleet fleet = new StandInFleet();
+    fleet.start(managers, Integer.parseInt(args[1]), List.of());
     Operations operations = new Operations(managers, Security.LOOPBACK);
     operations.await("all serve", Operations::isServing, Duration.ofSeconds(120), () -> {});
     for (int watcher = Integer.parseInt(args[2]); watcher > 0; watcher--) {
@@ -64,15 +73,29 @@ public final class StandInFleet {
       Waiting.millis(20);
     }
     Waiting.millis(15_000);
-    List<String> pids = List.of(args).subList(3, args.length);
+    List<String> pidFiles = List.of(args).subList(4, args.length);
+    if (args[3].equals("restart")) {
+      fleet.restart(managers, pidFiles);
+      Runtime.getRuntime().halt(0);
+    }
+    List<String> pids = pids(pidFiles);
     fleet.fail(DOOMED.get(0), "a rack", pids, () -> {});
     Waiting.millis(5_000);
     String leader = pids.get(operations.status().leader());
-    fleet.fail(DOOMED.get(1), "a rack and the leader", pids, () -> freeze(leader));
+    fleet.fail(DOOMED.get(1), "a rack and the leader", pids, () -> signal("STOP", leader));
     Runtime.getRuntime().halt(0);
   }
 
-  private StandInFleet(List<Address> managers, int size) {
+  private static List<String> pids(List<String> files) throws IOException {
+    List<String> pids = new ArrayList<>();
+    for (String file : files) {
+      pids.add(Files.readString(Path.of(file)).strip());
+    }
+    return pids;
+  }
+
+  /** The earlier lives are those whose disks the nodes take over, if any. */
+  private void start(List<Address> managers, int size, List<StandIn> earlier) {
     for (int loop = 0; loop <= DOOMED.size(); loop++) {
       loops.add(RealEnvironment.start(RuntimeOptions.client("nodes", Security.LOOPBACK, Halt::process)));
     }
@@ -80,8 +103,36 @@ public final class StandInFleet {
     for (int id = 0; id < size; id++) {
       int node = id;
       RealEnvironment loop = loops.get(DOOMED.indexOf(id % RACKS) + 1);
-      nodes.add(loop.call(() -> new StandIn(loop, node, schema, managers)).join());
+      StandIn before = earlier.isEmpty() ? null : earlier.get(id);
+      nodes.add(loop.call(() -> new StandIn(loop, node, before, schema, managers)).join());
     }
+  }
+
+  private void restart(List<Address> managers, List<String> pidFiles) throws Exception {
+    signal("KILL", String.join(" ", pids(pidFiles)));
+    long killedNanos = System.nanoTime();
+    loops.forEach(RealEnvironment::close);
+    StandInFleet next = new StandInFleet();
+    nodes.forEach(node -> next.stalled.addAll(node.configs.keySet()));
+    next.unverified.addAll(next.stalled);
+    Waiting.until(killedNanos + 1_000_000_000);
+    next.start(managers, nodes.size(), nodes);
+    long first = next.firstRegisteredNanos.get(60, TimeUnit.SECONDS);
+    List<String> pids = pids(pidFiles);
+    List<Long> before = loopMillis(pids);
+    long led = next.resumedNanos.get(120, TimeUnit.SECONDS);
+    System.out.printf(
+        "a restart: the first node registered after %d ms, and all partitions had a primary %d ms"
+            + " later; the managers' loops ran for %s ms%n",
+        (first - killedNanos) / 1_000_000, (led - first) / 1_000_000, loopMillisSince(before, pids));
+    while (!next.unverified.isEmpty() && System.nanoTime() - led < 60_000_000_000L) {
+      Waiting.millis(10);
+    }
+    System.out.printf(
+        "%d were unverified %d ms after the first registration; the loops ran for %s ms%n",
+        next.unverified.size(),
+        (System.nanoTime() - first) / 1_000_000,
+        loopMillisSince(before, pids));
   }
 
   /** Asks for the status once a second, as each load generator does. */
@@ -92,9 +143,9 @@ public final class StandInFleet {
     }
   }
 
-  private static void freeze(String pid) {
+  private static void signal(String name, String pids) {
     try {
-      new ProcessBuilder("bash", "-c", "kill -STOP " + pid).start().onExit().join();
+      new ProcessBuilder("bash", "-c", "kill -" + name + " " + pids).start().onExit().join();
     } catch (IOException failure) {
       throw new IllegalStateException(failure);
     }
@@ -109,13 +160,18 @@ public final class StandInFleet {
     Waiting.until(complaintNanos);
     List<Long> before = loopMillis(pids);
     long nanos = resumedNanos.get(20, TimeUnit.SECONDS) - complaintNanos;
+    System.out.printf(
+        "%s: %,d partitions moved in %d ms; the managers' loops ran for %s ms%n",
+        what, affected, nanos / 1_000_000, loopMillisSince(before, pids));
+  }
+
+  private static List<Long> loopMillisSince(List<Long> before, List<String> pids)
+      throws IOException {
     List<Long> used = loopMillis(pids);
     for (int i = 0; i < used.size(); i++) {
       used.set(i, used.get(i) - before.get(i));
     }
-    System.out.printf(
-        "%s: %,d partitions moved in %d ms; the managers' loops ran for %s ms%n",
-        what, affected, nanos / 1_000_000, used);
+    return used;
   }
 
   /** The processor time of each manager's loop so far. */
@@ -152,12 +208,18 @@ public final class StandInFleet {
     final Map<Integer, Config> configs = new HashMap<>();
     final RealEnvironment loop;
     private final Managers managers;
+    private final StandIn before;
+    private final long startNanos;
     private long cluster;
     private boolean complaining;
 
-    StandIn(RealEnvironment loop, int node, byte[] schema, List<Address> addresses) {
+    StandIn(RealEnvironment loop, int node, StandIn before, byte[] schema, List<Address> addresses) {
       this.loop = loop;
-      self = new Member(node, loop.random().nextLong(), loop.random().nextLong());
+      this.before = before;
+      startNanos = loop.nanos();
+      long disk = before == null ? loop.random().nextLong() : before.self.disk();
+      self = new Member(node, disk, loop.random().nextLong());
+      cluster = before == null ? 0 : before.cluster;
       managers =
           ManagerSession.start(
               loop,
@@ -182,6 +244,8 @@ public final class StandInFleet {
                     case "self" -> self;
                     case "cluster" -> cluster;
                     case "mark" -> new Mark(self, loop.nanos() >> 20);
+                    case "earlierBoots" ->
+                        before == null ? List.of() : List.of(new Mark(before.self, Integer.MAX_VALUE));
                     case "lostUnknownPartitions" -> false;
                     case "join" -> join((Long) arguments[0], (Runnable) arguments[1]);
                     default -> method.getReturnType() == List.class ? List.of() : (Object) 0L;
@@ -228,11 +292,8 @@ public final class StandInFleet {
     public void onConfigs(List<Config> pushed) {
       for (Config config : pushed) {
         configs.put(config.partition(), config);
-        if (config.primary().equals(self)
-            && !isStalled(config)
-            && stalled.remove(config.partition())
-            && stalled.isEmpty()) {
-          resumedNanos.complete(loop.nanos());
+        if (config.primary().equals(self) && !isStalled(config)) {
+          lead(config);
         }
       }
       if (complaining) {
@@ -242,9 +303,33 @@ public final class StandInFleet {
       }
     }
 
+    private void lead(Config config) {
+      if (stalled.remove(config.partition()) && stalled.isEmpty()) {
+        resumedNanos.complete(loop.nanos());
+      }
+      if (before != null) {
+        managers.withdraw(config.partition());
+        long graceNanos = startNanos + RESTART_GRACE_NANOS - loop.nanos();
+        loop.schedule(Math.max(0, graceNanos), () -> proposeToVerify(config));
+      }
+    }
+
+    private void proposeToVerify(Config config) {
+      List<Member> restarted = new ArrayList<>();
+      config.members().forEach(member -> restarted.add(nodes.get(member.node()).self));
+      restarted.removeAll(config.members());
+      if (restarted.isEmpty()) {
+        unverified.remove(config.partition());
+      } else if (configs.get(config.partition()) == config) {
+        managers.propose(
+            new Proposal(config.partition(), config.version(), Proposal.Kind.ADMIT, restarted));
+      }
+    }
+
     @Override
     public void onRegistered(long version, int partitions, List<Config> first) {
-      first.forEach(config -> configs.put(config.partition(), config));
+      firstRegisteredNanos.complete(loop.nanos());
+      onConfigs(first);
     }
 
     @Override
@@ -259,7 +344,7 @@ public final class StandInFleet {
 
     @Override
     public List<Integer> heldPartitions() {
-      return List.of();
+      return before == null ? List.of() : before.configs.keySet().stream().sorted().toList();
     }
 
     @Override
