@@ -48,6 +48,9 @@ public final class StandInFleet {
   /** The racks that fail in turn. Each has a loop of its own, which is silenced by blocking it. */
   private static final List<Integer> DOOMED = List.of(17, 43);
 
+  /** On one loop the other nodes would take longer than the managers. */
+  private static final int SURVIVOR_LOOPS = 3;
+
   private static final long SPREAD_NANOS = 50_000_000;
   private static final long SUSPICION_MILLIS = 700;
 
@@ -96,13 +99,14 @@ public final class StandInFleet {
 
   /** The earlier lives are those whose disks the nodes take over, if any. */
   private void start(List<Address> managers, int size, List<StandIn> earlier) {
-    for (int loop = 0; loop <= DOOMED.size(); loop++) {
+    for (int loop = 0; loop < DOOMED.size() + SURVIVOR_LOOPS; loop++) {
       loops.add(RealEnvironment.start(RuntimeOptions.client("nodes", Security.LOOPBACK, Halt::process)));
     }
     byte[] schema = Services.bind(StoredInbox.class).schema();
     for (int id = 0; id < size; id++) {
       int node = id;
-      RealEnvironment loop = loops.get(DOOMED.indexOf(id % RACKS) + 1);
+      int doomed = DOOMED.indexOf(id % RACKS);
+      RealEnvironment loop = loops.get(doomed >= 0 ? doomed : DOOMED.size() + id % SURVIVOR_LOOPS);
       StandIn before = earlier.isEmpty() ? null : earlier.get(id);
       nodes.add(loop.call(() -> new StandIn(loop, node, before, schema, managers)).join());
     }
@@ -153,7 +157,7 @@ public final class StandInFleet {
 
   private void fail(int rack, String what, List<String> pids, Runnable alsoFails)
       throws Exception {
-    loops.get(DOOMED.indexOf(rack) + 1).execute(Waiting::forever);
+    loops.get(DOOMED.indexOf(rack)).execute(Waiting::forever);
     alsoFails.run();
     long complaintNanos = System.nanoTime() + SUSPICION_MILLIS * 1_000_000;
     int affected = silence(rack, complaintNanos);

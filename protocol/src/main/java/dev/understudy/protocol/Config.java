@@ -2,9 +2,9 @@ package dev.understudy.protocol;
 
 import dev.understudy.protocol.wire.AboutPartition;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,14 +78,63 @@ public record Config(
 
   /** Every node that the configuration names in any role, each once. */
   public List<Integer> nodes() {
-    Set<Integer> nodes = new LinkedHashSet<>();
-    members.forEach(member -> nodes.add(member.node()));
-    if (standIn != null) {
-      nodes.add(standIn.member().node());
+    List<Integer> nodes = new ArrayList<>();
+    for (int node : nodeIds()) {
+      nodes.add(node);
     }
-    learners.forEach(learner -> nodes.add(learner.node()));
-    formers.forEach(former -> nodes.add(former.node()));
-    return List.copyOf(nodes);
+    return nodes;
+  }
+
+  /** The same as {@link #nodes}, for code that runs for every partition of a failure. */
+  public int[] nodeIds() {
+    int[] holders = holderIds();
+    if (formers.isEmpty()) {
+      return holders;
+    }
+    int[] nodes = Arrays.copyOf(holders, holders.length + formers.size());
+    int count = holders.length;
+    for (int i = 0; i < formers.size(); i++) {
+      count = addOnce(formers.get(i).node(), nodes, count);
+    }
+    return count == nodes.length ? nodes : Arrays.copyOf(nodes, count);
+  }
+
+  /** The members, the stand-in and the learners, each once. */
+  public int[] holderIds() {
+    int[] nodes = new int[members.size() + (standIn == null ? 0 : 1) + learners.size()];
+    int count = 0;
+    for (int i = 0; i < members.size(); i++) {
+      count = addOnce(members.get(i).node(), nodes, count);
+    }
+    if (standIn != null) {
+      count = addOnce(standIn.member().node(), nodes, count);
+    }
+    for (int i = 0; i < learners.size(); i++) {
+      count = addOnce(learners.get(i).node(), nodes, count);
+    }
+    return count == nodes.length ? nodes : Arrays.copyOf(nodes, count);
+  }
+
+  /** Returns the new count. */
+  private static int addOnce(int node, int[] nodes, int count) {
+    for (int i = 0; i < count; i++) {
+      if (nodes[i] == node) {
+        return count;
+      }
+    }
+    nodes[count] = node;
+    return count + 1;
+  }
+
+  /**
+   * Whether both name the same lives in the same roles, apart from the primary. Neighbouring
+   * partitions mostly do, so what was worked out for one need not be for the next.
+   */
+  public boolean hasNodesOf(Config other) {
+    return members.equals(other.members)
+        && formers.equals(other.formers)
+        && learners.equals(other.learners)
+        && Objects.equals(standIn, other.standIn);
   }
 
   /** What a client needs of this configuration. */

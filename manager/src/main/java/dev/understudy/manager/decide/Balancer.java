@@ -60,7 +60,7 @@ final class Balancer {
   }
 
   private boolean isMovable(int partition, Round round, IntPredicate isCalm) {
-    return !standing.state.unsettled().contains(partition)
+    return standing.state.isSettled(partition)
         && !round.drafts.containsKey(partition)
         && standing.state.config(partition).members().stream()
             .allMatch(member -> isCalm.test(member.node()));

@@ -25,7 +25,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +53,8 @@ public final class Planner {
   private final Fleet fleet;
   private final ToLongFunction<byte[]> log;
   private final Policy policy;
+  private final Standing standing;
+  private final Crowd crowd;
   private final Registrar registrar;
   private final Proposals proposals;
   private final Succession succession;
@@ -95,8 +96,9 @@ public final class Planner {
     this.fleet = judges.fleet();
     this.log = log;
     this.policy = policy;
-    Standing standing = new Standing(state, agenda, fleet, judges.cuts(), judges.silence());
-    registrar = new Registrar(standing, replies);
+    standing = new Standing(state, agenda, fleet, judges.cuts(), judges.silence());
+    crowd = new Crowd(standing);
+    registrar = new Registrar(standing, crowd, replies);
     proposals = new Proposals(standing);
     succession = new Succession(standing);
     handovers = new Handovers(standing);
@@ -105,7 +107,7 @@ public final class Planner {
     repairs = new Repairs(standing, slots, policy);
     balancer = new Balancer(standing, handovers, repairs);
     tally = new Tally(agenda);
-    for (int partition : state.isLaidOut() ? state.unsettled() : Set.<Integer>of()) {
+    for (int partition : state.isLaidOut() ? state.unsettled() : new int[0]) {
       slots.track(new Draft(state.config(partition), state.notes(partition)));
       agenda.review(partition);
     }
@@ -246,7 +248,7 @@ public final class Planner {
     Round round = new Round(state);
     // Proposals go first, so that what is learnt of their subjects in this batch has the last word.
     take(proposed, MAX_REVIEWS, round);
-    take(admissions, Math.max(MIN_ADMISSIONS, MAX_REVIEWS - agenda.dueCount()), round);
+    take(admissions, Math.max(MIN_ADMISSIONS, MAX_REVIEWS - agenda.urgentWork()), round);
     registrar.reconsiderSchema(round);
     while (!errands.isEmpty()) {
       errands.remove().accept(round);
@@ -286,24 +288,37 @@ public final class Planner {
       int partitions = state.plan().partitions();
       String reason = partitions + " partitions laid out on " + fleet.views().size() + " nodes";
       agenda.note(Event.Kind.LAID_OUT, NodeIds.NONE, reason);
-      state.unsettled().forEach(agenda::review);
+      agenda.review(state.unsettled());
     }
   }
 
   private void reviewPartitions(Round round) {
-    agenda.takeDue(MAX_REVIEWS).forEach(round::draft);
-    int room = Math.max(MIN_FOLLOW_UPS, MAX_FOLLOW_UPS - agenda.dueCount());
-    agenda.takeFollowUps(room).forEach(round::draft);
+    agenda.takeDue(
+        MAX_REVIEWS,
+        partition -> {
+          if (crowd.isAwaitedBy(partition)) {
+            agenda.hold(partition);
+          } else {
+            round.draft(partition);
+          }
+        });
+    int room = Math.max(MIN_FOLLOW_UPS, MAX_FOLLOW_UPS - agenda.urgentWork());
+    agenda.takeFollowUps(room, round::draft);
     // Otherwise each partition of a backlog is reviewed twice: to ask its members, and to decide.
-    for (int partition : agenda.peekDue(MAX_REVIEWS)) {
-      state.config(partition).members().forEach(member -> fleet.refresh(fleet.view(member.node())));
-    }
+    agenda.peekDue(MAX_REVIEWS, this::askMembersAhead);
     round.drafts.values().forEach(this::review);
     for (int waiting = slots.nextToTry(); waiting >= 0; waiting = slots.nextToTry()) {
       review(round.draft(waiting));
     }
     if (policy.rebalance() && !agenda.isRushed()) {
       balancer.act(round, this::track);
+    }
+  }
+
+  private void askMembersAhead(int partition) {
+    List<Member> members = state.config(partition).members();
+    if (!crowd.isAwaitedBy(partition) && !standing.areAllBack(members)) {
+      members.forEach(member -> fleet.refresh(standing.view(member)));
     }
   }
 

@@ -34,13 +34,15 @@ final class Registrar {
   private final Standing standing;
   private final ClusterState state;
   private final Fleet fleet;
+  private final Crowd crowd;
   private final Planner.Replies replies;
   private final Map<Integer, Application> waiting = new LinkedHashMap<>();
   private boolean schemaInDoubt = true;
 
   private record Application(NodeLink link, ReportMessage.Register form, long sinceNanos) {}
 
-  Registrar(Standing standing, Planner.Replies replies) {
+  Registrar(Standing standing, Crowd crowd, Planner.Replies replies) {
+    this.crowd = crowd;
     this.standing = standing;
     this.state = standing.state;
     this.fleet = standing.fleet;
@@ -133,6 +135,7 @@ final class Registrar {
       // The reviews that this asks for may wait, and then serve all members that have restarted.
       fleet.update(view, record);
       fleet.witness(mark);
+      crowd.onReturn(view, round);
     }
     form.witnessed().forEach(witnessed -> weigh(witnessed, round));
     if (enabledSchema(round).length == 0) {

@@ -3,7 +3,6 @@ package dev.understudy.manager.decide;
 import dev.understudy.manager.Policy;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
-import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
@@ -45,8 +44,10 @@ final class Repairs {
       return;
     }
     trimLearners(draft);
-    if (draft.members.stream()
-        .allMatch(each -> standing.isVerified(each) && standing.view(each).health().isAlive())) {
+    if (!draft.formers.isEmpty()
+        && draft.members.stream()
+            .allMatch(
+                each -> standing.isVerified(each) && standing.view(each).health().isAlive())) {
       draft.formers.clear();
     }
     if (draft.learners.isEmpty() && draft.members.size() == standing.replicas()) {
@@ -186,6 +187,6 @@ final class Repairs {
   }
 
   private static int[] holders(Draft draft) {
-    return ClusterState.holders(draft.config()).stream().mapToInt(n -> n).toArray();
+    return draft.config().holderIds();
   }
 }

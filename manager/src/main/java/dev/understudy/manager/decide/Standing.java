@@ -76,6 +76,12 @@ final class Standing {
     return fleet.confirm(view(member), draft.partition);
   }
 
+  /** Whether there are several, and each has restarted and is in touch. */
+  boolean areAllBack(List<Member> members) {
+    return members.size() > 1
+        && !any(members, each -> isVerified(each) || !fleet.isInTouch(view(each)));
+  }
+
   /** Whether the appointed life is a member that is neither lost nor over. */
   boolean holdsOffice(Draft draft) {
     Member member = Draft.on(draft.primary().node(), draft.members);
@@ -119,7 +125,10 @@ final class Standing {
   Member choosePrimary(Draft draft, List<Member> candidates) {
     List<Member> best = prefer(candidates, each -> !fleet.isMute(view(each)));
     best = prefer(best, each -> !cuts.isDoubted(each.node(), draft.members));
-    int[] nodes = best.stream().mapToInt(Member::node).toArray();
+    int[] nodes = new int[best.size()];
+    for (int i = 0; i < nodes.length; i++) {
+      nodes[i] = best.get(i).node();
+    }
     return fleet.view(state.placement().choosePrimary(nodes)).life();
   }
 
@@ -127,6 +136,15 @@ final class Standing {
   static List<Member> prefer(List<Member> lives, Predicate<Member> test) {
     List<Member> passing = those(lives, test);
     return passing.isEmpty() ? lives : passing;
+  }
+
+  static boolean any(List<Member> lives, Predicate<Member> test) {
+    for (Member life : lives) {
+      if (test.test(life)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static List<Member> those(List<Member> lives, Predicate<Member> test) {

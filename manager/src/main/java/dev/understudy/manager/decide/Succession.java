@@ -3,7 +3,6 @@ package dev.understudy.manager.decide;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Drops the members that are down, lost or cut off, and appoints a primary where none can act. */
@@ -20,7 +19,7 @@ final class Succession {
     if (heirs.keepsHeir(draft)) {
       return;
     }
-    List<Member> gone = new ArrayList<>(Standing.those(draft.members, each -> isGone(each, draft)));
+    List<Member> gone = Standing.those(draft.members, each -> isGone(each, draft));
     int primary = draft.primary().node();
     if (standing.holdsOffice(draft) && Draft.on(primary, gone) == null) {
       gone.addAll(losersOfCuts(draft, gone));
@@ -75,8 +74,13 @@ final class Succession {
   }
 
   private void goOn(Draft draft, List<Member> staying, List<Member> gone, boolean vacant) {
-    List<Member> present = Standing.those(staying, each -> standing.confirm(each, draft));
-    if (present.stream().noneMatch(standing::isVerified)
+    // If all have merely restarted, nobody has to show that it outlived another.
+    boolean restart = gone.isEmpty() && !draft.primary().equals(Member.NOBODY);
+    List<Member> present =
+        restart && standing.areAllBack(staying)
+            ? staying
+            : Standing.those(staying, each -> standing.confirm(each, draft));
+    if (!Standing.any(present, standing::isVerified)
         && !mayGoOnUnverified(draft, staying, present, gone)) {
       return;
     }
@@ -113,7 +117,7 @@ final class Succession {
       }
     }
     // A new primary compares its log with that of every member, and stalls if one is missing.
-    boolean comparable = staying.size() > 1 && gone.stream().allMatch(Draft::isLost);
+    boolean comparable = staying.size() > 1 && !Standing.any(gone, each -> !Draft.isLost(each));
     Config.StandIn standIn = draft.standIn;
     boolean covered =
         standIn != null

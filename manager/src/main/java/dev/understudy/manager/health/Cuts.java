@@ -51,8 +51,9 @@ public final class Cuts {
 
   /** Whether the node has lately been cut from one of these. */
   public boolean isDoubted(int node, List<Member> others) {
-    return others.stream()
-        .anyMatch(other -> penalties.isRecent(key(node, other.node()), DOUBTED_LENGTHS));
+    return !partners.isEmpty()
+        && others.stream()
+            .anyMatch(other -> penalties.isRecent(key(node, other.node()), DOUBTED_LENGTHS));
   }
 
   /** From how many nodes it is cut now. */

@@ -1,5 +1,7 @@
 package dev.understudy.manager.health;
 
+import dev.understudy.manager.index.NodeMap;
+import dev.understudy.manager.index.PartitionList;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.Batch;
 import dev.understudy.manager.state.ClusterState;
@@ -8,15 +10,15 @@ import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -39,7 +41,7 @@ public final class Fleet {
   final Agenda agenda;
   private final Function<Member, @Nullable NodeLink> links;
   private final long raftTerm;
-  private final Map<Integer, NodeView> views = new LinkedHashMap<>();
+  private final NodeMap<NodeView> views = new NodeMap<>();
   private final Set<NodeView> changed = new LinkedHashSet<>();
   private final Set<NodeView> marked = new LinkedHashSet<>();
   private final Set<Integer> starved = new TreeSet<>();
@@ -58,7 +60,7 @@ public final class Fleet {
     this.links = links;
     this.raftTerm = raftTerm;
     probation = new Backoff(agenda, SECOND_NANOS * 5 / 4, 60 * SECOND_NANOS);
-    state.entries().forEach(entry -> views.put(entry.record().node(), new NodeView(entry)));
+    state.entries().forEach(entry -> views.add(entry.record().node(), new NodeView(entry)));
   }
 
   /** Takes in a node whose first registration has been committed. */
@@ -66,7 +68,7 @@ public final class Fleet {
     NodeView view = new NodeView(entry);
     view.registeredHere = true;
     view.changedNanos = agenda.now();
-    views.put(view.node(), view);
+    views.add(view.node(), view);
     reviewStarved();
   }
 
@@ -162,7 +164,7 @@ public final class Fleet {
       judge(view, Health.UP, Event.Kind.NODE_BACK, "is heard again");
     }
     if (view.waitingPartitions != null) {
-      view.waitingPartitions.forEach(agenda::reviewFirst);
+      agenda.reviewFirst(view.waitingPartitions.toArray());
       view.waitingPartitions = null;
     }
   }
@@ -222,7 +224,7 @@ public final class Fleet {
     }
     probe(view);
     if (view.waitingPartitions == null) {
-      view.waitingPartitions = new LinkedHashSet<>();
+      view.waitingPartitions = new PartitionList();
     }
     view.waitingPartitions.add(partition);
     return false;
@@ -278,7 +280,7 @@ public final class Fleet {
   }
 
   public long reportIntervalNanos() {
-    return Math.max(SECOND_NANOS, views.size() * SECOND_NANOS / REPORTS_PER_SECOND);
+    return Math.max(SECOND_NANOS, views().size() * SECOND_NANOS / REPORTS_PER_SECOND);
   }
 
   /** Reviews a partition that found no node to use, as soon as there may be one. */
@@ -294,10 +296,15 @@ public final class Fleet {
   /** The nodes with which it exchanges heartbeats: those that hold a partition with it. */
   Set<Integer> peersOf(NodeView view) {
     Set<Integer> peers = new TreeSet<>();
+    Config last = null;
     for (int partition : view.entry.partitions()) {
-      List<Integer> holders = ClusterState.holders(state.config(partition));
-      if (holders.contains(view.node())) {
-        peers.addAll(holders);
+      Config config = state.config(partition);
+      if (last == null || !config.hasNodesOf(last)) {
+        last = config;
+        List<Integer> holders = Arrays.stream(config.holderIds()).boxed().toList();
+        if (holders.contains(view.node())) {
+          peers.addAll(holders);
+        }
       }
     }
     peers.remove(view.node());

@@ -1,5 +1,6 @@
 package dev.understudy.manager.health;
 
+import dev.understudy.manager.index.PartitionList;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
@@ -7,7 +8,6 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,7 @@ public final class NodeView {
   boolean vouched;
   List<Integer> accusing = List.of();
   long complainedNanos;
-  @Nullable Set<Integer> waitingPartitions;
+  @Nullable PartitionList waitingPartitions;
   ReportMessage.@Nullable Report report;
   long reportedNanos;
   long requestsPerSecond;

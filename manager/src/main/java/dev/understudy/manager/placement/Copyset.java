@@ -16,6 +16,14 @@ final class Copyset {
     this.holders = holders;
   }
 
+  boolean consistsOf(int[] sortedIds) {
+    boolean same = sortedIds.length == holders.size();
+    for (int i = 0; same && i < sortedIds.length; i++) {
+      same = holders.get(i).id == sortedIds[i];
+    }
+    return same;
+  }
+
   List<Holder> without(Holder leaver) {
     List<Holder> rest = new ArrayList<>(holders);
     rest.remove(leaver);

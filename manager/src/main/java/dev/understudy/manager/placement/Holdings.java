@@ -1,5 +1,6 @@
 package dev.understudy.manager.placement;
 
+import dev.understudy.manager.index.NodeMap;
 import dev.understudy.manager.placement.Placement.Use;
 import dev.understudy.protocol.NodeIds;
 import java.util.ArrayList;
@@ -7,7 +8,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,7 @@ final class Holdings {
   final int replicas;
   final Racks racks = new Racks();
 
-  private final Map<Integer, Holder> nodes = new LinkedHashMap<>();
+  private final NodeMap<Holder> nodes = new NodeMap<>();
   private final Map<List<Integer>, Copyset> copysets = new HashMap<>();
 
   /** Copysets with two nodes in one rack, by the number of racks that they span. */
@@ -36,6 +36,9 @@ final class Holdings {
   private final int[] previous;
   private int shortCopysets;
 
+  /** A copyset's partitions mostly move one after another, and to the same place. */
+  private @Nullable Copyset lastJoined;
+
   Holdings(int partitions, int replicas) {
     this.replicas = replicas;
     copysetOf = new Copyset[partitions];
@@ -47,7 +50,8 @@ final class Holdings {
 
   /** A node that was never described counts as down. */
   Holder node(int id) {
-    return nodes.computeIfAbsent(id, Holder::new);
+    Holder known = nodes.get(id);
+    return known == null ? nodes.add(id, new Holder(id)) : known;
   }
 
   Collection<Holder> nodes() {
@@ -67,9 +71,11 @@ final class Holdings {
   }
 
   void setPrimary(int partition, int primary) {
-    lead(partition, -1);
-    primaryOf[partition] = primary;
-    lead(partition, 1);
+    if (primaryOf[partition] != primary) {
+      lead(partition, -1);
+      primaryOf[partition] = primary;
+      lead(partition, 1);
+    }
   }
 
   int primary(int partition) {
@@ -104,16 +110,24 @@ final class Holdings {
     return Objects.requireNonNull(copysetOf[partition]);
   }
 
-  /** The ids must be sorted and distinct. */
   void setHolders(int partition, List<Integer> ids) {
+    setHolders(partition, ids.stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  /** The ids must be sorted and distinct. */
+  void setHolders(int partition, int[] ids) {
     Copyset old = copysetOf[partition];
     if (old != null) {
-      if (old.ids.equals(ids)) {
+      if (old.consistsOf(ids)) {
         return;
       }
       unlink(partition, old);
     }
-    Copyset copyset = copysets.computeIfAbsent(ids, this::create);
+    Copyset copyset = lastJoined;
+    if (copyset == null || copyset.first == END || !copyset.consistsOf(ids)) {
+      copyset = copysets.computeIfAbsent(Arrays.stream(ids).boxed().toList(), this::create);
+      lastJoined = copyset;
+    }
     copysetOf[partition] = copyset;
     previous[partition] = END;
     next[partition] = copyset.first;

@@ -1,7 +1,6 @@
 package dev.understudy.manager.placement;
 
 import dev.understudy.protocol.NodeIds;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -46,29 +45,26 @@ public final class Placement {
   }
 
   /**
-   * Records a partition's holders: its members, stand-in and learners, but not its formers.
+   * Records a partition's holders, each once: its members, stand-in and learners, not its formers.
    *
    * @param primary its primary, or {@link NodeIds#NONE}
    */
   public void setPartition(int partition, int primary, int[] holders) {
-    int[] sorted = holders.clone();
-    Arrays.sort(sorted);
-    List<Integer> ids = new ArrayList<>(sorted.length);
-    for (int id : sorted) {
-      if (!ids.contains(id)) {
-        ids.add(id);
-      }
-    }
+    int[] ids = holders.clone();
+    Arrays.sort(ids);
     if (!leavers.isEmpty()) {
       // A move under way counts as made, or its donor would be asked to give again.
       Integer leaver = leavers.get(partition);
-      if (leaver != null && ids.size() > holdings.replicas && ids.remove(leaver)) {
+      if (leaver != null
+          && ids.length > holdings.replicas
+          && Arrays.binarySearch(ids, leaver) >= 0) {
+        ids = Arrays.stream(ids).filter(id -> id != leaver).toArray();
         started.add(partition);
       } else if (started.remove(partition)) {
         leavers.remove(partition);
       }
     }
-    holdings.setHolders(partition, List.copyOf(ids));
+    holdings.setHolders(partition, ids);
     holdings.setPrimary(partition, primary);
   }
 

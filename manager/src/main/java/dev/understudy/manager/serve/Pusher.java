@@ -3,6 +3,8 @@ package dev.understudy.manager.serve;
 import dev.understudy.manager.decide.Planner;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.index.NodeMap;
+import dev.understudy.manager.index.PartitionList;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.NodeEntry;
@@ -10,15 +12,12 @@ import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each node the committed changes that concern it. */
@@ -31,6 +30,10 @@ public final class Pusher implements Planner.Replies {
   private static final int GREETINGS_PER_TICK = 20;
 
   private static final long GREETING_TICK_NANOS = 10_000_000L;
+
+  /** A node that waits for its turn gets the changes of several batches in one frame. */
+  private static final long BACKLOG_PAUSE_NANOS = 100_000_000L;
+
   private static final long SILENT_DELAY_NANOS = 300_000_000L;
   private static final long LAYOUT_LENIENCE_NANOS = 1_000_000_000L;
 
@@ -39,7 +42,7 @@ public final class Pusher implements Planner.Replies {
   private final Fleet fleet;
   private final long cluster;
   private final long raftTerm;
-  private final Map<Integer, Outbox> outboxes = new HashMap<>();
+  private final NodeMap<Outbox> outboxes = new NodeMap<>();
   private final Set<Integer> queue = new LinkedHashSet<>();
   private boolean drainDue;
   private boolean spreadingLayout;
@@ -47,7 +50,7 @@ public final class Pusher implements Planner.Replies {
   private static final class Outbox {
     long sentVersion;
     boolean used;
-    @Nullable Set<Integer> changed;
+    @Nullable PartitionList changed;
   }
 
   public Pusher(ClusterState state, Agenda agenda, Fleet fleet, long cluster, long raftTerm) {
@@ -118,16 +121,23 @@ public final class Pusher implements Planner.Replies {
 
   /** Sends everything after a version; with 0, everything. */
   public void resync(NodeView view, long version, List<Integer> held) {
-    Set<Integer> partitions = new TreeSet<>(held);
-    Arrays.stream(view.entry().partitions()).forEach(partitions::add);
-    partitions.addAll(Objects.requireNonNullElse(outbox(view.node()).changed, Set.of()));
-    List<Config> configs =
-        partitions.stream()
-            .filter(state::hasPartition)
-            .map(state::config)
-            .filter(config -> config.version() > version)
-            .toList();
-    send(view, version, configs);
+    PartitionList partitions =
+        Objects.requireNonNullElseGet(outbox(view.node()).changed, PartitionList::new);
+    held.forEach(partitions::add);
+    for (int partition : view.entry().partitions()) {
+      partitions.add(partition);
+    }
+    send(view, version, configsAfter(version, partitions));
+  }
+
+  private List<Config> configsAfter(long version, @Nullable PartitionList partitions) {
+    List<Config> configs = new ArrayList<>();
+    for (int partition : partitions == null ? new int[0] : partitions.toArray()) {
+      if (state.hasPartition(partition) && state.config(partition).version() > version) {
+        configs.add(state.config(partition));
+      }
+    }
+    return configs;
   }
 
   /** Repairs a missed delta, unless one is on its way. */
@@ -148,21 +158,26 @@ public final class Pusher implements Planner.Replies {
       return;
     }
     // The primary goes first, since writes wait for it.
-    Set<Integer> nodes = new LinkedHashSet<>();
-    nodes.add(config.primary().node());
-    nodes.addAll(config.nodes());
-    nodes.addAll(before.nodes());
-    nodes.remove(NodeIds.NONE);
-    for (int node : nodes) {
-      Outbox outbox = outbox(node);
-      Set<Integer> changed = outbox.changed;
-      if (changed == null) {
-        changed = new TreeSet<>();
-        outbox.changed = changed;
-        enqueueByUrgency(node);
-      }
-      changed.add(config.partition());
+    if (config.primary().node() != NodeIds.NONE) {
+      noteChange(config.primary().node(), config.partition());
     }
+    for (int node : config.nodeIds()) {
+      noteChange(node, config.partition());
+    }
+    for (int node : before.nodeIds()) {
+      noteChange(node, config.partition());
+    }
+  }
+
+  private void noteChange(int node, int partition) {
+    Outbox outbox = outbox(node);
+    PartitionList changed = outbox.changed;
+    if (changed == null) {
+      changed = new PartitionList();
+      outbox.changed = changed;
+      enqueueByUrgency(node);
+    }
+    changed.add(partition);
   }
 
   /** No write waits for a node that has gone silent, and its share is a third of a failover's. */
@@ -178,9 +193,10 @@ public final class Pusher implements Planner.Replies {
   /** Tells a node of its last change, which it would otherwise take for a missed delta. */
   public void enqueue(int node) {
     queue.add(node);
+    agenda.setUnsentPushes(queue.size());
     if (!drainDue) {
       drainDue = true;
-      agenda.after(0, this::drain);
+      agenda.after(agenda.hasBacklog() ? BACKLOG_PAUSE_NANOS : 0, this::drain);
     }
   }
 
@@ -199,6 +215,7 @@ public final class Pusher implements Planner.Replies {
       }
     }
     if (queue.isEmpty()) {
+      agenda.setUnsentPushes(0);
       spreadingLayout = false;
     } else {
       enqueue(queue.iterator().next());
@@ -210,16 +227,14 @@ public final class Pusher implements Planner.Replies {
     if (spreadingLayout) {
       resync(view, outbox.sentVersion, List.of());
     } else {
-      Set<Integer> changed = Objects.requireNonNullElse(outbox.changed, Set.of());
-      send(view, outbox.sentVersion, changed.stream().map(state::config).toList());
+      send(view, outbox.sentVersion, configsAfter(0, outbox.changed));
     }
   }
 
   /** What cannot be sent is dropped. The node sees the gap in the next delta, and asks. */
   private void send(NodeView view, long fromVersion, List<Config> configs) {
-    if (state
-        .isLayingOut()) { // Nothing is told until all can be, but a node that has asked is owed a
-      // sign of life.
+    if (state.isLayingOut()) {
+      // Nothing is told until all can be, but a node that has asked is owed a sign of life.
       NodeLink asking = fleet.link(view);
       if (asking != null) {
         asking.send(new ReportMessage.Probe(raftTerm));
@@ -252,6 +267,7 @@ public final class Pusher implements Planner.Replies {
   }
 
   private Outbox outbox(int node) {
-    return outboxes.computeIfAbsent(node, unused -> new Outbox());
+    Outbox known = outboxes.get(node);
+    return known == null ? outboxes.add(node, new Outbox()) : known;
   }
 }

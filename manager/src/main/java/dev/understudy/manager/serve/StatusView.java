@@ -57,7 +57,9 @@ public final class StatusView {
   public OperatorMessage.Status status(long messages) {
     List<NodeStatus> nodes = state.entries().stream().map(this::node).toList();
     List<Config> unsettled =
-        state.isLaidOut() ? state.unsettled().stream().map(state::config).toList() : List.of();
+        state.isLaidOut()
+            ? Arrays.stream(state.unsettled()).mapToObj(state::config).toList()
+            : List.of();
     List<Config> unavailable = unsettled.stream().filter(config -> !isLed(config)).toList();
     Set<Integer> inDoubt = new TreeSet<>();
     unavailable.forEach(config -> inDoubt.add(config.primary().node()));

@@ -1,6 +1,8 @@
 package dev.understudy.manager.state;
 
 import dev.understudy.manager.ClusterPlan;
+import dev.understudy.manager.index.NodeMap;
+import dev.understudy.manager.index.PartitionSet;
 import dev.understudy.manager.placement.Layout;
 import dev.understudy.manager.placement.Placement;
 import dev.understudy.manager.placement.Site;
@@ -36,11 +38,12 @@ public final class ClusterState {
   private final Listener listener;
   final List<byte[]> schemas = new ArrayList<>();
   final TreeMap<Integer, NodeEntry> nodesInOrder = new TreeMap<>();
-  private final Map<Integer, NodeEntry> nodes = new HashMap<>();
+  private final NodeMap<NodeEntry> nodes = new NodeMap<>();
   final Map<Integer, Notes> notes = new TreeMap<>();
   private final ArrayDeque<Event> history = new ArrayDeque<>();
-  private final TreeSet<Integer> unsettled = new TreeSet<>();
-  private final Map<Integer, Long> shortSinceNanos = new HashMap<>();
+  private final PartitionSet unsettled = new PartitionSet();
+  private final PartitionSet underReplicated = new PartitionSet();
+  private long[] shortSinceNanos = {};
 
   /** Shares one list among the partitions of a copyset, while they are laid out. */
   private final Map<List<Member>, List<Member>> firstMembers = new HashMap<>();
@@ -81,6 +84,7 @@ public final class ClusterState {
     if (batch.plan != null) {
       plan = batch.plan;
       configs = new Config[plan.partitions()];
+      shortSinceNanos = new long[plan.partitions()];
     }
     schemas.addAll(batch.newSchemas);
     batch.nodes.forEach(this::putNode);
@@ -98,7 +102,9 @@ public final class ClusterState {
     if (batch.layout != null) {
       layOut(batch.layout);
     }
-    batch.configs.forEach(config -> notes.remove(config.partition()));
+    if (!notes.isEmpty()) {
+      batch.configs.forEach(config -> notes.remove(config.partition()));
+    }
     batch.notes.forEach(note -> notes.put(note.partition(), note));
     batch.configs.forEach(config -> putConfig(stamped(config)));
     batch.removedNodes.forEach(this::removeNode);
@@ -130,7 +136,7 @@ public final class ClusterState {
     NodeRecord before = entry == null ? null : entry.record;
     if (entry == null) {
       entry = new NodeEntry(record);
-      nodes.put(record.node(), entry);
+      nodes.add(record.node(), entry);
       nodesInOrder.put(record.node(), entry);
     }
     entry.record = record;
@@ -247,21 +253,22 @@ public final class ClusterState {
     int partition = config.partition();
     Config before = configs[partition];
     configs[partition] = config;
-    List<Integer> named = config.nodes();
-    if (before != null) {
-      for (int node : before.nodes()) {
-        if (!named.contains(node)) {
-          entry(node).remove(partition);
-          entry(node).lastChange = version;
-        }
+    int[] named = config.nodeIds();
+    int[] namedBefore = before == null ? new int[0] : before.nodeIds();
+    for (int node : namedBefore) {
+      if (!contains(named, node)) {
+        entry(node).remove(partition);
+        entry(node).lastChange = version;
       }
-      if (before.primary().node() != NodeIds.NONE) {
-        entry(before.primary().node()).primaries--;
-      }
+    }
+    if (before != null && before.primary().node() != NodeIds.NONE) {
+      entry(before.primary().node()).primaries--;
     }
     for (int node : named) {
       NodeEntry entry = entry(node);
-      entry.add(partition);
+      if (!contains(namedBefore, node)) {
+        entry.add(partition);
+      }
       entry.lastChange = version;
       if (node == config.primary().node()) {
         entry.primaries++;
@@ -275,35 +282,31 @@ public final class ClusterState {
     listener.onConfig(config, before);
   }
 
-  /** The members, the stand-in and the learners. */
-  public static List<Integer> holders(Config config) {
-    List<Integer> holders = new ArrayList<>();
-    config.members().forEach(member -> holders.add(member.node()));
-    if (config.standIn() != null) {
-      holders.add(config.standIn().member().node());
+  private static boolean contains(int[] nodes, int node) {
+    for (int each : nodes) {
+      if (each == node) {
+        return true;
+      }
     }
-    config.learners().forEach(learner -> holders.add(learner.node()));
-    return holders;
+    return false;
   }
 
   /** Tells the placement of a configuration, which on the leader may not be committed yet. */
   public void place(Config config, Notes note) {
-    List<Integer> holders = holders(config);
+    int[] holders = config.holderIds();
+    if (contains(holders, note.outgoing())) {
+      holders = Arrays.stream(holders).filter(node -> node != note.outgoing()).toArray();
+    }
     int primary = config.successor() == NodeIds.NONE ? config.primary().node() : config.successor();
-    holders.remove((Integer) note.outgoing());
     placement()
         .setPartition(
-            config.partition(),
-            holders.contains(primary) ? primary : NodeIds.NONE,
-            holders.stream().mapToInt(Integer::intValue).toArray());
+            config.partition(), contains(holders, primary) ? primary : NodeIds.NONE, holders);
   }
 
   private void classify(Config config) {
     int partition = config.partition();
-    if (config.members().size() < plan().replicas()) {
-      shortSinceNanos.putIfAbsent(partition, clock.getAsLong());
-    } else {
-      shortSinceNanos.remove(partition);
+    if (underReplicated.set(partition, config.members().size() < plan().replicas())) {
+      shortSinceNanos[partition] = clock.getAsLong();
     }
     boolean settled =
         config.members().size() == plan().replicas()
@@ -311,15 +314,12 @@ public final class ClusterState {
             && config.learners().isEmpty()
             && config.formers().isEmpty()
             && config.successor() == NodeIds.NONE;
-    for (Member member : config.members()) {
+    for (int i = 0; settled && i < config.members().size(); i++) {
+      Member member = config.members().get(i);
       NodeRecord record = entry(member.node()).record;
-      settled &= record.life().equals(member) && record.isAccepting();
+      settled = record.life().equals(member) && record.isAccepting();
     }
-    if (settled) {
-      unsettled.remove(partition);
-    } else {
-      unsettled.add(partition);
-    }
+    unsettled.set(partition, !settled);
   }
 
   private void record(Event event) {
@@ -367,7 +367,7 @@ public final class ClusterState {
   }
 
   public Notes notes(int partition) {
-    Notes note = notes.get(partition);
+    Notes note = notes.isEmpty() ? null : notes.get(partition);
     return note == null ? Notes.none(partition) : note;
   }
 
@@ -387,24 +387,34 @@ public final class ClusterState {
   /** The addresses of all nodes that these configurations name. */
   public List<NodeAddress> addresses(List<Config> named) {
     Set<Integer> distinct = new TreeSet<>();
-    named.forEach(config -> distinct.addAll(config.nodes()));
-    return distinct.stream()
-        .map(node -> new NodeAddress(node, entry(node).record.address()))
-        .toList();
+    for (int i = 0; i < named.size(); i++) {
+      if (i == 0 || !named.get(i).hasNodesOf(named.get(i - 1))) {
+        distinct.addAll(named.get(i).nodes());
+      }
+    }
+    List<NodeAddress> addresses = new ArrayList<>(distinct.size());
+    for (int node : distinct) {
+      addresses.add(new NodeAddress(node, entry(node).record.address()));
+    }
+    return addresses;
   }
 
-  /** The partitions that are not simply whole, on verified members that are up. */
-  public Set<Integer> unsettled() {
-    return Collections.unmodifiableSet(unsettled);
+  /** The partitions that are not simply whole, on verified members that are up. Ascending. */
+  public int[] unsettled() {
+    return unsettled.toArray();
+  }
+
+  public boolean isSettled(int partition) {
+    return !unsettled.contains(partition);
   }
 
   public int underReplicated() {
-    return shortSinceNanos.size();
+    return underReplicated.size();
   }
 
   /** Since when this manager has known the partition to lack members; now, if it does not. */
   public long shortSinceNanos(int partition) {
-    return shortSinceNanos.getOrDefault(partition, clock.getAsLong());
+    return underReplicated.contains(partition) ? shortSinceNanos[partition] : clock.getAsLong();
   }
 
   public List<byte[]> schemas() {

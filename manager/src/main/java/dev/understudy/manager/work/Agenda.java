@@ -2,17 +2,18 @@ package dev.understudy.manager.work;
 
 import dev.understudy.env.Environment;
 import dev.understudy.env.Work;
+import dev.understudy.manager.index.PartitionList;
+import dev.understudy.manager.index.PartitionQueue;
+import dev.understudy.manager.index.PartitionSet;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.IntConsumer;
 
 /** What one leadership has to look at, now or later. Once it has ended, none of its timers fire. */
 public final class Agenda {
@@ -24,14 +25,22 @@ public final class Agenda {
 
   private static final long RUSH_NANOS = 150_000_000L;
 
+  /** More than the loss of a rack brings, and enough to keep the leader busy for a while. */
+  private static final int BACKLOG_PARTITIONS = 20_000;
+
+  /** Telling one node takes about as long as this many reviews. */
+  private static final int REVIEWS_PER_PUSH = 10;
+
   private final Environment env;
-  private final Set<Integer> first = new LinkedHashSet<>();
-  private final Set<Integer> due = new LinkedHashSet<>();
-  private final Set<Integer> followUps = new LinkedHashSet<>();
-  private final Map<Long, Set<Integer>> later = new HashMap<>();
+  private final PartitionQueue first = new PartitionQueue();
+  private final PartitionQueue due = new PartitionQueue();
+  private final PartitionQueue followUps = new PartitionQueue();
+  private final PartitionSet held = new PartitionSet();
+  private final Map<Long, PartitionList> later = new HashMap<>();
   private final List<Event> events = new ArrayList<>();
   private Runnable decide = () -> {};
   private long rushEndNanos;
+  private int unsentPushes;
   private boolean awake;
   private boolean ended;
 
@@ -67,10 +76,12 @@ public final class Agenda {
     wake();
   }
 
-  /** Reviews a partition ahead of the others, for news that would grow stale behind them. */
-  public void reviewFirst(int partition) {
-    due.remove(partition);
-    first.add(partition);
+  /** Reviews partitions ahead of the others, for news that would grow stale behind them. */
+  public void reviewFirst(int[] partitions) {
+    for (int partition : partitions) {
+      due.remove(partition);
+      first.add(partition);
+    }
     wake();
   }
 
@@ -81,7 +92,11 @@ public final class Agenda {
   }
 
   public void reviewAll(NodeEntry entry) {
-    for (int partition : entry.partitions()) {
+    review(entry.partitions());
+  }
+
+  public void review(int[] partitions) {
+    for (int partition : partitions) {
       due.add(partition);
     }
     wake();
@@ -90,40 +105,57 @@ public final class Agenda {
   /** Reviews a partition just after that time. Those due at about the same time share a timer. */
   public void reviewAt(int partition, long nanos) {
     long slot = nanos / SLOT_NANOS + 1;
-    if (!later.containsKey(slot)) {
+    PartitionList partitions = later.get(slot);
+    if (partitions == null) {
+      partitions = new PartitionList();
+      later.put(slot, partitions);
       after(
           slot * SLOT_NANOS - now(),
-          () -> Objects.requireNonNull(later.remove(slot)).forEach(this::review));
+          () -> review(Objects.requireNonNull(later.remove(slot)).toArray()));
     }
-    later.computeIfAbsent(slot, unused -> new LinkedHashSet<>()).add(partition);
+    partitions.add(partition);
+  }
+
+  /** Puts off a review that was taken, until it is released. */
+  public void hold(int partition) {
+    held.set(partition, true);
+  }
+
+  public void release(int[] partitions) {
+    for (int partition : partitions) {
+      if (held.set(partition, false)) {
+        review(partition);
+      }
+    }
+  }
+
+  public void releaseAll() {
+    release(held.toArray());
   }
 
   /** Takes up to that many partitions to review, oldest first. */
-  public List<Integer> takeDue(int limit) {
+  public void takeDue(int limit, IntConsumer taker) {
     if (dueCount() >= RUSH_PARTITIONS) {
       rushEndNanos = now() + RUSH_NANOS;
     }
-    List<Integer> taken = take(first, limit);
-    taken.addAll(take(due, limit - taken.size()));
-    return taken;
+    take(due, limit - take(first, limit, taker), taker);
   }
 
-  /** Those that {@link #takeDue} will probably give next. */
-  public List<Integer> peekDue(int limit) {
-    return due.stream().limit(limit).toList();
+  /** Shows those that {@link #takeDue} will probably give next. */
+  public void peekDue(int limit, IntConsumer visitor) {
+    due.peek(limit, visitor);
   }
 
-  public List<Integer> takeFollowUps(int limit) {
-    return take(followUps, limit);
+  public void takeFollowUps(int limit, IntConsumer taker) {
+    take(followUps, limit, taker);
   }
 
-  private static List<Integer> take(Set<Integer> queue, int limit) {
-    List<Integer> taken = new ArrayList<>();
-    for (Iterator<Integer> each = queue.iterator(); each.hasNext() && taken.size() < limit; ) {
-      taken.add(each.next());
-      each.remove();
+  private static int take(PartitionQueue queue, int limit, IntConsumer taker) {
+    int count = Math.min(limit, queue.size());
+    for (int left = count; left > 0; left--) {
+      taker.accept(queue.take());
     }
-    return taken;
+    return count;
   }
 
   /** Whether a large failure is being handled, so that work which can wait should. */
@@ -131,13 +163,28 @@ public final class Agenda {
     return now() < rushEndNanos;
   }
 
+  /** Whether so many reviews wait that most nodes have more changes coming. */
+  public boolean hasBacklog() {
+    return dueCount() + held.size() >= BACKLOG_PARTITIONS;
+  }
+
+  /** Notes how many nodes have yet to be told of committed changes. */
+  public void setUnsentPushes(int nodes) {
+    unsentPushes = nodes;
+  }
+
+  /** The work for which writes may be waiting, counted in reviews. */
+  public int urgentWork() {
+    return dueCount() + held.size() + REVIEWS_PER_PUSH * unsentPushes;
+  }
+
   /** How many reviews are waiting, other than follow-ups. */
-  public int dueCount() {
+  private int dueCount() {
     return first.size() + due.size();
   }
 
   public boolean hasDue() {
-    return dueCount() > 0 || !followUps.isEmpty();
+    return dueCount() > 0 || followUps.size() > 0;
   }
 
   /** Records a decision and its reason with the next batch. */

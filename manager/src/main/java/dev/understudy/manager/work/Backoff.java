@@ -2,6 +2,7 @@ package dev.understudy.manager.work;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Penalties that double with each offence, and are forgotten after five quiet minutes. */
 public final class Backoff {
@@ -36,18 +37,23 @@ public final class Backoff {
 
   /** When the last penalty ends or ended; 0 if none is remembered. */
   public long untilNanos(long key) {
-    Penalty penalty = penalties.get(key);
+    Penalty penalty = find(key);
     return penalty == null ? 0 : penalty.untilNanos();
   }
 
   public boolean isActive(long key) {
-    return untilNanos(key) > agenda.now();
+    Penalty penalty = find(key);
+    return penalty != null && penalty.untilNanos() > agenda.now();
   }
 
   /** Whether a penalty is running, or ended less than that many of its own lengths ago. */
   public boolean isRecent(long key, int lengths) {
-    Penalty penalty = penalties.get(key);
+    Penalty penalty = find(key);
     return penalty != null && agenda.now() < penalty.untilNanos() + lengths * penalty.lengthNanos();
+  }
+
+  private @Nullable Penalty find(long key) {
+    return penalties.isEmpty() ? null : penalties.get(key);
   }
 
   private void forget() {

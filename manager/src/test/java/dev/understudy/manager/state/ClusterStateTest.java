@@ -1,5 +1,6 @@
 package dev.understudy.manager.state;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -13,8 +14,8 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ClusterStateTest {
@@ -87,7 +88,8 @@ class ClusterStateTest {
   }
 
   private static List<Object> contents(ClusterState state) {
-    List<Object> all = new ArrayList<>(List.of(state.history(), state.unsettled().toString()));
+    List<Object> all =
+        new ArrayList<>(List.of(state.history(), Arrays.toString(state.unsettled())));
     for (int partition = 0; partition < PARTITIONS; partition++) {
       all.add(List.of(state.config(partition), state.notes(partition)));
     }
@@ -103,7 +105,7 @@ class ClusterStateTest {
     ClusterState state = laidOut();
     state.apply(3, 9, downToOneMember());
     assertEquals((3L << 40) + 9, state.config(PARTITIONS - 1).term());
-    assertEquals(Set.of(PARTITIONS - 1), state.unsettled());
+    assertArrayEquals(new int[] {PARTITIONS - 1}, state.unsettled());
   }
 
   @Test

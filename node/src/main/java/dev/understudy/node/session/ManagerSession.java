@@ -184,6 +184,7 @@ public final class ManagerSession implements Managers {
       onForeignCluster(link);
       return;
     }
+    reporter.onRegistering(log.witnessed());
     link.send(
         new ReportMessage.Register(
             invite.registeredBoot(),

@@ -36,6 +36,7 @@ final class Reporter {
   private final Map<Integer, Runnable> afterDamageHeard = new TreeMap<>();
   private long lastSequenceWithDamage;
   private Supplier<List<Mark>> allMarks = List::of;
+  private @Nullable List<Mark> registeredMarks;
   private boolean allMarksWanted;
   private @Nullable Timer timer;
   private long dueNanos;
@@ -62,8 +63,18 @@ final class Reporter {
     this.keptAliveNanos = env.nanos();
   }
 
+  /** Whichever registration is committed carries the marks of the first, or later ones. */
+  void onRegistering(List<Mark> witnessed) {
+    if (registeredMarks == null) {
+      registeredMarks = List.copyOf(witnessed);
+    }
+  }
+
+  /** A mark that the managers have waits for the next report: a restarted fleet has them all. */
   void testify(Mark mark) {
-    if (testimony.size() < MAX_LISTED && testimony.putIfAbsent(mark, sequence + 1) == null) {
+    if (testimony.size() < MAX_LISTED
+        && testimony.putIfAbsent(mark, sequence + 1) == null
+        && (registeredMarks == null || !registeredMarks.contains(mark))) {
       reportWithin(0);
     }
   }

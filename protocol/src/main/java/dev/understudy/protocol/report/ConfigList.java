@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A compact encoding of many configurations. Each life, and each list of lives, is written once, so
@@ -39,14 +40,16 @@ public final class ConfigList {
               list.forEach(life -> lives.put(life, out));
             });
     out.putVar(configs.size());
+    Column members = new Column(lists);
+    Column formers = new Column(lists);
     long version = 0;
     for (Config config : configs) {
       out.putVar(config.partition()).putSigned(config.version() - version);
       version = config.version();
       out.putSigned(version - config.term());
       lives.put(config.primary(), out);
-      lists.put(config.members(), out);
-      lists.put(config.formers(), out);
+      members.put(config.members(), out);
+      formers.put(config.formers(), out);
       Config.StandIn standIn = config.standIn();
       boolean unusual =
           standIn != null
@@ -141,11 +144,35 @@ public final class ConfigList {
       this.writer = writer;
     }
 
-    void put(T value, Encoder out) {
-      Integer known = positions.putIfAbsent(value, positions.size());
-      out.putVar(known == null ? positions.size() - 1 : known);
+    /** Returns its number. */
+    int put(T value, Encoder out) {
+      Integer known = positions.get(value);
+      int position = known == null ? positions.size() : known;
+      out.putVar(position);
       if (known == null) {
+        positions.put(value, position);
         writer.accept(value);
+      }
+      return position;
+    }
+  }
+
+  /** Spares the table a search for a list that the configuration before had too. */
+  private static final class Column {
+    private final Table<List<Member>> table;
+    private @Nullable List<Member> last;
+    private int position;
+
+    Column(Table<List<Member>> table) {
+      this.table = table;
+    }
+
+    void put(List<Member> lives, Encoder out) {
+      if (lives.equals(last)) {
+        out.putVar(position);
+      } else {
+        last = lives;
+        position = table.put(lives, out);
       }
     }
   }
