@@ -68,6 +68,8 @@ class TakeoverTest {
       StoryClient.Pending read = story.client.send("unread", Story.USER);
       story.run(ofSeconds(3));
       assertNull(read.outcome, "answered without a saved write");
+      story.run(ofSeconds(20));
+      assertNull(read.outcome, "the other member went on without it");
     }
   }
 }

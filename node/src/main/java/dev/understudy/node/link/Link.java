@@ -31,6 +31,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private Leases leases = new Leases();
   private Health health = Health.WELL;
   private int users;
+  private int revision;
   private boolean up;
   private boolean dialled;
   private boolean refused;
@@ -70,6 +71,11 @@ public final class Link implements Channel.Handler<PeerMessage> {
   /** The life of the peer at the other end, while the link is up. */
   public Member remote() {
     return remote;
+  }
+
+  /** Whether the peer's release has that addition to the protocol. */
+  public boolean understands(int addition) {
+    return revision >= addition;
   }
 
   public boolean isUp() {
@@ -184,6 +190,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     }
     heartbeats = remote.equals(hello.sender()) ? heartbeats : 0;
     remote = hello.sender();
+    revision = hello.revision();
     up = true;
     refused = false;
     health = Health.WELL;

@@ -93,6 +93,9 @@ public sealed interface PeerMessage {
    */
   record Resigned(int partition, long term) implements ToReplica {}
 
+  /** Warns a member that a primary of that term was shown a commit point beyond its log. */
+  record Shown(int partition, long term, long commitIndex) implements ToReplica {}
+
   /** A follower's message to its primary. */
   sealed interface ToPrimary extends ToReplica {
     long ticket();
@@ -146,7 +149,8 @@ public sealed interface PeerMessage {
           .with(Fetch.class)
           .with(Fetched.class, EntryCodecs::encodeFetched, EntryCodecs::decodeFetched)
           .with(Withdraw.class)
-          .with(Resigned.class);
+          .with(Resigned.class)
+          .with(Shown.class);
 
   private static void encodeHeartbeat(Heartbeat beat, Encoder out) {
     out.putLong(beat.sentNanos).putLong(beat.sentWallMillis);

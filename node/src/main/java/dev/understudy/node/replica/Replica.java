@@ -27,6 +27,7 @@ final class Replica {
   private Config config;
   private @Nullable Primary primary;
   private @Nullable Backup backup;
+  private PeerMessage.@Nullable Shown shown;
   private long commitIndex;
   private long followedTerm;
   private long resignedTerm;
@@ -78,6 +79,18 @@ final class Replica {
   /** Entries through this index are never truncated: this boot or an earlier saw them commit. */
   long keptIndex() {
     return Math.max(commitIndex, log.committedIndex());
+  }
+
+  /** Remembers a commit point beyond this log, in case this replica comes to lead. */
+  void onShown(PeerMessage.Shown news) {
+    if (news.commitIndex() > shownCommitIndex()) {
+      shown = news;
+    }
+  }
+
+  /** The highest such point, unless an operator has accepted a loss since. */
+  long shownCommitIndex() {
+    return shown == null || shown.term() < config.forcedAt() ? 0 : shown.commitIndex();
   }
 
   /** Takes up the role that the first configuration gives. */

@@ -220,7 +220,9 @@ public final class Replicas implements Links.Listener {
     }
     Primary primary = replica.primary();
     Backup backup = replica.backup();
-    if (backup != null && backup.link == link) {
+    if (message instanceof PeerMessage.Shown shown) {
+      replica.onShown(shown);
+    } else if (backup != null && backup.link == link) {
       backup.onMessage(message);
     } else if (primary != null && message instanceof PeerMessage.ToPrimary answer) {
       primary.onMessage(link, answer);

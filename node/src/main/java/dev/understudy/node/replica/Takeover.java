@@ -5,6 +5,7 @@ import dev.understudy.node.link.PeerMessage;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.wire.Hello;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,6 @@ final class Takeover {
   private final long startNanos;
   private final boolean yields;
   private @Nullable Follower source;
-  private long seenCommitIndex;
 
   Takeover(Primary primary) {
     this.primary = primary;
@@ -78,11 +78,10 @@ final class Takeover {
       primary.giveUp(null);
     } else if (holder != null) {
       if (inDoubt) {
-        seenCommitIndex =
-            Math.max(seenCommitIndex, Math.min(holder.opened().commitIndex(), best.lastIndex()));
+        show(Math.min(holder.opened().commitIndex(), best.lastIndex()));
       }
       adopt(holder, own.commonIndex(best));
-    } else if (log.lastIndex() < seenCommitIndex) {
+    } else if (log.lastIndex() < replica.shownCommitIndex()) {
       // The only replica that had those entries has gone before it could hand them over.
       primary.giveUp(null);
       confessLoss();
@@ -90,6 +89,20 @@ final class Takeover {
       return true;
     }
     return false;
+  }
+
+  /** Whoever leads next must not go on below that point either, though its holder may be gone. */
+  private void show(long commitIndex) {
+    PeerMessage.Shown news =
+        new PeerMessage.Shown(replica.partition, replica.config().term(), commitIndex);
+    replica.onShown(news);
+    for (Follower follower : primary.followers) {
+      if (follower.role == Follower.Role.MEMBER
+          && follower.opened().log().lastIndex() < commitIndex
+          && follower.link.understands(Hello.SHOWN_COMMITS)) {
+        follower.link.send(news);
+      }
+    }
   }
 
   private @Nullable Follower holderOfBetter(LogSummary own, Predicate<Follower> counts) {

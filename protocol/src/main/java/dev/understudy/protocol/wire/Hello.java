@@ -9,17 +9,28 @@ import dev.understudy.protocol.Member;
  * @param cluster the cluster's id, or 0 from a side that has yet to learn it
  * @param sender the node or manager that speaks; {@link Member#NOBODY} from a client
  * @param refusal why the accepting side will close the connection, or empty
+ * @param revision which additions to the protocol the sender understands. Release 0.1.0 sends none,
+ *     which counts as 0, and ignores the other side's.
  */
-public record Hello(long cluster, Purpose purpose, Member sender, String refusal) {
+public record Hello(long cluster, Purpose purpose, Member sender, String refusal, int revision) {
   /** The version of every wire format. */
   public static final int PROTOCOL_VERSION = 1;
 
+  /** From this revision on, a node understands a commit point that its log does not reach. */
+  public static final int SHOWN_COMMITS = 1;
+
+  static final int REVISION = SHOWN_COMMITS;
+
   private static final int MAGIC = 0x59445355;
-  private static final Codec<Hello> BODY = Records.codec(Hello.class);
+  private static final Codec<Body> BODY = Records.codec(Body.class);
 
   static final Codec<Hello> CODEC =
       Codec.of(
-          (hello, out) -> BODY.encode(hello, out.putInt(MAGIC).putInt(PROTOCOL_VERSION)),
+          (hello, out) -> {
+            Body body = new Body(hello.cluster, hello.purpose, hello.sender, hello.refusal);
+            BODY.encode(body, out.putInt(MAGIC).putInt(PROTOCOL_VERSION));
+            out.putVar(hello.revision);
+          },
           in -> {
             if (in.getInt() != MAGIC) {
               throw new MalformedException("the other side does not speak Understudy's protocol");
@@ -29,8 +40,13 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
               throw new MalformedException(
                   "protocol version " + version + " cannot talk to version " + PROTOCOL_VERSION);
             }
-            return BODY.decode(in);
+            Body body = BODY.decode(in);
+            int revision = in.remaining() > 0 ? in.getVarInt() : 0;
+            return new Hello(body.cluster, body.purpose, body.sender, body.refusal, revision);
           });
+
+  /** What every release sends. */
+  private record Body(long cluster, Purpose purpose, Member sender, String refusal) {}
 
   /** Which family of messages a connection carries. */
   public enum Purpose {

@@ -62,7 +62,7 @@ public final class Switchboard {
   }
 
   void greet(Connection connection, Hello.Purpose purpose, String refusal) {
-    byte[] frame = Hello.CODEC.toBytes(new Hello(cluster, purpose, self, refusal));
+    byte[] frame = Hello.CODEC.toBytes(new Hello(cluster, purpose, self, refusal, Hello.REVISION));
     connection.send(frame, frame.length);
   }
 

@@ -1,0 +1,19 @@
+package dev.understudy.protocol.wire;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.understudy.protocol.Member;
+import org.junit.jupiter.api.Test;
+
+class HelloTest {
+  private static Hello ofRevision(int revision) {
+    return new Hello(7, Hello.Purpose.REPORTS, new Member(1, 2, 3), "", revision);
+  }
+
+  @Test
+  void aGreetingThatEndsBeforeItsRevisionIsOfTheFirstRelease() {
+    byte[] bytes = Hello.CODEC.toBytes(ofRevision(1));
+    assertEquals(ofRevision(1), Hello.CODEC.decode(new Decoder(bytes, 0, bytes.length)));
+    assertEquals(ofRevision(0), Hello.CODEC.decode(new Decoder(bytes, 0, bytes.length - 1)));
+  }
+}
