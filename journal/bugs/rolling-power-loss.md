@@ -27,8 +27,8 @@ the stand-in's place and the usual heir takes over.
 The price is that a partition which shrinks to one member just as the managers fail waits for them.
 
 **Reads had to wait too.** Otherwise a last member that is cut off from the managers would go on reading on a
-lease from the stand-in that the heir does without. For the same reason there is no such recovery after a
-time with no stand-in at all: with `min_copies = 2` the last member then reads on nobody's lease.
+lease from the stand-in that the heir does without. A time with no stand-in at all was left out at first, and became
+[a bug of its own](last-disk.md).
 
 **No format changed.** The managers' note lists the last member among the heirs while the proof holds,
 which version 0.1.0 never did. Nodes of that version commit beside a fresh stand-in, so nodes are upgraded before managers.
