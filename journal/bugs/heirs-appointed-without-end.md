@@ -27,3 +27,5 @@ did not list its full copy. `FreshStartTest` has both stories.
 Such a report from a running former is now noted as a need for a full copy, which is also true if it did find damage.
 Damage that is found at boot is warned of as before. `status` adds the copies that nodes report.
 Exploration had ignored warnings. It now fails a run that calls a copy damaged when no disk was.
+That caught our first fix, which left out a former that is named a stand-in while its report travels: seeds 22108956
+(`regressions/fresh-start-called-damage.toml`) and 22117196, out of about 20,000.

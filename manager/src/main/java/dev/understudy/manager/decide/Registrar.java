@@ -189,7 +189,8 @@ final class Registrar {
    */
   void onUnusableCopies(NodeView view, List<Integer> partitions, Round round) {
     Map<Boolean, List<Integer>> byFormer =
-        partitions.stream().collect(Collectors.partitioningBy(each -> isOnlyFormer(view, each)));
+        partitions.stream()
+            .collect(Collectors.partitioningBy(each -> isFollowingFormer(view, each)));
     onDamage(view, byFormer.getOrDefault(false, List.of()), round);
     int replaced = lose(view, byFormer.getOrDefault(true, List.of()), round);
     if (replaced > 0) {
@@ -198,15 +199,14 @@ final class Registrar {
     }
   }
 
-  private boolean isOnlyFormer(NodeView view, int partition) {
+  /** It may have been named a stand-in while its report was on the way. */
+  private boolean isFollowingFormer(NodeView view, int partition) {
     if (!state.hasPartition(partition)) {
       return false;
     }
     Config config = state.config(partition);
-    Config.StandIn standIn = config.standIn();
     return Draft.on(view.node(), config.formers()) != null
-        && config.primary().node() != view.node()
-        && (standIn == null || standIn.member().node() != view.node());
+        && config.primary().node() != view.node();
   }
 
   private void onDamage(NodeView view, List<Integer> partitions, Round round) {
