@@ -120,6 +120,7 @@ final class Endpoint extends Transmitter implements Connection, Runnable {
   }
 
   void onPacket(Packet packet) {
+    onArrival();
     if (wasForgotten()) {
       discardQueue();
       peer = packet.sender;

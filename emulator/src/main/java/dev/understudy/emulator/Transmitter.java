@@ -33,6 +33,10 @@ abstract class Transmitter {
   /** Frames that have waited together share a segment, and so its fate. */
   private long segmentRoomBytes;
 
+  /** When the other machine last acknowledged or sent anything. */
+  private long answeredAt;
+
+  private boolean acknowledgementLost;
   private int failures;
   private boolean lostInPassing;
 
@@ -40,6 +44,7 @@ abstract class Transmitter {
     this.machine = machine;
     this.remote = remote;
     powerLosses = machine.powerLosses;
+    answeredAt = machine.shard.now;
   }
 
   abstract Packet packet(Packet.Kind kind, long bytes);
@@ -51,6 +56,19 @@ abstract class Transmitter {
 
   public final long backlogBytes() {
     return queuedBytes;
+  }
+
+  public final long unacknowledgedNanos() {
+    boolean owed = failures > 0 || (acknowledgementLost && !isAudible());
+    return owed ? machine.shard.now - answeredAt : 0;
+  }
+
+  final void onArrival() {
+    answeredAt = machine.shard.now;
+  }
+
+  private boolean isAudible() {
+    return machine.world.fabric.carries(remote, machine);
   }
 
   final void enqueue(Packet packet) {
@@ -206,6 +224,8 @@ abstract class Transmitter {
     }
     failures = 0;
     lostInPassing = false;
+    acknowledgementLost = !isAudible();
+    answeredAt = acknowledgementLost ? answeredAt : now;
     burstBytes += wireBytes;
     burstEndsAt = now + linkNanos;
     unacknowledgedBytes += packet.bytes;

@@ -56,6 +56,19 @@ class NetworkTest {
   }
 
   @Test
+  void aPausedProcessIsAcknowledgedForAndAMachineWithoutPowerIsNot() {
+    Connection connection = connected();
+    b.machine.pause();
+    say(connection, "paused?");
+    world.runFor(ofSeconds(1));
+    assertEquals(0, connection.unacknowledgedNanos());
+    b.machine.powerLoss();
+    say(connection, "dead?");
+    world.runFor(ofMillis(100));
+    assertTrue(connection.unacknowledgedNanos() > ofSeconds(1).toNanos());
+  }
+
+  @Test
   void aOneWayCutHoldsOneDirectionUntilTheRetransmission() {
     Connection connection = connected();
     Runnable heal = world.cutOneWay(List.of(a.machine), List.of(b.machine));

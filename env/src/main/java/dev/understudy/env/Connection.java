@@ -2,6 +2,9 @@ package dev.understudy.env;
 
 /** One end of a connection. */
 public interface Connection {
+  /** A little more than Linux delays an acknowledgement on a local network. */
+  long ACKNOWLEDGEMENT_NANOS = 50_000_000L;
+
   /** Copies and queues a frame. Does nothing once closed. */
   void send(byte[] frame, int length);
 
@@ -10,6 +13,15 @@ public interface Connection {
 
   /** Bytes queued here that the other end's transport has not taken yet. */
   long backlogBytes();
+
+  /**
+   * If something sent awaits the other machine's acknowledgement, for how long nothing has come
+   * from that machine. Otherwise 0, as when the transport cannot tell. A kernel acknowledges for a
+   * paused process too, within {@link #ACKNOWLEDGEMENT_NANOS}. Asking may cost a system call.
+   */
+  default long unacknowledgedNanos() {
+    return 0;
+  }
 
   /** Stops or resumes delivery to the receiver, which makes the sender's backlog grow. */
   void setReading(boolean reading);

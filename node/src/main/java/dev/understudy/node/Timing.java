@@ -1,5 +1,7 @@
 package dev.understudy.node;
 
+import dev.understudy.env.Connection;
+
 /**
  * The times on which failure detection and leases rest.
  *
@@ -7,7 +9,8 @@ package dev.understudy.node;
  * @param leaseNanos how long a grant lets a primary read alone; with 0, every read takes a round
  * @param graceNanos how long a node that granted a lease waits before it may take over
  * @param suspicionNanos the silence after which a node complains of a peer
- * @param diskStallNanos how long a sync may take before a node gives up its roles
+ * @param diskStallNanos how long a sync may take before a node gives up its roles. Half of it is
+ *     enough if that is unusual for the disk, and the peers' disks go on.
  */
 public record Timing(
     long heartbeatNanos,
@@ -36,6 +39,14 @@ public record Timing(
   /** How often a node looks at its links and at the partitions that wait for something. */
   public long tickNanos() {
     return heartbeatNanos / 2;
+  }
+
+  /**
+   * For how long a peer's kernel must be silent for an early complaint. A live one acknowledges the
+   * next heartbeat, however busy its machine is, so this does not grow with a node's patience.
+   */
+  public long unreachableNanos() {
+    return Math.max(suspicionNanos / 3, 2 * heartbeatNanos + Connection.ACKNOWLEDGEMENT_NANOS);
   }
 
   private static void require(boolean condition, String message) {

@@ -13,6 +13,13 @@ public record Suspicion(int suspect, Reason reason, @Nullable Mark mark) {
     /** It speaks, but renews no lease or acknowledges no write. */
     STALLED,
     /** It says that its own disk has stopped. */
-    DISK_STOPPED
+    DISK_STOPPED,
+    /** Not even its kernel acknowledges anything, though it is too soon to call it silent. */
+    UNREACHABLE
+  }
+
+  /** Whether a few lost packets would explain it, so that it counts only among many. */
+  public boolean isEarly() {
+    return reason == Reason.UNREACHABLE;
   }
 }

@@ -1,5 +1,6 @@
 package dev.understudy.raft;
 
+import dev.understudy.env.Connection;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import java.util.Set;
@@ -14,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class Election {
   /** Seven heartbeats. */
   private static final long SILENCE_NANOS = 350_000_000;
+
+  /** The silence to wait out if not even the kernel of the leader's machine answers. */
+  private static final long UNREACHABLE_NANOS = 200_000_000;
+
+  /** After this silence the leader is sent something at every tick, for its kernel to answer. */
+  private static final long QUIET_NANOS = Replica.TICK_NANOS * 3 / 2;
 
   /** A voter that heard the leader this recently refuses to help replace it. */
   private static final long LOYALTY_NANOS = 250_000_000;
@@ -32,6 +39,7 @@ final class Election {
   private @Nullable Timer timer;
   private long timerNanos;
   private long deadlineNanos;
+  private long heardLeaderNanos;
   private long loyalUntilNanos;
   private long stoodAtNanos;
   private int failures;
@@ -59,8 +67,32 @@ final class Election {
     phase = Phase.IDLE;
     failures = 0;
     excusedForPause = false;
-    loyalUntilNanos = env.nanos() + LOYALTY_NANOS;
+    heardLeaderNanos = env.nanos();
+    loyalUntilNanos = heardLeaderNanos + LOYALTY_NANOS;
     standIn(SILENCE_NANOS + stagger(leader));
+  }
+
+  /** Tells a leader whose machine is gone from one that has only paused. */
+  void onTick() {
+    Seat leader = replica.follower.leader();
+    long silentNanos = env.nanos() - heardLeaderNanos;
+    if (leader == null || silentNanos < QUIET_NANOS) {
+      return;
+    }
+    if (loyalUntilNanos != 0 && isLeaderUnreachable()) {
+      env.reached("raft: the leader's machine is unreachable");
+      loyalUntilNanos = 0;
+      standIn(Math.max(0, UNREACHABLE_NANOS - silentNanos) + stagger(leader.id()));
+    }
+    replica.links.send(leader.address(), new RaftMessage.Probe());
+  }
+
+  private boolean isLeaderUnreachable() {
+    Seat leader = replica.follower.leader();
+    return leader != null
+        && env.nanos() - heardLeaderNanos >= UNREACHABLE_NANOS - Replica.TICK_NANOS
+        && replica.links.unacknowledgedNanos(leader.address())
+            > Replica.TICK_NANOS + Connection.ACKNOWLEDGEMENT_NANOS;
   }
 
   /** The leader's process is known to be dead, so there is no silence to wait out. */
@@ -82,7 +114,9 @@ final class Election {
   }
 
   void onAskVote(Envelope.Sender from, RaftMessage.AskVote ask, Consumer<RaftMessage> reply) {
-    boolean loyal = !ask.invited() && (replica.leads() || env.nanos() < loyalUntilNanos);
+    boolean loyal =
+        !ask.invited()
+            && (replica.leads() || (env.nanos() < loyalUntilNanos && !isLeaderUnreachable()));
     if (!ask.trial() && !loyal) {
       replica.observeTerm(ask.term());
     }

@@ -55,6 +55,13 @@ final class Links {
     (link == null ? dial(to) : link).send(message);
   }
 
+  /** See {@link Channel#unacknowledgedNanos}. A dial says nothing, as it is seldom repeated. */
+  long unacknowledgedNanos(Address to) {
+    Link link = outgoing.get(to);
+    Channel<Envelope> channel = link == null ? null : link.channel;
+    return channel != null && channel.isOpen() ? channel.unacknowledgedNanos() : 0;
+  }
+
   void tick() {
     ticks++;
     outgoing.values().removeIf(link -> link.closeIfSilentFor(REDIAL_AFTER_TICKS));

@@ -245,6 +245,7 @@ final class Replica implements Links.Listener {
   private void tick() {
     env.schedule(TICK_NANOS, this::tick);
     links.tick();
+    election.onTick();
     if (ticks++ % PROBE_EVERY_TICKS == 0 || cluster() == 0 || !isVouchedFor()) {
       broadcast(new RaftMessage.Probe());
     }

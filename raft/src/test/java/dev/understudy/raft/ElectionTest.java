@@ -24,6 +24,23 @@ class ElectionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aLeaderWhoseKernelIsSilentTooIsReplacedSoonerThanOneMayPause(int size) {
+    for (int seed = 0; seed < 50; seed++) {
+      Group group = Group.running(seed, size);
+      group.world.runFor(ofMillis(1000 + seed));
+      Machine leader = group.awaitLeader().machine;
+      leader.pause();
+      group.world.runFor(ofMillis(280));
+      leader.resume();
+      group.world.runFor(ofSeconds(1));
+      assertEquals(1, group.agreement.elections(), "seed " + seed);
+      leader.powerLoss();
+      assertTrue(group.commitsWithin(ofMillis(250)), "seed " + seed);
+    }
+  }
+
   @Test
   void aKilledLeaderIsReplacedWithoutWaitingOutItsSilence() {
     Group group = Group.running(1, 5);

@@ -8,11 +8,14 @@ import dev.understudy.env.Timer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One TCP connection. A frame is a four-byte big-endian length and that many bytes. */
 final class NettyConnection extends ChannelInboundHandlerAdapter
-    implements Connection, SendBudget.Client {
+    implements Connection, Severable, SendBudget.Client {
   private static final int MAX_BACKLOG_BYTES = 256 << 20;
   private static final long FIRST_FRAME_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -38,6 +41,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private final Receiver receiver;
   private @Nullable Channel channel;
   private @Nullable Timer firstFrameDue;
+  private @Nullable Hops hops;
 
   /** Frames sent before the other side was reached and, under TLS, identified. */
   private @Nullable ByteBuf early;
@@ -120,6 +124,30 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       return early == null ? 0 : early.readableBytes();
     }
     return channel.isActive() ? MAX_BACKLOG_BYTES + 1 - channel.bytesBeforeUnwritable() : 0;
+  }
+
+  @Override
+  public long unacknowledgedNanos() {
+    if (!ready || !(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
+      return 0;
+    }
+    try {
+      EpollTcpInfo tcp = socket.tcpInfo();
+      // Bytes that a full window holds back have not been sent, and so are not counted.
+      return tcp.unacked() == 0
+          ? 0
+          : TimeUnit.MILLISECONDS.toNanos(Math.min(tcp.lastAckRecv(), tcp.lastDataRecv()));
+    } catch (ChannelException unsupported) {
+      return 0;
+    }
+  }
+
+  @Override
+  public void setSevered(boolean severed) {
+    hops = severed ? Hops.SEVERED : Hops.JOINED;
+    if (ready && channel != null && channel.isOpen()) {
+      hops.applyTo(channel);
+    }
   }
 
   @Override
@@ -237,6 +265,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private void onReady(Channel socket, Rights proved) {
     rights = proved;
     ready = true;
+    if (hops != null) {
+      hops.applyTo(socket);
+    }
     ByteBuf waiting = early;
     early = null;
     if (waiting != null) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's beliefs about all nodes, and its ways of checking them. */
 public final class Fleet {
-  /** Shorter than any silence that brings a complaint, so such a node outlived the suspect. */
+  /** Shorter than the silence before a firm complaint, so such a node outlived the suspect. */
   private static final long FRESH_NANOS = 250_000_000L;
 
   /** A node that owes an answer for this long is taken not to hear the managers. */
@@ -47,6 +47,7 @@ public final class Fleet {
   private final Set<Integer> starved = new TreeSet<>();
   private final Backoff probation;
   private long lenientUntilNanos;
+  private long freshFromNanos;
   long copiesReceived;
   long bytesReceived;
 
@@ -214,7 +215,14 @@ public final class Fleet {
   }
 
   public boolean isFresh(NodeView view) {
-    return view.heardNanos != 0 && agenda.now() - view.heardNanos <= FRESH_NANOS && !view.ahead;
+    return view.heardNanos > freshFromNanos
+        && agenda.now() - view.heardNanos <= FRESH_NANOS
+        && !view.ahead;
+  }
+
+  /** Notes a failure so recent that nodes last heard before that time may have shared it. */
+  void doubtUnlessHeardSince(long nanos) {
+    freshFromNanos = Math.max(freshFromNanos, nanos);
   }
 
   /** Whether it is known to be alive now. If not, it is probed, and its answer brings a review. */

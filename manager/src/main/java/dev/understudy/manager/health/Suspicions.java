@@ -1,5 +1,6 @@
 package dev.understudy.manager.health;
 
+import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Mark;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 /**
  * Weighs complaints. The suspect is probed: if it does not answer it is down. If it answers, it is
  * down only when most of its peers complain; otherwise each complaint is a cut between two nodes.
+ * Early complaints bring a verdict only if most peers make one and the probe is not acknowledged.
  */
 public final class Suspicions {
   /** For the answer to a probe, when the complaints leave little doubt. */
@@ -26,6 +28,9 @@ public final class Suspicions {
 
   /** A heartbeat period and more, so that every peer of a sick node has had its say. */
   private static final long CUT_NANOS = 200_000_000L;
+
+  /** By default, a machine has been gone for at least this long at the first early complaint. */
+  private static final long LEAST_OUTAGE_NANOS = 100_000_000L;
 
   /** For the peers of a node that has just come back to notice that it has. */
   private static final long RETURN_NANOS = 700_000_000L;
@@ -38,7 +43,13 @@ public final class Suspicions {
   private final RackLosses losses;
   private boolean scheduled;
 
-  private record Complaint(NodeView accuser, Member life, Suspicion suspicion, long firstNanos) {}
+  /** The first time is when it became what it is, early or firm. The second, when it began. */
+  private record Complaint(
+      NodeView accuser, Member life, Suspicion suspicion, long firstNanos, long beganNanos) {
+    boolean isEarly() {
+      return suspicion.isEarly();
+    }
+  }
 
   public Suspicions(Fleet fleet, Cuts cuts) {
     this.fleet = fleet;
@@ -74,9 +85,11 @@ public final class Suspicions {
     Map<Integer, Complaint> complaints =
         bySuspect.computeIfAbsent(suspect.node(), unused -> new TreeMap<>());
     Complaint before = complaints.get(accuser.node());
-    boolean news = before == null || hasLapsed(before);
+    before = before == null || hasLapsed(before) ? null : before;
+    boolean news = before == null || before.isEarly() != suspicion.isEarly();
     long first = before == null || news ? agenda.now() : before.firstNanos();
-    complaints.put(accuser.node(), new Complaint(accuser, accuser.life(), suspicion, first));
+    long began = before == null ? first : before.beganNanos();
+    complaints.put(accuser.node(), new Complaint(accuser, accuser.life(), suspicion, first, began));
     if (news && suspect.health() != Health.DOWN) {
       fleet.probe(suspect);
     }
@@ -104,6 +117,7 @@ public final class Suspicions {
     List<NodeView> suspects = cases.stream().map(each -> fleet.view(each.getKey())).toList();
     boolean open = false;
     for (NodeView suspect : suspects) {
+      open |= suspect.health() != Health.DOWN && !weighEarly(suspect);
       open |= suspect.health() != Health.DOWN && !weigh(suspect);
     }
     losses.weigh();
@@ -112,9 +126,37 @@ public final class Suspicions {
     }
   }
 
-  /** Returns whether the case is closed for now. */
+  /** Looks for a machine that nobody reaches. Returns whether the case is closed for now. */
+  private boolean weighEarly(NodeView suspect) {
+    long now = agenda.now();
+    List<Complaint> early =
+        standing(suspect).stream()
+            .filter(each -> each.isEarly() && each.firstNanos > suspect.heardNanos)
+            .filter(each -> countsFrom(each, suspect) <= now)
+            .toList();
+    if (fleet.isLenient() || !isMostPeers(early.size(), suspect)) {
+      return true;
+    }
+    fleet.probe(suspect);
+    if (now - suspect.askedNanos < BRIEF_NANOS) {
+      return false;
+    }
+    NodeLink link = fleet.link(suspect);
+    if (link == null || !link.isAcknowledged()) {
+      agenda.reached("manager: an early verdict on an unreachable machine");
+      long since = early.stream().mapToLong(Complaint::firstNanos).min().orElseThrow();
+      fleet.doubtUnlessHeardSince(since - LEAST_OUTAGE_NANOS);
+      String reason = "cannot be reached" + count(early);
+      fleet.judge(suspect, Health.DOWN, Event.Kind.NODE_SILENT, reason);
+      losses.onLost(suspect);
+    }
+    return true;
+  }
+
+  /** Weighs the firm complaints. Returns whether the case is closed for now. */
   private boolean weigh(NodeView suspect) {
-    List<Complaint> standing = standing(suspect);
+    List<Complaint> all = standing(suspect);
+    List<Complaint> standing = all.stream().filter(each -> !each.isEarly()).toList();
     List<Complaint> open =
         standing.stream().filter(each -> !cuts.isCut(each.accuser.node(), suspect.node())).toList();
     if (open.isEmpty()) {
@@ -125,7 +167,7 @@ public final class Suspicions {
     if (now < since) {
       return false;
     }
-    String count = " (" + standing.size() + " of its peers say so)";
+    String count = count(all);
     if (says(open, Suspicion.Reason.DISK_STOPPED)) {
       fleet.judge(suspect, Health.DOWN, Event.Kind.DISK_STOPPED, "has a stopped disk" + count);
       return true;
@@ -145,10 +187,11 @@ public final class Suspicions {
       return true;
     }
     open.forEach(complaint -> racks.note(complaint.accuser, suspect, now));
-    if (fleet.isLenient() || now - since < LONE_NANOS) {
+    long aired = open.stream().mapToLong(each -> airedFrom(each, suspect)).min().orElseThrow();
+    if (fleet.isLenient() || now - aired < LONE_NANOS) {
       return false;
     }
-    if (!isJustBack(suspect) && isMostPeers(standing.size(), suspect)) {
+    if (!isJustBack(suspect) && isMostPeers(all.size(), suspect)) {
       agenda.reached("manager: a live node is outvoted by its peers");
       fleet.judge(suspect, Health.DOWN, Event.Kind.NODE_STALLED, "is alive but stalled" + count);
       return true;
@@ -174,7 +217,7 @@ public final class Suspicions {
         if (culprit == suspect) {
           return true;
         }
-      } else if (agenda.now() - countsFrom(complaint, suspect) < CUT_NANOS) {
+      } else if (agenda.now() - airedFrom(complaint, suspect) < CUT_NANOS) {
         closed = false;
       } else {
         agenda.reached("manager: a cut between two live nodes");
@@ -193,13 +236,26 @@ public final class Suspicions {
     return accusers > 1 && 2 * accusers > fleet.peersOf(suspect).size();
   }
 
+  private static String count(List<Complaint> complaints) {
+    return " (" + complaints.size() + " of its peers say so)";
+  }
+
+  /** The other peers have been having their say since the complaint was an early one. */
+  private long airedFrom(Complaint complaint, NodeView suspect) {
+    return countsFrom(complaint, suspect, complaint.beganNanos);
+  }
+
   private long countsFrom(Complaint complaint, NodeView suspect) {
+    return countsFrom(complaint, suspect, complaint.firstNanos);
+  }
+
+  private long countsFrom(Complaint complaint, NodeView suspect, long filedNanos) {
     Mark mark = complaint.suspicion.mark();
     boolean aboutThisLife = mark != null && mark.member().equals(suspect.life());
-    boolean afterReturn = complaint.firstNanos > suspect.changedNanos;
+    boolean afterReturn = filedNanos > suspect.changedNanos;
     return (aboutThisLife && afterReturn) || suspect.health() != Health.UP
-        ? complaint.firstNanos
-        : Math.max(complaint.firstNanos, suspect.changedNanos + RETURN_NANOS);
+        ? filedNanos
+        : Math.max(filedNanos, suspect.changedNanos + RETURN_NANOS);
   }
 
   private List<Complaint> standing(NodeView suspect) {

@@ -49,6 +49,11 @@ public final class NodeLink {
     return channel.backlogBytes();
   }
 
+  /** Whether the node's kernel has taken all that was sent, though the node may be paused. */
+  public boolean isAcknowledged() {
+    return channel.unacknowledgedNanos() == 0;
+  }
+
   public boolean isOpen() {
     return channel.isOpen();
   }

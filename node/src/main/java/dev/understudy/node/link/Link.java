@@ -46,6 +46,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private long wallOffsetMillis;
   private long heartbeats;
   private long gapNanos;
+  private long markPosition;
 
   // These are on the awake clock.
   private long heardAt;
@@ -55,6 +56,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private long dialAt;
   private long usedAt;
   private long gapForgottenAt;
+  private long syncedAt;
 
   Link(Links links, int peer) {
     this.links = links;
@@ -315,6 +317,28 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return null;
   }
 
+  /** Whether the link is up and needed, so that the peer should be heard. */
+  boolean isExpected() {
+    return up && users > 0;
+  }
+
+  /** Whether the peer's log has been seen to grow since that time on the awake clock. */
+  boolean hasSyncedSince(long awake) {
+    return syncedAt >= awake;
+  }
+
+  /** Whether the peer has missed a heartbeat. */
+  boolean isQuiet(long awake) {
+    return spokeNanos == 0 && awake - heardAt >= 2 * links.timing.heartbeatNanos();
+  }
+
+  /** Whether the peer's machine has left heartbeats unacknowledged, which no pause explains. */
+  boolean isUnreachable(long awake) {
+    return isQuiet(awake)
+        && channel != null
+        && channel.unacknowledgedNanos() >= links.timing.unreachableNanos();
+  }
+
   /** Whether {@link #wallOffsetMillis} is recent. */
   boolean tellsTime() {
     return up && leases.grantedNanos() != 0;
@@ -335,6 +359,10 @@ public final class Link implements Channel.Handler<PeerMessage> {
     health = beat.health();
     wallOffsetMillis = NodeClock.offsetOf(beat.sentWallMillis(), now);
     links.witness.onMark(remote, beat.markPosition());
+    if (beat.markPosition() != markPosition) {
+      markPosition = beat.markPosition();
+      syncedAt = links.clock.awakeNanos();
+    }
     // On an idle link, a heartbeat that leaves now also carries TCP's acknowledgement of this one.
     if (beat.urgent() || (heartbeatMayRide && !carriesData)) {
       sendHeartbeat(false);

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** All of a node's links. Its steady work follows their number, not the number of partitions. */
@@ -29,6 +30,7 @@ public final class Links {
   final Witness witness;
   PeerMessage.Health health = PeerMessage.Health.WELL;
 
+  private final DiskWatch disk;
   private final Map<Integer, Link> byPeer = new LinkedHashMap<>();
   private List<Suspicion> reported = List.of();
   private long[] wallOffsets = new long[1];
@@ -55,6 +57,7 @@ public final class Links {
     this.timing = parts.timing();
     this.clock = parts.clock();
     this.log = parts.log();
+    this.disk = new DiskWatch(log, timing);
     this.managers = parts.managers();
     this.observer = parts.observer();
     this.listener = listener;
@@ -82,6 +85,11 @@ public final class Links {
     return patienceNanos;
   }
 
+  /** Whether this node's disk has stopped, to judge by its peers' disks. */
+  public boolean isDiskHung() {
+    return disk.isHung();
+  }
+
   /** Whether this node got its first peers only moments ago. */
   boolean isStarting() {
     return clock.awakeNanos() - lastAloneAt
@@ -94,7 +102,9 @@ public final class Links {
 
   /** Sends heartbeats, dials, and tells the managers when the complaints change. */
   public void onTick(PeerMessage.Health ownHealth) {
-    health = ownHealth;
+    long awake = clock.awakeNanos();
+    disk.onTick(awake, since -> most(link -> link.hasSyncedSince(since)));
+    setHealth(disk.isHung() ? PeerMessage.Health.DISK_STOPPED : ownHealth);
     long now = env.nanos();
     if (wallOffsets.length <= byPeer.size()) {
       wallOffsets = new long[byPeer.size() + 1];
@@ -105,7 +115,6 @@ public final class Links {
     }
     int gaps = 0;
     int clocks = 0;
-    long awake = clock.awakeNanos();
     for (Link link : List.copyOf(byPeer.values())) {
       if (!link.onTick(now)) {
         byPeer.remove(link.peer());
@@ -121,16 +130,29 @@ public final class Links {
     complain(awake);
   }
 
+  private void setHealth(PeerMessage.Health next) {
+    boolean stops = next != health && next == PeerMessage.Health.DISK_STOPPED;
+    health = next;
+    if (stops) {
+      byPeer.values().forEach(Link::requestRound);
+    }
+  }
+
   /** Reports the complaints as of that time, and looks again if one falls due before the tick. */
   private void complain(long awake) {
     List<Suspicion> suspicions = new ArrayList<>();
     long nextAt = Long.MAX_VALUE;
     for (Link link : byPeer.values()) {
       Suspicion.Reason reason = link.complaint(awake);
+      if (reason == null) {
+        nextAt = Math.min(nextAt, link.complaintDueAt());
+        // A node that has lost most of its peers is likelier to be the one that is cut off.
+        if (link.isExpected() && link.isUnreachable(awake) && !most(each -> each.isQuiet(awake))) {
+          reason = Suspicion.Reason.UNREACHABLE;
+        }
+      }
       if (reason != null) {
         suspicions.add(new Suspicion(link.peer(), reason, witness.markOf(link.peer())));
-      } else {
-        nextAt = Math.min(nextAt, link.complaintDueAt());
       }
     }
     if (!suspicions.equals(reported)) {
@@ -140,6 +162,17 @@ public final class Links {
     if (nextAt < clock.awakeNanos() + timing.tickNanos()) {
       complainAt(nextAt, nextAt - awake);
     }
+  }
+
+  /** Whether that holds for more than half of the peers that should be heard. */
+  private boolean most(Predicate<Link> test) {
+    int lead = 0;
+    for (Link link : byPeer.values()) {
+      if (link.isExpected()) {
+        lead += test.test(link) ? 1 : -1;
+      }
+    }
+    return lead > 0;
   }
 
   private void complainAt(long awake, long delayNanos) {

@@ -336,7 +336,11 @@ public final class Replicas implements Links.Listener {
     recentlyCalled.forEach(primary -> primary.recentRequests = 0);
     recentlyCalled.clear();
     return new Managers.Vitals(
-        diskStopped, notServing(), writes + reads, busiest, List.copyOf(diverged));
+        diskStopped || links.isDiskHung(),
+        notServing(),
+        writes + reads,
+        busiest,
+        List.copyOf(diverged));
   }
 
   private List<Integer> notServing() {

@@ -4,10 +4,12 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A connection to one manager, which is dialled again whenever it ends or stays silent. */
@@ -32,6 +34,7 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
   private long failedDials;
   private int manager = NodeIds.NONE;
   private boolean rejected;
+  private boolean takesEarlyComplaints;
 
   /** Hears from the links. */
   interface Listener {
@@ -92,6 +95,15 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
     }
   }
 
+  /** Sends those complaints that this manager understands. */
+  void complain(List<Suspicion> suspicions) {
+    send(
+        new ReportMessage.Complaints(
+            takesEarlyComplaints
+                ? suspicions
+                : suspicions.stream().filter(each -> !each.isEarly()).toList()));
+  }
+
   /** Sends a message that every manager answers. */
   void ask(ReportMessage message) {
     send(message);
@@ -112,6 +124,7 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
   public void onOpen(Channel<ReportMessage> opened, Hello hello) {
     cancelTimer();
     manager = hello.sender().node();
+    takesEarlyComplaints = hello.revision() >= Hello.EARLY_COMPLAINTS;
     rejected = false;
     failedDials = 0;
     listener.onOpen(this);

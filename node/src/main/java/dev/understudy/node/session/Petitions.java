@@ -37,7 +37,7 @@ final class Petitions {
   void suspect(List<Suspicion> replacement) {
     if (!replacement.equals(suspicions)) {
       suspicions = List.copyOf(replacement);
-      group.allUrgently().forEach(link -> link.send(new ReportMessage.Complaints(suspicions)));
+      group.allUrgently().forEach(link -> link.complain(suspicions));
       repeatSoon();
     }
   }
@@ -62,7 +62,7 @@ final class Petitions {
 
   private void send(ManagerLink link, Collection<Pending> chosen) {
     if (!suspicions.isEmpty()) {
-      link.send(new ReportMessage.Complaints(suspicions));
+      link.complain(suspicions);
     }
     chosen.forEach(pending -> link.send(new ReportMessage.Propose(pending.proposal())));
   }

@@ -113,6 +113,11 @@ public final class Channel<M> {
     return connection == null ? 0 : connection.backlogBytes();
   }
 
+  /** See {@link Connection#unacknowledgedNanos}. */
+  public long unacknowledgedNanos() {
+    return connection == null ? 0 : connection.unacknowledgedNanos();
+  }
+
   /** Whether greetings have been exchanged and the channel has not ended. */
   public boolean isOpen() {
     return greeted && connection != null;

@@ -19,7 +19,10 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
   /** From this revision on, a node understands a commit point that its log does not reach. */
   public static final int SHOWN_COMMITS = 1;
 
-  static final int REVISION = SHOWN_COMMITS;
+  /** From this revision on, a manager understands complaints of an unreachable machine. */
+  public static final int EARLY_COMPLAINTS = 2;
+
+  static final int REVISION = EARLY_COMPLAINTS;
 
   private static final int MAGIC = 0x59445355;
   private static final Codec<Body> BODY = Records.codec(Body.class);

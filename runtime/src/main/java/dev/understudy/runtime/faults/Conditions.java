@@ -36,4 +36,9 @@ public record Conditions(
 
   public static final Conditions HEALTHY =
       new Conditions(0, 0, 0, List.of(), List.of(), 0, false, false, 0, 0, false);
+
+  /** Whether nothing passes either way on a connection to that listener. */
+  boolean severs(String listener) {
+    return loss >= 1 || (cannotSendTo.contains(listener) && cannotHear.contains(listener));
+  }
 }

@@ -71,6 +71,7 @@ public final class FaultyEnvironment implements Environment {
     CompletableFuture<Void> frozen = new CompletableFuture<>();
     real.execute(
         () -> {
+          network.losePower();
           frozen.complete(null);
           while (true) {
             LockSupport.park();

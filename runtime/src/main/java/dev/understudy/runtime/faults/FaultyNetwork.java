@@ -6,6 +6,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.Network;
 import dev.understudy.env.Receiver;
 import dev.understudy.env.Rights;
+import dev.understudy.runtime.Severable;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +24,7 @@ final class FaultyNetwork implements Network {
   private final Shaper uplink;
   private final Shaper downlink;
   private final Set<Pipe> holding = new LinkedHashSet<>();
+  private final Set<Link> open = new LinkedHashSet<>();
   private Conditions conditions;
 
   FaultyNetwork(Environment env, Conditions first) {
@@ -34,7 +36,13 @@ final class FaultyNetwork implements Network {
 
   void apply(Conditions next) {
     conditions = next;
+    open.forEach(link -> link.setSevered(next.severs(link.listener)));
     List.copyOf(holding).forEach(Pipe::advance);
+  }
+
+  /** The kernel would go on acknowledging for a frozen process, as a dead machine's does not. */
+  void losePower() {
+    open.forEach(link -> link.setSevered(true));
   }
 
   @Override
@@ -43,7 +51,7 @@ final class FaultyNetwork implements Network {
         .listen(
             accepted -> {
               Link link = new Link("");
-              link.inner = accepted;
+              link.wrap(accepted);
               link.receiver = acceptor.apply(link);
               return link;
             });
@@ -53,7 +61,7 @@ final class FaultyNetwork implements Network {
   public Connection connect(Address address, Receiver receiver) {
     Link link = new Link(address.toString());
     link.receiver = receiver;
-    link.inner = env.network().connect(address, link);
+    link.wrap(env.network().connect(address, link));
     return link;
   }
 
@@ -61,6 +69,7 @@ final class FaultyNetwork implements Network {
     /** About what a socket's receive buffer holds. */
     private static final int WINDOW_BYTES = 256 << 10;
 
+    private final String listener;
     private final Pipe out;
     private final Pipe in;
     private @Nullable Connection inner;
@@ -68,7 +77,11 @@ final class FaultyNetwork implements Network {
     private boolean reading = true;
     private boolean closed;
 
+    /** Since when nothing has passed either way, or 0. */
+    private long severedNanos;
+
     Link(String listener) {
+      this.listener = listener;
       out =
           new Pipe(
               env,
@@ -87,6 +100,32 @@ final class FaultyNetwork implements Network {
 
     private Connection inner() {
       return Objects.requireNonNull(inner);
+    }
+
+    void wrap(Connection real) {
+      inner = real;
+      ((Severable) real).setSevered(false);
+      open.add(this);
+    }
+
+    void setSevered(boolean severed) {
+      if (severed != (severedNanos != 0)) {
+        severedNanos = severed ? env.nanos() : 0;
+        ((Severable) inner()).setSevered(severed);
+      }
+    }
+
+    private void markClosed() {
+      closed = true;
+      open.remove(this);
+      setSevered(false);
+    }
+
+    @Override
+    public long unacknowledgedNanos() {
+      return severedNanos != 0 && out.heldBytes() > 0
+          ? env.nanos() - severedNanos
+          : inner().unacknowledgedNanos();
     }
 
     @Override
@@ -133,7 +172,7 @@ final class FaultyNetwork implements Network {
     @Override
     public void close() {
       if (!closed) {
-        closed = true;
+        markClosed();
         out.add(1, () -> inner().close());
         env.atEndOfTurn(in::advance);
       }
@@ -172,7 +211,7 @@ final class FaultyNetwork implements Network {
                       1,
                       () -> {
                         if (!closed) {
-                          closed = true;
+                          markClosed();
                           Objects.requireNonNull(receiver).onClosed(refused, reason);
                         }
                       }));

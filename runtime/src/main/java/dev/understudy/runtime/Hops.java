@@ -1,0 +1,28 @@
+package dev.understudy.runtime;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.unix.IntegerUnixChannelOption;
+
+/** The hop limits that make a socket {@link Severable}: those that it sends with, and demands. */
+enum Hops {
+  JOINED(64, 2),
+  SEVERED(1, 255);
+
+  private static final ChannelOption<Integer> SENT = new IntegerUnixChannelOption("IP_TTL", 0, 2);
+  private static final ChannelOption<Integer> LEAST =
+      new IntegerUnixChannelOption("IP_MINTTL", 0, 21);
+
+  private final int sent;
+  private final int least;
+
+  Hops(int sent, int least) {
+    this.sent = sent;
+    this.least = least;
+  }
+
+  void applyTo(Channel socket) {
+    socket.config().setOption(SENT, sent);
+    socket.config().setOption(LEAST, least);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.workload.report.Report;
+import dev.understudy.workload.scenario.Scenario;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Failures that no pause explains cost less than the suspicion time, and hiccups cost no role. */
+class EarlyVerdictTest {
+  private static final String CLUSTER =
+      """
+      [fleet]
+      nodes = 12
+      racks = 4
+      partitions = 120
+      [workload]
+      rate = 1000
+      warmup = "6s"
+      duration = "6s"
+      """;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "power_loss | 'primary:u0' | 400",
+        "isolate | 'primary:u0' | 400",
+        "power_loss | 'rack:1' | 400",
+        "power_loss | ['rack:1', 'manager:leader'] | 400",
+        "stall_disk | 'primary:u0' | 900"
+      })
+  void aFailureIsOverBeforeItsTimeOut(String kind, String target, int limitMillis) {
+    Report report = run(fault(1000, kind, target, 4000));
+    assertTrue(number(report, "longest_write_wait_ms") < limitMillis, report.toText());
+  }
+
+  @Test
+  void aCutIsSettledAsSoonAsTheSuspicionTimeIsUp() {
+    Report report = run(fault(1000, "cut", "'primary:u0'", 4000) + "from = 'backup:u0'");
+    assertTrue(number(report, "longest_write_wait_ms") < 750, report.toText());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "pause | 'primary:u0' | 550",
+        "pause | 'rack:1' | 550",
+        "isolate | 'primary:u0' | 140",
+        "isolate | 'all' | 350",
+        "stall_disk | 'primary:u0' | 650",
+        "stall_disk | 'nodes' | 1300"
+      })
+  void aHiccupMovesNothing(String kind, String target, int millis) {
+    assertEquals(0, number(run(fault(1000, kind, target, millis)), "reconfigurations"));
+  }
+
+  @Test
+  void aDiskThatHasStalledBeforeGetsTheWholeLimit() {
+    String habit = fault(1000, "stall_disk", "'node:1'", 500);
+    String longer = fault(3000, "stall_disk", "'node:1'", 1300);
+    assertEquals(0, number(run(habit + longer), "reconfigurations"));
+    assertTrue(number(run(longer), "reconfigurations") > 0);
+  }
+
+  private static String fault(int atMillis, String kind, String target, int forMillis) {
+    return "[[fault]]\nat = '%dms'\ndo = '%s'\ntarget = %s\nfor = '%dms'\n"
+        .formatted(atMillis, kind, target, forMillis);
+  }
+
+  private static Report run(String faults) {
+    Report report =
+        new Simulation(Scenario.parse(CLUSTER + faults), Subject.inbox(), 1).run().report();
+    assertTrue(report.ok(), report.toText());
+    return report;
+  }
+
+  private static double number(Report report, String name) {
+    return Objects.requireNonNull(report.number(name));
+  }
+}
