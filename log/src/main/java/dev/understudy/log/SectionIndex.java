@@ -20,6 +20,14 @@ final class SectionIndex {
   /** Whether addresses rise with indexes, as they do unless entries were carried forward. */
   private boolean ascending = true;
 
+  /**
+   * The last answer of {@link #lastIndexBelow}, while it holds. A growing log asks every partition
+   * about the same segment again and again, and a search misses the cache at each step.
+   */
+  private long askedAddress = -1;
+
+  private long answeredIndex;
+
   int size() {
     return size;
   }
@@ -54,6 +62,9 @@ final class SectionIndex {
     if (start + 2 * size == words.length) {
       repack();
     }
+    if (address < askedAddress) {
+      askedAddress = -1;
+    }
     ascending &= size == 0 || address > address(size - 1);
     words[start + 2 * size] = address;
     words[start + 2 * size + 1] = first << 32 | length;
@@ -79,6 +90,14 @@ final class SectionIndex {
 
   /** The highest index that lies below an address, or 0. */
   long lastIndexBelow(long address) {
+    if (address != askedAddress) {
+      askedAddress = address;
+      answeredIndex = searchBelow(address);
+    }
+    return answeredIndex;
+  }
+
+  private long searchBelow(long address) {
     int end = size;
     if (ascending) {
       for (int low = 0; low < end; ) {
@@ -106,6 +125,7 @@ final class SectionIndex {
   }
 
   void truncateAfter(long index) {
+    askedAddress = -1;
     while (size > 0 && firstIndex(size - 1) > index) {
       bytes -= length(--size);
     }
@@ -143,6 +163,7 @@ final class SectionIndex {
   }
 
   private void dropThrough(long index) {
+    askedAddress = -1;
     for (int dropped = slotOf(index + 1); dropped > 0; dropped--) {
       bytes -= length(0);
       start += 2;
