@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to a running cluster, for any number of threads. It has one thread of its own, on
- * which futures complete: code that is chained to them must not block.
+ * which futures complete: code that is chained to them must not block. While that thread sleeps, a
+ * lone blocking caller does its work for as long as it takes to send.
  */
 public final class Cluster implements AutoCloseable {
   private static final long CONNECT_NANOS = Duration.ofSeconds(15).toNanos();
@@ -43,6 +46,7 @@ public final class Cluster implements AutoCloseable {
   private final Queue<Submission<?>> submitted = new ConcurrentLinkedQueue<>();
   private final AtomicInteger waiting = new AtomicInteger();
   private final AtomicBoolean callerSpins = new AtomicBoolean();
+  private final AtomicInteger blockedCallers = new AtomicInteger();
   private volatile long spinNanos;
   private boolean stopping;
   private byte[] schemaBytes = new byte[0];
@@ -107,8 +111,20 @@ public final class Cluster implements AutoCloseable {
     env.setSpin(time.toNanos());
   }
 
+  /** Makes a call and waits for it. Callers in company leave the sending to the loop, to batch. */
+  <R> R await(Submission<R> call) throws InterruptedException, ExecutionException {
+    checkMayBlock();
+    try {
+      submit(call, blockedCallers.incrementAndGet() == 1);
+      spinUntilDone(call.future());
+      return call.future().get();
+    } finally {
+      blockedCallers.decrementAndGet();
+    }
+  }
+
   /** Waits briefly for a call without sleeping, if that is wanted and no other caller does so. */
-  void spinUntilDone(Future<?> call) {
+  private void spinUntilDone(Future<?> call) {
     if (spinNanos > 0 && callerSpins.compareAndSet(false, true)) {
       long until = System.nanoTime() + spinNanos;
       while (!call.isDone() && System.nanoTime() < until) {
@@ -148,7 +164,8 @@ public final class Cluster implements AutoCloseable {
    * @param id for a write that may be retried by other means; a read ignores it
    */
   public CompletableFuture<byte[]> call(Signature method, byte[] command, @Nullable RequestId id) {
-    return submit(method.write(), id, method.key(command), command, Function.identity());
+    return submit(
+        new Submission<>(method.write(), id, method.key(command), command, Function.identity()));
   }
 
   /** The client's loop, for servers that share its thread. */
@@ -161,14 +178,12 @@ public final class Cluster implements AutoCloseable {
     return stopped.copy();
   }
 
-  <R> CompletableFuture<R> submit(
-      boolean write,
-      @Nullable RequestId id,
-      String key,
-      byte[] command,
-      Function<byte[], R> decoder) {
-    Submission<R> call =
-        new Submission<>(write, id, key, command, decoder, new CompletableFuture<>());
+  <R> CompletableFuture<R> submit(Submission<R> call) {
+    submit(call, false);
+    return call.future();
+  }
+
+  private void submit(Submission<?> call, boolean fromThisThread) {
     if (env.inLoop() && !stopping) {
       call.startOn(client);
     } else if (waiting.get() >= settings.maxOpenCalls()) {
@@ -176,13 +191,13 @@ public final class Cluster implements AutoCloseable {
     } else {
       submitted.add(call);
       if (waiting.getAndIncrement() == 0) {
-        env.execute(this::startSubmitted);
+        Executor toLoop = fromThisThread ? env::runSoonest : env;
+        toLoop.execute(this::startSubmitted);
       }
       if (stopped.isDone()) {
         refuseSubmitted();
       }
     }
-    return call.future();
   }
 
   private void startSubmitted() {
@@ -204,7 +219,7 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
-  void checkMayBlock() {
+  private void checkMayBlock() {
     if (env.inLoop()) {
       throw new IllegalStateException(
           "a blocking call on the client's own thread would never end: use an asynchronous call,"

@@ -94,7 +94,7 @@ public final class Remote<S> {
     if (!Objects.equals(returned, recorder.stub().placeholder())) {
       throw misuse();
     }
-    return (CompletableFuture<R>) start(recorder.stub(), id, recorder.arguments);
+    return (CompletableFuture<R>) cluster.submit(encode(recorder.stub(), id, recorder.arguments));
   }
 
   /** Starts a call to a method whose result is void, or of no interest. */
@@ -106,13 +106,13 @@ public final class Remote<S> {
   public CompletableFuture<?> asyncVoid(@Nullable RequestId id, Consumer<S> call) {
     Recorder recorder = new Recorder();
     call.accept(proxy(recorder));
-    return start(recorder.stub(), id, recorder.arguments);
+    return cluster.submit(encode(recorder.stub(), id, recorder.arguments));
   }
 
-  private CompletableFuture<?> start(Stub stub, @Nullable RequestId id, Object[] arguments) {
+  private static Submission<?> encode(Stub stub, @Nullable RequestId id, Object[] arguments) {
     TypedMethod method = stub.method();
     byte[] command = method.encode(arguments);
-    return cluster.submit(
+    return new Submission<>(
         method.signature().write(), id, method.key(arguments), command, stub.decoder());
   }
 
@@ -161,11 +161,8 @@ public final class Remote<S> {
       if (stub == null) {
         return invokeLocally(proxy, method, arguments);
       }
-      cluster.checkMayBlock();
       try {
-        CompletableFuture<?> call = start(stub, id, arguments);
-        cluster.spinUntilDone(call);
-        return call.get();
+        return cluster.await(encode(stub, id, arguments));
       } catch (ExecutionException failed) {
         // The loop's stack would tell the caller nothing.
         throw Objects.requireNonNull(failed.getCause()).fillInStackTrace();

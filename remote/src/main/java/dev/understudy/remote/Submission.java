@@ -19,6 +19,15 @@ record Submission<R>(
     CompletableFuture<R> future)
     implements Callback {
 
+  Submission(
+      boolean write,
+      @Nullable RequestId id,
+      String key,
+      byte[] command,
+      Function<byte[], R> decoder) {
+    this(write, id, key, command, decoder, new CompletableFuture<>());
+  }
+
   void startOn(Client client) {
     if (!write) {
       client.read(key, command, this);

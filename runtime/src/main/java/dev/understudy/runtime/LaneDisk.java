@@ -7,12 +7,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs blocking file operations on one thread for each lane, and completes them on the loop. */
 final class LaneDisk implements Disk {
+  /**
+   * Up to this size, the log's thread handles a sync's result itself if the loop sleeps. More would
+   * be too much work for its cold caches, and would hold up the next batch.
+   */
+  private static final int SMALL_SYNC_BYTES = 4096;
+
   private final Loop loop;
   private final Storage storage;
   private final ExecutorService logLane;
@@ -55,12 +62,16 @@ final class LaneDisk implements Disk {
   }
 
   private void submit(Lane lane, Operation operation, Completion done) {
+    submit(lane, operation, loop::execute, done);
+  }
+
+  private void submit(Lane lane, Operation operation, Executor toLoop, Completion done) {
     onLane(
         lane,
         () -> {
           try {
             operation.run();
-            loop.execute(() -> done.onComplete(null));
+            toLoop.execute(() -> done.onComplete(null));
           } catch (IOException failure) {
             loop.execute(() -> done.onComplete(failure));
           }
@@ -120,6 +131,7 @@ final class LaneDisk implements Disk {
             handle().write(position, bytes, length);
             handle().sync();
           },
+          lane == Lane.LOG && length <= SMALL_SYNC_BYTES ? loop::runSoonest : loop::execute,
           done);
     }
 

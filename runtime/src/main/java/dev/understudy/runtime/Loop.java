@@ -5,30 +5,34 @@ import dev.understudy.env.Timer;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
  * The thread that runs all callbacks. A turn reads every ready connection, then runs due timers and
  * work from other threads, then the end-of-turn tasks. Netty would log an escaped exception and go
- * on, so every callback passes through {@link #guard}.
+ * on, so every callback passes through {@link #guard}. While that thread sleeps, another may take a
+ * turn in its place: see {@link #runSoonest}.
  */
 final class Loop {
   private final String name;
   private final IoEventLoopGroup group;
   private final SingleThreadEventLoop netty;
+  private final Poller poller;
   private final Consumer<Throwable> onFatal;
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
   private final Runnable endTurn = this::endTurn;
   private final Runnable spinAfterTurn = this::spinAfterTurn;
+  private @Nullable Thread borrower;
   private boolean endDue;
   private boolean spinning;
   private long spinNanos;
@@ -40,14 +44,35 @@ final class Loop {
   Loop(String name, Consumer<Throwable> onFatal) {
     this.name = name;
     this.onFatal = onFatal;
+    CompletableFuture<Poller> made = new CompletableFuture<>();
     group =
         new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
+            1,
+            new DefaultThreadFactory(name, true),
+            executor -> {
+              made.complete(new Poller(executor));
+              return made.join();
+            });
+    poller = made.join();
     netty = (SingleThreadEventLoop) group.next();
   }
 
   SingleThreadEventLoop netty() {
     return netty;
+  }
+
+  Poller poller() {
+    return poller;
+  }
+
+  /** Whether the calling thread is taking one of this loop's turns. */
+  boolean isCurrent() {
+    return netty.inEventLoop() || Thread.currentThread().equals(borrower);
+  }
+
+  /** Whether this turn runs on another thread than the loop's own. */
+  boolean isBorrowed() {
+    return borrower != null;
   }
 
   boolean isStopped() {
@@ -65,6 +90,30 @@ final class Loop {
       netty.execute(() -> guard(task));
     } catch (RejectedExecutionException rejected) {
       fail(rejected);
+    }
+  }
+
+  /**
+   * As {@link #execute}, from outside the loop. But if the loop sleeps, the task and the end of its
+   * turn run on the calling thread, which saves a wake-up. It never overtakes an earlier task.
+   */
+  void runSoonest(Runnable task) {
+    if (!poller.tryBorrow()) {
+      execute(task);
+      return;
+    }
+    try {
+      if (turnGapNanos > 0 || netty.pendingTasks() > 0) {
+        execute(task);
+      } else {
+        borrower = Thread.currentThread();
+        endDue = true;
+        guard(task);
+        endTurn();
+      }
+    } finally {
+      borrower = null;
+      poller.giveBack();
     }
   }
 
@@ -147,7 +196,7 @@ final class Loop {
   void close() {
     stopped = true;
     var done = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-    if (!netty.inEventLoop()) {
+    if (!isCurrent()) {
       done.awaitUninterruptibly();
     }
   }

@@ -16,11 +16,14 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
@@ -43,7 +46,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private @Nullable Timer firstFrameDue;
   private @Nullable Hops hops;
 
-  /** Frames sent before the other side was reached and, under TLS, identified. */
+  /** The socket, once it is connected, unless it carries TLS. */
+  private @Nullable Socket plain;
+
+  /**
+   * Bytes that Netty cannot be given yet: the other side is not reached and, under TLS, identified,
+   * or they were sent in a borrowed turn.
+   */
   private @Nullable ByteBuf early;
 
   private @Nullable ByteBuf unread;
@@ -99,17 +108,52 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     if (closed || ending != null) {
       return;
     }
-    if (backlogBytes() > MAX_BACKLOG_BYTES) {
+    long backlog = backlogBytes();
+    if (backlog > MAX_BACKLOG_BYTES) {
       reject("it has stopped reading");
-    } else if (ready && channel != null) {
-      ByteBuf out = network.allocator.directBuffer(Integer.BYTES + length);
-      write(channel, out.writeInt(length).writeBytes(frame, 0, length));
+      return;
+    }
+    int whole = Integer.BYTES + length;
+    int sent = backlog == 0 && whole <= SmallTransfers.MAX_BYTES ? sendSmall(frame, length) : 0;
+    if (sent < whole && ending == null) {
+      ByteBuf out = network.allocator.directBuffer(whole);
+      enqueue(out.writeInt(length).writeBytes(frame, 0, length).skipBytes(sent));
       if (sizes.isRationed() && backlogBytes() > 0) {
         network.unsent.onQueued(this, length);
       }
-    } else {
-      early = early == null ? Unpooled.buffer() : early;
-      early.writeInt(length).writeBytes(frame, 0, length);
+    }
+  }
+
+  private int sendSmall(byte[] frame, int length) {
+    try {
+      return plain != null && plain.isOpen() ? network.small.send(plain, frame, length) : 0;
+    } catch (IOException failure) {
+      end(false, String.valueOf(failure.getMessage()));
+      return 0;
+    }
+  }
+
+  /** Netty would queue a borrower's write as a task, which a later write could overtake. */
+  private void enqueue(ByteBuf bytes) {
+    if (ready && channel != null && early == null && !loop.isBorrowed()) {
+      write(channel, bytes);
+      return;
+    }
+    if (early == null) {
+      early = Unpooled.buffer(bytes.readableBytes());
+      if (ready) {
+        loop.execute(this::writeEarly);
+      }
+    }
+    early.writeBytes(bytes);
+    bytes.release();
+  }
+
+  private void writeEarly() {
+    ByteBuf waiting = early;
+    early = null;
+    if (waiting != null && channel != null && channel.isActive()) {
+      write(channel, waiting);
     }
   }
 
@@ -120,10 +164,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public long backlogBytes() {
+    long earlyBytes = early == null ? 0 : early.readableBytes();
     if (!ready || channel == null) {
-      return early == null ? 0 : early.readableBytes();
+      return earlyBytes;
     }
-    return channel.isActive() ? MAX_BACKLOG_BYTES + 1 - channel.bytesBeforeUnwritable() : 0;
+    return channel.isActive()
+        ? earlyBytes + MAX_BACKLOG_BYTES + 1 - channel.bytesBeforeUnwritable()
+        : 0;
   }
 
   @Override
@@ -198,6 +245,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     stopWaitingForFirstFrame();
     if (channel != null && channel.isOpen()) {
       if (ready) {
+        writeEarly();
         Timer linger = loop.schedule(LINGER_NANOS, this::closeSocket);
         channel.closeFuture().addListener(done -> linger.cancel());
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
@@ -241,6 +289,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   @Override
   public void channelActive(ChannelHandlerContext context) {
     if (context.pipeline().get(SslHandler.class) == null) {
+      plain = (Socket) ((UnixChannel) context.channel()).fd();
+      loop.poller().offerReads(context.channel(), this::readSmall);
       onReady(context.channel(), Rights.ALL);
     }
   }
@@ -268,10 +318,49 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     if (hops != null) {
       hops.applyTo(socket);
     }
-    ByteBuf waiting = early;
-    early = null;
-    if (waiting != null) {
-      write(socket, waiting);
+    writeEarly();
+  }
+
+  /** Reads for a quiet connection that is between frames. Everything else is left to Netty. */
+  private boolean readSmall() {
+    if (plain == null
+        || !plain.isOpen()
+        || !isListening()
+        || queued
+        || unread != null
+        || firstFrameDue != null
+        || !sizes.staysWithin(SmallTransfers.MAX_BYTES)) {
+      return false;
+    }
+    try {
+      int wanted = sizes.nextBytes();
+      int count = network.small.receive(plain, wanted);
+      if (count <= 0) {
+        return false;
+      }
+      heard = true;
+      sizes.onRead(count, count == wanted);
+      deliverSmall(network.small, count);
+    } catch (IOException failure) {
+      end(false, String.valueOf(failure.getMessage()));
+    } catch (Throwable escaped) {
+      loop.fail(escaped);
+    }
+    return true;
+  }
+
+  private boolean isListening() {
+    return reading && !closed && ending == null && !loop.isStopped();
+  }
+
+  /** Nearly always the bytes are one whole frame. */
+  private void deliverSmall(SmallTransfers small, int count) {
+    int length = count - Integer.BYTES;
+    if (length >= 0 && small.firstLength() == length) {
+      receiver.onFrame(small.received, Integer.BYTES, length);
+    } else {
+      unread = network.allocator.directBuffer(count).writeBytes(small.received, 0, count);
+      deliver();
     }
   }
 

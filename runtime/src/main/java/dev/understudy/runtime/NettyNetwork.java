@@ -31,6 +31,7 @@ final class NettyNetwork implements Network {
   final Loop loop;
   final ReadBudget budget;
   final SendBudget unsent = new SendBudget();
+  final SmallTransfers small = new SmallTransfers();
 
   /** One arena of 1 MiB chunks, where Netty's default would size itself by the machine's cores. */
   final ByteBufAllocator allocator = new PooledByteBufAllocator(true, 1, 1, 8192, 7, 64, 8, false);

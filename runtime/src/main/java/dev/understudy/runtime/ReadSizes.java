@@ -29,28 +29,38 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
     return rationed;
   }
 
+  /** How much the next read should ask for. */
+  int nextBytes() {
+    return rationed ? Math.min(guessBytes, budget.clientShareBytes()) : guessBytes;
+  }
+
+  /** Whether its reads have lately been this small, whatever its share of a turn. */
+  boolean staysWithin(int bytes) {
+    return guessBytes <= bytes;
+  }
+
+  void onRead(int bytes, boolean full) {
+    int wanted =
+        full ? 4 * Math.max(bytes, guessBytes) : Math.max(2 * bytes, guessBytes - guessBytes / 16);
+    guessBytes = Math.max(LEAST_GUESS_BYTES, Math.min(wanted, ReadBudget.PEER_READ_BYTES));
+    if (rationed) {
+      budget.onClientRead(connection, bytes, full);
+    }
+  }
+
   @Override
   public ExtendedHandle newHandle() {
     return new MaxMessageHandle() {
       @Override
       public int guess() {
-        return rationed ? Math.min(guessBytes, budget.clientShareBytes()) : guessBytes;
+        return nextBytes();
       }
 
       @Override
       public void lastBytesRead(int bytes) {
         super.lastBytesRead(bytes);
-        if (bytes <= 0) {
-          return;
-        }
-        boolean full = bytes == attemptedBytesRead();
-        int wanted =
-            full
-                ? 4 * Math.max(bytes, guessBytes)
-                : Math.max(2 * bytes, guessBytes - guessBytes / 16);
-        guessBytes = Math.max(LEAST_GUESS_BYTES, Math.min(wanted, ReadBudget.PEER_READ_BYTES));
-        if (rationed) {
-          budget.onClientRead(connection, bytes, full);
+        if (bytes > 0) {
+          onRead(bytes, bytes == attemptedBytesRead());
         }
       }
 

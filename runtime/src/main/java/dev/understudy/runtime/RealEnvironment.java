@@ -65,6 +65,14 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     loop.execute(task);
   }
 
+  /**
+   * As {@link #execute}, for a thread that is about to wait for the result anyway. If the loop
+   * sleeps, that thread takes the turn in its place, with whatever callbacks follow from the task.
+   */
+  public void runSoonest(Runnable task) {
+    loop.runSoonest(task);
+  }
+
   /** Computes a value on the loop, for another thread. An exception goes to the caller only. */
   public <T> CompletableFuture<T> call(Supplier<T> task) {
     return CompletableFuture.supplyAsync(task, this);
@@ -84,7 +92,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   }
 
   public boolean inLoop() {
-    return loop.netty().inEventLoop();
+    return loop.isCurrent();
   }
 
   /** For Netty servers that share this loop's thread. */

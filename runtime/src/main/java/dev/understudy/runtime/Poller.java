@@ -1,0 +1,144 @@
+package dev.understudy.runtime;
+
+import io.netty.channel.Channel;
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoEvent;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.util.concurrent.ThreadAwareExecutor;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Netty's wait for sockets, with two additions. While the loop's thread sleeps in it, another
+ * thread may borrow the loop. And a connection may do a read itself, without Netty's pipeline.
+ *
+ * <p>The loop's thread takes the loop back before it touches any channel or task. To Netty a
+ * borrower is just another thread, whose calls it queues.
+ */
+final class Poller implements IoHandler {
+  private final IoHandler epoll;
+  private final Map<Object, Watched> byHandle = new IdentityHashMap<>();
+
+  /** Has a permit only while the loop's thread sleeps and nobody has borrowed the loop. */
+  private final Semaphore unattended = new Semaphore(0);
+
+  private boolean lent;
+
+  Poller(ThreadAwareExecutor loop) {
+    epoll = EpollIoHandler.newFactory().newHandler(loop);
+  }
+
+  /** From any thread. After a success, nothing else runs on the loop until {@link #giveBack}. */
+  boolean tryBorrow() {
+    return unattended.tryAcquire();
+  }
+
+  void giveBack() {
+    unattended.release();
+  }
+
+  /** Asks the reader first whenever the channel has bytes. If it says false, Netty reads them. */
+  void offerReads(Channel channel, BooleanSupplier reader) {
+    Objects.requireNonNull(byHandle.get(channel.unsafe())).reader = reader;
+  }
+
+  @Override
+  public int run(IoHandlerContext context) {
+    if (context.canBlock()) {
+      lent = true;
+      unattended.release();
+    }
+    try {
+      return epoll.run(context);
+    } finally {
+      takeBack();
+    }
+  }
+
+  private void takeBack() {
+    if (lent) {
+      lent = false;
+      unattended.acquireUninterruptibly();
+    }
+  }
+
+  @Override
+  public IoRegistration register(IoHandle handle) throws Exception {
+    return epoll.register(new Watched((EpollIoHandle) handle));
+  }
+
+  @Override
+  public void initialize() {
+    epoll.initialize();
+  }
+
+  @Override
+  public void prepareToDestroy() {
+    epoll.prepareToDestroy();
+  }
+
+  @Override
+  public void destroy() {
+    epoll.destroy();
+  }
+
+  @Override
+  public void wakeup() {
+    epoll.wakeup();
+  }
+
+  @Override
+  public boolean isCompatible(Class<? extends IoHandle> type) {
+    return epoll.isCompatible(type);
+  }
+
+  private final class Watched implements EpollIoHandle {
+    private final EpollIoHandle channel;
+    private BooleanSupplier reader = () -> false;
+
+    Watched(EpollIoHandle channel) {
+      this.channel = channel;
+    }
+
+    @Override
+    public void handle(IoRegistration registration, IoEvent event) {
+      takeBack();
+      boolean onlyBytes = ((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN);
+      if (!onlyBytes || !reader.getAsBoolean()) {
+        channel.handle(registration, event);
+      }
+    }
+
+    @Override
+    public FileDescriptor fd() {
+      return channel.fd();
+    }
+
+    @Override
+    public void registered() {
+      byHandle.put(channel, this);
+      channel.registered();
+    }
+
+    @Override
+    public void unregistered() {
+      byHandle.remove(channel);
+      channel.unregistered();
+    }
+
+    @Override
+    public void close() throws Exception {
+      channel.close();
+    }
+  }
+}
