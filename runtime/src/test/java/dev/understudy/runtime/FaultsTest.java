@@ -39,7 +39,7 @@ class FaultsTest {
     return new Conditions(0, 0, mbit, List.of(), cannotHear, 0, false, false, 0, 0, false);
   }
 
-  private static Conditions disk(boolean stalled, boolean full, boolean powerOff) {
+  static Conditions disk(boolean stalled, boolean full, boolean powerOff) {
     return new Conditions(0, 0, 0, List.of(), List.of(), 0, stalled, full, 0, 0, powerOff);
   }
 
