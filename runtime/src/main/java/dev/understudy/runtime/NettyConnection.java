@@ -59,6 +59,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private int heldBytes;
   private Rights rights = Rights.CLIENT;
   private boolean ready;
+  private boolean nettyMayHold;
   private boolean reading = true;
   private boolean queued;
   private boolean heard;
@@ -158,19 +159,20 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to exceptionCaught.
-  private static void write(Channel socket, ByteBuf bytes) {
+  private void write(Channel socket, ByteBuf bytes) {
+    nettyMayHold = true;
     socket.writeAndFlush(bytes, socket.voidPromise());
   }
 
   @Override
   public long backlogBytes() {
     long earlyBytes = early == null ? 0 : early.readableBytes();
-    if (!ready || channel == null) {
+    if (!nettyMayHold || channel == null) {
       return earlyBytes;
     }
-    return channel.isActive()
-        ? earlyBytes + MAX_BACKLOG_BYTES + 1 - channel.bytesBeforeUnwritable()
-        : 0;
+    long held = channel.isActive() ? MAX_BACKLOG_BYTES + 1 - channel.bytesBeforeUnwritable() : 0;
+    nettyMayHold = held > 0;
+    return earlyBytes + held;
   }
 
   @Override
@@ -353,13 +355,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     return reading && !closed && ending == null && !loop.isStopped();
   }
 
-  /** Nearly always the bytes are one whole frame. */
+  /** Delivers whole frames where they lie, and leaves any rest to {@link #deliver}. */
   private void deliverSmall(SmallTransfers small, int count) {
-    int length = count - Integer.BYTES;
-    if (length >= 0 && small.firstLength() == length) {
-      receiver.onFrame(small.received, Integer.BYTES, length);
-    } else {
-      unread = network.allocator.directBuffer(count).writeBytes(small.received, 0, count);
+    int at = 0;
+    for (int length; isListening() && (length = small.wholeFrameAt(at, count)) >= 0; ) {
+      receiver.onFrame(small.received, at + Integer.BYTES, length);
+      at += Integer.BYTES + length;
+    }
+    if (at < count && !closed && ending == null) {
+      unread = network.allocator.directBuffer(count - at).writeBytes(small.received, at, count - at);
       deliver();
     }
   }

@@ -1,5 +1,6 @@
 package dev.understudy.runtime;
 
+import io.netty.channel.unix.Buffer;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,25 +14,30 @@ final class SmallTransfers {
   static final int MAX_BYTES = 8192;
 
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(MAX_BYTES);
+  private final long address = Buffer.memoryAddress(buffer);
 
   /** What {@link #receive} read. */
   final byte[] received = new byte[MAX_BYTES];
 
+  private final ByteBuffer lengths = ByteBuffer.wrap(received);
+
   /** Returns how much of the frame and its length the socket took. */
   int send(Socket socket, byte[] frame, int length) throws IOException {
     buffer.putInt(0, length).put(Integer.BYTES, frame, 0, length);
-    return socket.send(buffer, 0, Integer.BYTES + length);
+    return socket.sendAddress(address, 0, Integer.BYTES + length);
   }
 
   /** Returns how many bytes came, or -1 at the end of the stream. */
   int receive(Socket socket, int mostBytes) throws IOException {
-    int count = socket.recv(buffer, 0, mostBytes);
+    int count = socket.recvAddress(address, 0, mostBytes);
     buffer.get(0, received, 0, Math.max(0, count));
     return count;
   }
 
-  /** The length of the first frame that {@link #receive} read. */
-  int firstLength() {
-    return buffer.getInt(0);
+  /** The length of the received frame that starts at an offset, or -1 unless it is all there. */
+  int wholeFrameAt(int offset, int end) {
+    int room = end - offset - Integer.BYTES;
+    int length = room < 0 ? -1 : lengths.getInt(offset);
+    return length >= 0 && length <= room ? length : -1;
   }
 }
