@@ -142,7 +142,9 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
             loop.guard(
                 () -> {
                   T result = work.get();
-                  loop.execute(() -> then.accept(result));
+                  Executor toLoop =
+                      Boolean.getBoolean("try.worker") ? loop::runSoonest : loop::execute;
+                  toLoop.execute(() -> then.accept(result));
                 }));
   }
 
