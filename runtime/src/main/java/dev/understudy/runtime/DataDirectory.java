@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** A real directory, locked against other processes for as long as it is open. */
 final class DataDirectory implements Storage {
@@ -23,11 +22,6 @@ final class DataDirectory implements Storage {
 
   /** The JDK copies through a native buffer as large as the transfer, and keeps it per thread. */
   private static final int TRANSFER_BYTES = 1 << 20;
-
-  private static final byte[] ZEROS = new byte[4096];
-  private static final ThreadLocal<ByteBuffer> BLOCKS =
-      ThreadLocal.withInitial(
-          () -> ByteBuffer.allocateDirect(TRANSFER_BYTES + 3 * 4096).alignedSlice(4096));
 
   private final Path path;
   private final FileChannel lock;
@@ -70,10 +64,7 @@ final class DataDirectory implements Storage {
   public Handle open(String name) throws IOException {
     FileChannel channel = FileChannel.open(path.resolve(name), CREATE, READ, WRITE);
     openFiles.add(channel);
-    OpenFile file = new OpenFile(channel);
-    file.directPath =
-        Boolean.getBoolean("try.direct") && name.startsWith("log-") ? path.resolve(name) : null;
-    return file;
+    return new OpenFile(channel);
   }
 
   @Override
@@ -101,9 +92,6 @@ final class DataDirectory implements Storage {
 
   private final class OpenFile implements Handle {
     private final FileChannel channel;
-    private @Nullable Path directPath;
-    private @Nullable FileChannel direct;
-    private @Nullable ByteBuffer blocks;
 
     OpenFile(FileChannel channel) {
       this.channel = channel;
@@ -116,38 +104,6 @@ final class DataDirectory implements Storage {
             channel.write(
                 ByteBuffer.wrap(bytes, done, Math.min(TRANSFER_BYTES, length - done)),
                 position + done);
-      }
-    }
-
-    /** A trial, for files that are written in order from their start. */
-    @Override
-    public void writeAndSync(long position, byte[] bytes, int length) throws IOException {
-      if (directPath == null) {
-        Handle.super.writeAndSync(position, bytes, length);
-        return;
-      }
-      if (direct == null || blocks == null) {
-        direct =
-            FileChannel.open(
-                directPath,
-                WRITE,
-                java.nio.file.StandardOpenOption.DSYNC,
-                com.sun.nio.file.ExtendedOpenOption.DIRECT);
-        blocks = BLOCKS.get();
-      }
-      for (int done = 0; done < length; ) {
-        int head = (int) ((position + done) & 4095);
-        int count = Math.min(TRANSFER_BYTES, length - done);
-        int end = head + count;
-        int padded = (end + 4095) & -4096;
-        blocks.clear().put(head, bytes, done, count).put(end, ZEROS, 0, padded - end).limit(padded);
-        while (blocks.hasRemaining()) {
-          direct.write(blocks, position + done - head + blocks.position());
-        }
-        if (end >= 4096) {
-          blocks.put(0, blocks, end & -4096, end & 4095);
-        }
-        done += count;
       }
     }
 
@@ -177,9 +133,6 @@ final class DataDirectory implements Storage {
     public void close() throws IOException {
       openFiles.remove(channel);
       channel.close();
-      if (direct != null) {
-        direct.close();
-      }
     }
   }
 }

@@ -125,26 +125,12 @@ final class LaneDisk implements Disk {
 
     @Override
     public void writeAndSync(long position, byte[] bytes, int length, Completion done) {
-      if (Boolean.getBoolean("try.inline")
-          && lane == Lane.LOG
-          && length <= SMALL_SYNC_BYTES
-          && handle != null) {
-        loop.atEndOfTurn(
-            () ->
-                loop.atEndOfTurn(
-                    () -> {
-                      try {
-                        handle().writeAndSync(position, bytes, length);
-                        done.onComplete(null);
-                      } catch (IOException failure) {
-                        done.onComplete(failure);
-                      }
-                    }));
-        return;
-      }
       submit(
           lane,
-          () -> handle().writeAndSync(position, bytes, length),
+          () -> {
+            handle().write(position, bytes, length);
+            handle().sync();
+          },
           lane == Lane.LOG && length <= SMALL_SYNC_BYTES ? loop::runSoonest : loop::execute,
           done);
     }

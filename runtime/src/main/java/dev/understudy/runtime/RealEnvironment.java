@@ -142,9 +142,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
             loop.guard(
                 () -> {
                   T result = work.get();
-                  Executor toLoop =
-                      Boolean.getBoolean("try.worker") ? loop::runSoonest : loop::execute;
-                  toLoop.execute(() -> then.accept(result));
+                  loop.execute(() -> then.accept(result));
                 }));
   }
 

@@ -24,11 +24,6 @@ public interface Storage extends Closeable {
 
     void sync() throws IOException;
 
-    default void writeAndSync(long position, byte[] bytes, int length) throws IOException {
-      write(position, bytes, length);
-      sync();
-    }
-
     /** Reads up to {@code length} bytes: fewer only at the end of the file. */
     byte[] read(long position, int length) throws IOException;
   }
