@@ -13,7 +13,6 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -27,7 +26,7 @@ import java.util.function.BooleanSupplier;
  */
 final class Poller implements IoHandler {
   private final IoHandler epoll;
-  private final Map<Object, Watched> byHandle = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Watched> byHandle = new IdentityHashMap<>();
 
   /** Has a permit only while the loop's thread sleeps and nobody has borrowed the loop. */
   private final Semaphore unattended = new Semaphore(0);
