@@ -16,6 +16,14 @@ public interface Disk {
   /** Opens a file, creating it if it is absent. A failure surfaces in its first operation. */
   DiskFile open(String name, Lane lane);
 
+  /**
+   * As {@link #open}, for a file that will only be written, in order from its start. That can be
+   * done for less, but each write may put up to 4 KB of zeros after itself.
+   */
+  default DiskFile openSequential(String name, Lane lane) {
+    return open(name, lane);
+  }
+
   /** Renames atomically, replacing any file of the new name. Open handles stay valid. */
   void rename(String from, String to, Lane lane, Completion done);
 

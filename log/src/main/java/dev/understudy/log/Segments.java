@@ -111,7 +111,7 @@ final class Segments {
     spare = null;
     next.start = live.isEmpty() ? 0 : newest().end();
     live.put(next.start, next);
-    file = disk.open(next.name(), Disk.Lane.LOG);
+    file = disk.openSequential(next.name(), Disk.Lane.LOG);
     return true;
   }
 
@@ -188,7 +188,7 @@ final class Segments {
       next.recycled = true;
       disk.rename(old.name(), next.name(), Disk.Lane.BULK, listed);
     } else {
-      DiskFile fresh = disk.open(next.name(), Disk.Lane.BULK);
+      DiskFile fresh = disk.openSequential(next.name(), Disk.Lane.BULK);
       Completion filled =
           failure -> {
             fresh.close();

@@ -62,9 +62,19 @@ final class DataDirectory implements Storage {
 
   @Override
   public Handle open(String name) throws IOException {
-    FileChannel channel = FileChannel.open(path.resolve(name), CREATE, READ, WRITE);
+    return new OpenFile(track(FileChannel.open(path.resolve(name), CREATE, READ, WRITE)));
+  }
+
+  @Override
+  public Handle openSequential(String name) throws IOException {
+    FileChannel direct = DirectFile.tryOpen(path.resolve(name));
+    return direct == null ? open(name) : new DirectFile(track(direct));
+  }
+
+  private FileChannel track(FileChannel channel) {
+    openFiles.removeIf(file -> !file.isOpen());
     openFiles.add(channel);
-    return new OpenFile(channel);
+    return channel;
   }
 
   @Override
@@ -90,7 +100,7 @@ final class DataDirectory implements Storage {
     lock.close();
   }
 
-  private final class OpenFile implements Handle {
+  private static final class OpenFile implements Handle {
     private final FileChannel channel;
 
     OpenFile(FileChannel channel) {
@@ -131,7 +141,6 @@ final class DataDirectory implements Storage {
 
     @Override
     public void close() throws IOException {
-      openFiles.remove(channel);
       channel.close();
     }
   }

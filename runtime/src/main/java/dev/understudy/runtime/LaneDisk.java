@@ -29,6 +29,10 @@ final class LaneDisk implements Disk {
     void run() throws IOException;
   }
 
+  private interface Opener {
+    Storage.Handle open() throws IOException;
+  }
+
   LaneDisk(Loop loop, Storage storage) {
     this.loop = loop;
     this.storage = storage;
@@ -43,7 +47,12 @@ final class LaneDisk implements Disk {
 
   @Override
   public DiskFile open(String name, Lane lane) {
-    return new LaneFile(name, lane);
+    return new LaneFile(() -> storage.open(name), lane);
+  }
+
+  @Override
+  public DiskFile openSequential(String name, Lane lane) {
+    return new LaneFile(() -> storage.openSequential(name), lane);
   }
 
   @Override
@@ -98,13 +107,13 @@ final class LaneDisk implements Disk {
     private Storage.@Nullable Handle handle;
     private @Nullable IOException openFailure;
 
-    LaneFile(String name, Lane lane) {
+    LaneFile(Opener opener, Lane lane) {
       this.lane = lane;
       onLane(
           lane,
           () -> {
             try {
-              handle = storage.open(name);
+              handle = opener.open();
             } catch (IOException failure) {
               openFailure = failure;
             }

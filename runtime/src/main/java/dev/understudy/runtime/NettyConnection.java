@@ -363,7 +363,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       at += Integer.BYTES + length;
     }
     if (at < count && !closed && ending == null) {
-      unread = network.allocator.directBuffer(count - at).writeBytes(small.received, at, count - at);
+      unread =
+          network.allocator.directBuffer(count - at).writeBytes(small.received, at, count - at);
       deliver();
     }
   }

@@ -12,6 +12,11 @@ public interface Storage extends Closeable {
   /** Opens a file, creating it if it is absent. */
   Handle open(String name) throws IOException;
 
+  /** See {@link dev.understudy.env.Disk#openSequential}. */
+  default Handle openSequential(String name) throws IOException {
+    return open(name);
+  }
+
   void rename(String from, String to) throws IOException;
 
   void delete(String name) throws IOException;
