@@ -30,7 +30,18 @@ final class EmulatedDisk implements Disk {
   }
 
   @Override
+  public DiskFile openSequential(String name, Lane lane) {
+    Handle handle = openHandle(name, lane);
+    handle.sequential = true;
+    return handle;
+  }
+
+  @Override
   public DiskFile open(String name, Lane lane) {
+    return openHandle(name, lane);
+  }
+
+  private Handle openHandle(String name, Lane lane) {
     Handle handle = new Handle(name, lane(lane));
     handle.lane.submit(
         new DiskLane.Operation(0, false, failure -> {}) {
@@ -93,6 +104,8 @@ final class EmulatedDisk implements Disk {
     final String name;
     final DiskLane lane;
     @Nullable StoredFile file;
+    boolean sequential;
+    long writtenEnd;
 
     Handle(String name, DiskLane lane) {
       this.name = name;
@@ -164,6 +177,13 @@ final class EmulatedDisk implements Disk {
         this.position = position;
         this.source = source;
         this.length = length;
+        if (sequential && length > 0) {
+          boolean follows = position <= writtenEnd && position >= writtenEnd - OVERLAP_BYTES;
+          if (!follows || position + length < writtenEnd) {
+            throw new IllegalStateException(name + " is not written in order, at " + position);
+          }
+          writtenEnd = position + length;
+        }
       }
 
       @Override

@@ -10,6 +10,9 @@ import java.util.TreeMap;
  * run in the lane that they name.
  */
 public interface Disk {
+  /** How much of its end a {@link #openSequential sequential} file may have written again. */
+  int OVERLAP_BYTES = 64;
+
   /** The files as they were at start-up, by name, with their lengths. */
   TreeMap<String, Long> filesAtStart();
 
@@ -17,8 +20,9 @@ public interface Disk {
   DiskFile open(String name, Lane lane);
 
   /**
-   * As {@link #open}, for a file that will only be written, in order from its start. That can be
-   * done for less, but each write may put up to 4 KB of zeros after itself.
+   * As {@link #open}, for a file that will only be written, in order from its start. A write may
+   * overlap the end of the one before, but must not end sooner. Such writes cost less, but each may
+   * put up to 4 KB of zeros after itself.
    */
   default DiskFile openSequential(String name, Lane lane) {
     return open(name, lane);

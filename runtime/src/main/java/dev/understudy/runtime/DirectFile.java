@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.sun.nio.file.ExtendedOpenOption;
+import dev.understudy.env.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -28,9 +29,10 @@ final class DirectFile implements Storage.Handle {
 
   private final FileChannel channel;
 
-  /** What has been written of the block in which {@link #end} lies. */
-  private final byte[] lastBlock = new byte[BLOCK_BYTES];
+  /** The file's bytes up to {@link #end}, from the first block in which a write may yet start. */
+  private final byte[] recent = new byte[BLOCK_BYTES + Disk.OVERLAP_BYTES];
 
+  private long recentStart;
   private long end;
 
   DirectFile(FileChannel channel) {
@@ -55,27 +57,34 @@ final class DirectFile implements Storage.Handle {
 
   @Override
   public void write(long position, byte[] bytes, int length) throws IOException {
-    if (position != end) {
+    if (position < recentStart || position > end) {
       throw new IOException("a write at " + position + " does not follow the one up to " + end);
     }
-    for (int done = 0; done < length; ) {
-      int count = Math.min(TRANSFER_BYTES - (int) (end % BLOCK_BYTES), length - done);
-      append(bytes, done, count);
+    int repeated = (int) (position % BLOCK_BYTES);
+    int repeatedAt = (int) (position - repeated - recentStart);
+    for (int done = 0; done < length; repeated = 0) {
+      int count = Math.min(TRANSFER_BYTES - repeated, length - done);
+      int padding = Math.floorMod(-(repeated + count), BLOCK_BYTES);
+      ByteBuffer blocks = blocksFor(repeated + count + padding);
+      blocks.put(recent, repeatedAt, repeated).put(bytes, done, count).put(ZEROS, 0, padding);
+      for (blocks.flip(); blocks.hasRemaining(); ) {
+        channel.write(blocks, position + done - repeated + blocks.position());
+      }
       done += count;
     }
+    remember(position, bytes, length);
   }
 
-  private void append(byte[] bytes, int offset, int count) throws IOException {
-    int repeated = (int) (end % BLOCK_BYTES);
-    int padding = Math.floorMod(-(repeated + count), BLOCK_BYTES);
-    ByteBuffer blocks = blocksFor(repeated + count + padding);
-    blocks.put(lastBlock, 0, repeated).put(bytes, offset, count).put(ZEROS, 0, padding).flip();
-    while (blocks.hasRemaining()) {
-      channel.write(blocks, end - repeated + blocks.position());
+  private void remember(long position, byte[] bytes, int length) {
+    end = position + length;
+    long start = Math.max(recentStart, (end - Disk.OVERLAP_BYTES) / BLOCK_BYTES * BLOCK_BYTES);
+    int kept = (int) Math.max(0, position - start);
+    if (kept > 0) {
+      System.arraycopy(recent, (int) (start - recentStart), recent, 0, kept);
     }
-    end += count;
-    int unfinished = (int) (end % BLOCK_BYTES);
-    blocks.get(repeated + count - unfinished, lastBlock, 0, unfinished);
+    int added = (int) (end - start) - kept;
+    System.arraycopy(bytes, length - added, recent, kept, added);
+    recentStart = start;
   }
 
   private static ByteBuffer blocksFor(int bytes) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.understudy.env.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +20,10 @@ class SequentialFileTest {
 
   @TempDir private Path directory;
 
-  /** Two files take turns on one thread. Both are longer in the end than they were. */
+  /**
+   * Two files take turns on one thread, and some writes overlap. Both are longer in the end than
+   * they were.
+   */
   @Test
   void aWriteChangesNothingBeforeItAndAtMostABlockAfterIt() throws IOException {
     Random random = new Random(1);
@@ -38,15 +42,21 @@ class SequentialFileTest {
       }
       for (int step = 0; step < 300; step++) {
         int file = random.nextInt(2);
-        int from = ends[file];
+        int overlap = Math.min(ends[file], random.nextBoolean() ? 0 : Disk.OVERLAP_BYTES);
+        int from = ends[file] - overlap;
         int length =
-            switch (step % 100) {
-              case 70 -> (2 << 20) + 5;
-              case 20, 21 -> 4096 - from % 4096;
-              default -> random.nextInt(1 << random.nextInt(15));
-            };
+            overlap
+                + switch (step % 100) {
+                  case 70 -> (2 << 20) + 5;
+                  case 20, 21 -> 4096 - ends[file] % 4096;
+                  case 40, 41 -> 4096 + 3 - ends[file] % 4096;
+                  default -> random.nextInt(1 << random.nextInt(15));
+                };
         int end = from + length;
         ends[file] = end;
+        for (int at = from; at < from + overlap; at++) {
+          wanted[file][at]++;
+        }
         writers[file].write(from, Arrays.copyOfRange(wanted[file], from, end + 9), length);
         writers[file].sync();
         int start = Math.max(0, from - 8192);
@@ -73,7 +83,7 @@ class SequentialFileTest {
       assumeTrue(file instanceof DirectFile, "this file system has no direct I/O");
       assertEquals(0, Files.size(directory.resolve("f")));
       file.write(0, new byte[] {1, 2}, 2);
-      assertThrows(IOException.class, () -> file.write(1, new byte[] {3}, 1));
+      assertThrows(IOException.class, () -> file.write(3, new byte[] {3}, 1));
       assertArrayEquals(new byte[] {1, 2, 0}, storage.open("f").read(0, 3));
     }
   }
