@@ -93,15 +93,6 @@ final class ApplyBatch {
     }
     int sum = 0;
     for (int i = 0; i < count; i++) {
-      byte[] bytes = writes[i].bytes();
-      int start = writes[i].offset();
-      int last = writes[i].length() - 1;
-      sum +=
-          last < 0
-              ? 0
-              : bytes[start + last / 3] + bytes[start + last / 3 * 2] + bytes[start + last];
-    }
-    for (int i = 0; i < count; i++) {
       sum += machines[i].warm(writes[i].client());
     }
     for (int i = 0; i < count; i++) {

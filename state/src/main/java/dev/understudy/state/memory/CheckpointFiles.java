@@ -97,8 +97,9 @@ final class CheckpointFiles {
   }
 
   private void write(List<Job> jobs, Runnable then) {
-    Pack pack = packs.take(jobs.stream().mapToLong(Job::estimatedBytes).sum());
-    Encoder buffer = idleBuffers.isEmpty() ? new Encoder(1024) : idleBuffers.pop();
+    long bytes = jobs.stream().mapToLong(Job::estimatedBytes).sum();
+    Pack pack = packs.take(bytes);
+    Encoder buffer = idleBuffers.isEmpty() ? CheckpointSave.newBuffer(bytes) : idleBuffers.pop();
     running++;
     Completion ended =
         failure -> {

@@ -51,6 +51,11 @@ final class CheckpointSave {
     file = env.disk().open(pack.name, Lane.BULK);
   }
 
+  /** A buffer that need not grow while that many bytes are saved. */
+  static Encoder newBuffer(long bytes) {
+    return new Encoder((int) Math.min(bytes, 2 * PIECE_BYTES));
+  }
+
   void start() {
     int pieceBytes = env.rarely("checkpoint is written in tiny pieces") ? 1 : PIECE_BYTES;
     env.offload(() -> encode(pieceBytes), this::write);
