@@ -238,9 +238,7 @@ public final class TypedBench {
     byte[] bytes = new byte[256];
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         Socket near = new Socket(server.getInetAddress(), server.getLocalPort());
-        Socket far = server.accept();
-        FileChannel file =
-            FileChannel.open(scratch, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        Socket far = server.accept()) {
       new Thread(() -> echo(far, bytes.length)).start();
       double trip =
           medianMillis(
@@ -248,16 +246,38 @@ public final class TypedBench {
                 near.getOutputStream().write(bytes);
                 near.getInputStream().readNBytes(bytes, 0, bytes.length);
               });
-      file.write(ByteBuffer.allocate(PROBES * bytes.length));
-      file.force(true);
-      double sync =
-          medianMillis(
-              number -> {
-                file.write(ByteBuffer.wrap(bytes), (long) number * bytes.length);
-                file.force(false);
-              });
+      double sync = syncMillis(scratch, bytes);
       System.out.printf(
           "round trip %.3f, sync %.3f, floor %.3f ms%n", trip, sync, 2 * trip + sync);
+    }
+    printSharedSync(scratch, bytes);
+  }
+
+  /** No part of the floor. It shows what the three replicas lose by having one disk. */
+  private static void printSharedSync(Path scratch, byte[] bytes) {
+    List<CompletableFuture<Double>> writers = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      Path own = scratch.resolveSibling(scratch.getFileName() + "-" + i);
+      writers.add(
+          CompletableFuture.supplyAsync(
+              () -> syncMillis(own, bytes), task -> new Thread(task).start()));
+    }
+    double mean = writers.stream().mapToDouble(CompletableFuture::join).average().orElseThrow();
+    System.out.printf("a sync beside two others %.3f ms%n", mean);
+  }
+
+  private static double syncMillis(Path scratch, byte[] bytes) {
+    try (FileChannel file =
+        FileChannel.open(scratch, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.allocate(PROBES * bytes.length));
+      file.force(true);
+      return medianMillis(
+          number -> {
+            file.write(ByteBuffer.wrap(bytes), (long) number * bytes.length);
+            file.force(false);
+          });
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 
