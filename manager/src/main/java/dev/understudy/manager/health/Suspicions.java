@@ -1,10 +1,10 @@
 package dev.understudy.manager.health;
 
-import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
@@ -141,16 +141,27 @@ public final class Suspicions {
     if (now - suspect.askedNanos < BRIEF_NANOS) {
       return false;
     }
-    NodeLink link = fleet.link(suspect);
-    if (link == null || !link.isAcknowledged()) {
+    if (isSharedInItsRack(suspect)) {
       agenda.reached("manager: an early verdict on an unreachable machine");
       long since = early.stream().mapToLong(Complaint::firstNanos).min().orElseThrow();
       fleet.doubtUnlessHeardSince(since - LEAST_OUTAGE_NANOS);
       String reason = "cannot be reached" + count(early);
       fleet.judge(suspect, Health.DOWN, Event.Kind.NODE_SILENT, reason);
       losses.onLost(suspect);
+      return true;
     }
-    return true;
+    return false;
+  }
+
+  /** Whether another machine of its rack is as widely accused. */
+  private boolean isSharedInItsRack(NodeView suspect) {
+    return bySuspect.keySet().stream()
+        .map(fleet::view)
+        .anyMatch(
+            other ->
+                other.record.rack() == suspect.record.rack()
+                    && NodeIds.machine(other.node()) != NodeIds.machine(suspect.node())
+                    && isMostPeers(standing(other).size(), other));
   }
 
   /** Weighs the firm complaints. Returns whether the case is closed for now. */

@@ -332,11 +332,10 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return spokeNanos == 0 && awake - heardAt >= 2 * links.timing.heartbeatNanos();
   }
 
-  /** Whether the peer's machine has left heartbeats unacknowledged, which no pause explains. */
+  /** Whether the peer has been silent for long enough for an early complaint. */
   boolean isUnreachable(long awake) {
     return isQuiet(awake)
-        && channel != null
-        && channel.unacknowledgedNanos() >= links.timing.unreachableNanos();
+        && awake - heardAt >= links.timing.unreachableNanos();
   }
 
   /** Whether {@link #wallOffsetMillis} is recent. */
