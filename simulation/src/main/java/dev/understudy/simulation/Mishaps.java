@@ -13,6 +13,7 @@ import java.util.Arrays;
  */
 final class Mishaps implements Monitor {
   private static final int STACK_FRAMES = 6;
+  private static final String DAMAGE_REPORT = " found its copies ";
 
   private final World world;
   private final Cluster cluster;
@@ -39,15 +40,19 @@ final class Mishaps implements Monitor {
   @Override
   public void onLog(long nanos, Machine machine, Environment.Level level, String message) {
     watch.note(nanos, machine.name(), level + " " + message);
-    if (level == Environment.Level.ALARM && !cluster.mayAlarm()) {
-      watch.verdicts.broken("alarm", -1, machine + ": " + message);
-    }
-    if (message.contains(" found its copies ") && !cluster.mayAlarm()) {
+    if ((level == Environment.Level.ALARM || message.contains(DAMAGE_REPORT))
+        && !hasCause(message)) {
       watch.verdicts.broken("alarm", -1, machine + ": " + message);
     }
     if (message.equals(SharedLog.NEW_DISK_ALARM) && hasServedSinceItsDamage(machine)) {
       watch.verdicts.broken("P4", -1, machine + " gave up its copies for damage that was old");
     }
+  }
+
+  private boolean hasCause(String complaint) {
+    return cluster.mayAlarm()
+        || ((complaint.contains(" are unavailable") || complaint.contains(DAMAGE_REPORT))
+            && watch.checkers.needsAnotherRecovery());
   }
 
   /** The check of P4 never counts on a disk that was once damaged, so it cannot see this. */
@@ -69,7 +74,13 @@ final class Mishaps implements Monitor {
 
   @Override
   public void onCrash(long nanos, Machine machine, Throwable thrown) {
-    StringBuilder text = new StringBuilder(machine + ": " + thrown);
+    watch.note(nanos, machine.name(), "CRASH " + thrown);
+    watch.verdicts.broken("crash", -1, machine + ": " + describe(thrown));
+  }
+
+  /** On one line, with the first few frames. */
+  static String describe(Throwable thrown) {
+    StringBuilder text = new StringBuilder(thrown.toString());
     Arrays.stream(thrown.getStackTrace())
         .filter(frame -> frame.getModuleName() == null)
         .limit(STACK_FRAMES)
@@ -79,7 +90,6 @@ final class Mishaps implements Monitor {
                     .append(frame.getFileName())
                     .append(':')
                     .append(frame.getLineNumber()));
-    watch.note(nanos, machine.name(), "CRASH " + thrown);
-    watch.verdicts.broken("crash", -1, text.toString());
+    return text.toString();
   }
 }

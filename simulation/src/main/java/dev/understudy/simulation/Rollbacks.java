@@ -93,6 +93,10 @@ final class Rollbacks {
   private void onConfigured(Config config) {
     if (!unseen.isEmpty() && config.primary().node() != NodeIds.NONE && hasToTrust(config)) {
       watch.checkers.allowLoss(config.partition());
+    } else if (config.primary().node() == NodeIds.NONE
+        && config.members().stream().allMatch(member -> member.boot() == Member.LOST)) {
+      // The old image has been found out, so whoever goes on next needs an excuse of its own.
+      watch.checkers.disallowLoss(config.partition());
     }
   }
 

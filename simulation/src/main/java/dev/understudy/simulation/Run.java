@@ -14,6 +14,7 @@ import dev.understudy.workload.history.Request;
 import dev.understudy.workload.load.Load;
 import dev.understudy.workload.load.LoadDriver;
 import dev.understudy.workload.load.Part;
+import dev.understudy.workload.report.Measurements;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Scenario;
@@ -75,6 +76,15 @@ final class Run implements Injector.Listener {
     clients = new Clients(cluster);
     load = new Load(scenario, service, options.subject.workload(service), Part.WHOLE, options.seed);
     load.hint(watch.checkers.trueOrder());
+    if (recovers()) {
+      watch.checkers.expectRecoveries();
+      load.revise(
+          request ->
+              watch.checkers.revise(
+                  partitionOf(request.key()),
+                  request,
+                  service.description().method(request.op()).write()));
+    }
     rollbacks = new Rollbacks(world, cluster, watch);
     meter = new Meter(world, cluster, watch);
     world.monitor(new Mishaps(world, cluster, watch, options.trace != null));
@@ -152,6 +162,16 @@ final class Run implements Injector.Listener {
         coverage);
   }
 
+  /** The result of a run that threw outside any process, as in a checker. */
+  Result brokenOffBy(Throwable thrown) {
+    Violation violation = new Violation(world.nanos(), "exception", -1, Mishaps.describe(thrown));
+    Report report =
+        Report.of(new Measurements(), scenario.workload().durationNanos(), Map.of(), false)
+            .withViolations(List.of(violation.toString()));
+    return new Result(
+        report, violation.rule(), violation.toString(), world.nanos() - zero, world.coverage());
+  }
+
   private boolean start() {
     cluster.start();
     if (!await(
@@ -176,7 +196,11 @@ final class Run implements Injector.Listener {
     meter.begin();
     world.after(whole, meter::end);
     Targets targets = new Targets(scenario, cluster, new SeededRandom(~options.seed));
-    new Injector(world, cluster, targets, rollbacks, this).schedule(scenario.faults(), warmup);
+    Injector injector = new Injector(world, cluster, targets, rollbacks, this);
+    injector.schedule(scenario.faults(), warmup);
+    if (recovers()) {
+      new Rescuer(world, cluster, watch, injector, this::onDisturbance).start();
+    }
     clients.begin((driver, done) -> driver.run(start, done));
     world.runUntil(
         () -> mustStop() || (clients.areDone() && world.nanos() >= start + whole.toNanos()),
@@ -203,6 +227,10 @@ final class Run implements Injector.Listener {
 
   private static boolean isOverdue(long nanos, long owedFrom) {
     return nanos - owedFrom > BackInTime.LIMIT.toNanos();
+  }
+
+  private boolean recovers() {
+    return scenario.settings().flag("recover", false);
   }
 
   private int partitionOf(String key) {

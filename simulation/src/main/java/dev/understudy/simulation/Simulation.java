@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import dev.understudy.emulator.World;
 import dev.understudy.simulation.trace.Trace;
 import dev.understudy.workload.scenario.Scenario;
+import dev.understudy.workload.scenario.ScenarioException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -79,8 +80,25 @@ public final class Simulation {
 
   /** Runs to the end, or to the first broken promise. */
   public Result run() {
+    return run(false);
+  }
+
+  /** The same, but whatever is thrown once the scenario has been accepted is a failed run. */
+  public Result runOrFail() {
+    return run(true);
+  }
+
+  private Result run(boolean catches) {
     try (World world = new World(seed, Tuning.hardware(scenario), threads)) {
-      return new Run(this, world).toEnd();
+      Run run = new Run(this, world);
+      try {
+        return run.toEnd();
+      } catch (RuntimeException | AssertionError | StackOverflowError thrown) {
+        if (!catches || thrown instanceof ScenarioException) {
+          throw thrown;
+        }
+        return run.brokenOffBy(thrown);
+      }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -100,6 +100,14 @@ public class OwnServiceTest {
     }
   }
 
+  /** A checker with a bug of its own. */
+  public static class Throws extends StaysSmall {
+    @Override
+    public List<String> violations(String key, List<Request> requests) {
+      throw new IllegalArgumentException("a checker's bug");
+    }
+  }
+
   private static Result run(Subject subject) {
     return new Simulation(
             Scenario.parse("[workload]\nusers = 3\nrate = 20\nduration = '1s'"), subject, 1)
@@ -122,6 +130,20 @@ public class OwnServiceTest {
   void anInvariantOfTheUsersIsChecked() {
     Result result = run(Subject.of(HeapCounters.class, Map.of(), StaysSmall.class));
     assertTrue(result.firstViolation().contains("passed 5"), result.firstViolation());
+  }
+
+  @Test
+  void aSeedThatThrowsInACheckerFailsAndExplorationGoesOn() {
+    Explorer.Findings findings =
+        new Explorer(Subject.of(HeapCounters.class, Map.of(), Throws.class), null)
+            .threads(2)
+            .shrink(0)
+            .explore(1, 3);
+    assertEquals(3, findings.failures().size());
+    for (Explorer.Failure failure : findings.failures()) {
+      assertEquals("exception", failure.rule());
+      assertTrue(failure.violation().contains("a checker's bug"), failure.violation());
+    }
   }
 
   @Test

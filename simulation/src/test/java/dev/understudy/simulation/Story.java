@@ -8,6 +8,7 @@ import dev.understudy.emulator.World;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.service.BoundService;
 import dev.understudy.simulation.trace.Trace;
 import dev.understudy.workload.scenario.Scenario;
@@ -51,6 +52,7 @@ final class Story implements AutoCloseable {
     world = new World(seed, Tuning.hardware(scenario), 1);
     watch =
         new Watch(world, scenario.fleet(), inbox, false, new Trace(trace, Trace.Filter.NONE), null);
+    watch.checkers.expectRecoveries();
     cluster = new Cluster(world, scenario, watch);
     world.monitor(new Mishaps(world, cluster, watch, true));
     cluster.start();
@@ -115,6 +117,11 @@ final class Story implements AutoCloseable {
   /** Says that the partition is about to lose writes in a way that nobody could detect. */
   void allowLoss() {
     watch.checkers.allowLoss(config().partition());
+  }
+
+  /** Lets a recovery lose what this dry run says, and no more. */
+  void allowLoss(Recovery offer) {
+    watch.checkers.onLossAccepted(offer.partition(), Rescuer.namedEntry(offer));
   }
 
   void start(int node) {

@@ -32,6 +32,9 @@ final class StoryOperator {
     List<Reply> replies = new ArrayList<>();
     operator.ask(request, Duration.ofSeconds(10).toNanos(), replies::add);
     story.await(() -> !replies.isEmpty());
+    if (replies.get(0) instanceof OperatorMessage.Recovery offer && !offer.done()) {
+      story.allowLoss(offer);
+    }
     return assertInstanceOf(expected, replies.get(0), replies.get(0).toString());
   }
 

@@ -10,6 +10,7 @@ import dev.understudy.emulator.Machine;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk that was rolled back, of which only a peer and not the managers can tell (R6). */
@@ -81,6 +82,44 @@ class WitnessTest {
       story.run(ofSeconds(5));
       assertEquals(1, story.count("has committed writes here that its primary lacks"));
       assertNull(story.config().member(witness));
+    }
+  }
+
+  /** The old image has opened a term of its own, which makes its log look like the better one. */
+  @ParameterizedTest
+  @CsvSource({"1, 0, false", "2, 1000, false", "3, 0, true", "4, 1000, true"})
+  void aWitnessThatReturnsBeforeAnythingIsServedLosesNothing(
+      long seed, int millisToStoreCommit, boolean crashesAgain) {
+    try (Story story =
+        new Story(
+            seed,
+            "fleet.racks",
+            2,
+            "fleet.nodes",
+            2,
+            "fleet.replicas",
+            2,
+            "settings.min_copies",
+            2)) {
+      int witness = story.backups().get(0);
+      int rolledBack = story.primary();
+      story.client.append("in the image");
+      story.world.cut(List.of(story.node(witness)), story.managers());
+      rollBackUnseenByManagers(story, rolledBack);
+      story.run(ofMillis(millisToStoreCommit));
+      story.stop(witness, Machine::powerLoss);
+      story.world.heal();
+      story.start(rolledBack);
+      story.run(ofSeconds(60));
+      assertEquals(2, story.count("node:" + rolledBack + " p0 is leading"));
+      story.start(witness);
+      if (crashesAgain) {
+        story.await(() -> story.config().member(witness) != null);
+        story.stop(witness, Machine::powerLoss);
+        story.start(witness);
+      }
+      assertEquals(SAVED, story.client.bodies());
+      story.awaitWhole(2);
     }
   }
 

@@ -125,6 +125,7 @@ final class PartitionHandle implements PartitionState {
         failure -> {
           if (failure == null) {
             erasures--;
+            node.onReady(partition);
           } else {
             node.env.schedule(
                 RETRY_NANOS,

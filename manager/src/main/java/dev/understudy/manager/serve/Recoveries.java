@@ -15,6 +15,7 @@ import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,6 +36,12 @@ final class Recoveries {
   private final Planner planner;
   private final StatusView view;
   private final Set<Inspection> inspections = new LinkedHashSet<>();
+
+  /** The latest dry run of each partition, which is all that an operator has agreed to. */
+  private final Map<Integer, Offer> offers = new HashMap<>();
+
+  /** An empty start ends at entry 0 of term 0. */
+  private record Offer(long version, long lastTerm, long lastIndex) {}
 
   private static final class Inspection {
     final Config config;
@@ -106,14 +113,22 @@ final class Recoveries {
                 .orElse("No live node has a usable copy: it would start EMPTY, losing every write.")
             + absentees(inspection);
     Recovery outcome = new Recovery(config.partition(), config.version(), act, source, loss);
-    if (act) {
+    Offer offer =
+        best.map(Map.Entry::getValue)
+            .map(held -> new Offer(config.version(), held.lastTerm(), held.lastIndex()))
+            .orElse(new Offer(config.version(), 0, 0));
+    if (!act) {
+      offers.put(config.partition(), offer);
+      reply.accept(outcome);
+    } else if (!offer.equals(offers.get(config.partition()))) {
+      // The version stays the same when a node that is no member stops, or is slow to answer.
+      reply.accept(changed(config.partition()));
+    } else {
       planner.force(
           config.partition(),
           config.version(),
           host,
           done -> reply.accept(done ? outcome : changed(config.partition())));
-    } else {
-      reply.accept(outcome);
     }
   }
 

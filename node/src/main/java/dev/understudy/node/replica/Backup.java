@@ -80,9 +80,8 @@ final class Backup {
       // The log has been trimmed since the primary saw its summary.
       replica.stopFollowing();
       return;
-    } else if (align.index() < log.lastIndex()) {
-      replica.node.parts.env().reached("backup truncates an uncommitted tail");
-      log.truncateAfter(align.index());
+    } else {
+      replica.continueAfter(align.index());
     }
     aligned = true;
     wholeAtIndex = align.primaryLastIndex();
@@ -122,7 +121,7 @@ final class Backup {
   /** Tells the primary what is durable, if that has changed. */
   void acknowledge() {
     long durableIndex = log.durableIndex();
-    if (!aligned || durableIndex < 0) {
+    if (!aligned || durableIndex < 0 || replica.state.isErasing()) {
       return;
     }
     if (log.isDamaged() && durableIndex >= wholeAtIndex) {

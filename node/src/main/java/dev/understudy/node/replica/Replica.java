@@ -298,8 +298,8 @@ final class Replica {
    */
   boolean resetTo(long index, long term) {
     boolean outranLog = state.appliedIndex() > log.lastIndex();
-    if (log.lastIndex() == 0 || config.forcedAt() > log.termAt(log.lastIndex())) {
-      state.discard();
+    if (log.lastIndex() == 0 || predatesRecovery()) {
+      discardState();
       log.reset(index, term);
     } else if (!state.exists() || (outranLog && state.appliedIndex() >= index)) {
       log.reset(index, term);
@@ -311,7 +311,36 @@ final class Replica {
     }
     copying = false;
     commitIndex = index;
+    // After a recovery, the point that was known may lie beyond the new history's end.
+    lastMemberSinceIndex = Math.min(lastMemberSinceIndex, index);
     return true;
+  }
+
+  /**
+   * Goes on from a position that this log shares with the primary's. A copy that is ahead of it, or
+   * on its way, may belong to a history that an operator has given up.
+   */
+  void continueAfter(long index) {
+    if (predatesRecovery() && (!state.exists() || state.appliedIndex() > index)) {
+      discardState();
+    }
+    if (index < log.lastIndex()) {
+      node.parts.env().reached("backup truncates an uncommitted tail");
+      log.truncateAfter(index);
+    }
+  }
+
+  private boolean predatesRecovery() {
+    return config.forcedAt() > log.termAt(log.lastIndex());
+  }
+
+  private void discardState() {
+    state.discard();
+    copying = false;
+    if (predatesRecovery()) {
+      // A crash would bring back a state from the other history, and reset the log to fit it.
+      state.finishErasing();
+    }
   }
 
   /** Fetches the state from another replica, unless it is here or on its way. */
@@ -404,11 +433,7 @@ final class Replica {
 
   private void onDamageHeard() {
     damageUnheard = false;
-    if (primary != null) {
-      primary.advance();
-    } else if (backup != null) {
-      backup.acknowledge();
-    }
+    onDurable();
   }
 
   boolean isDamageUnheard() {

@@ -2,6 +2,7 @@ package dev.understudy.node.replica;
 
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.PeerMessage;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.Member;
@@ -68,9 +69,9 @@ final class Takeover {
       }
     }
     // A learner's log may start where only the best of the others reaches, so it comes after.
-    Follower holder = holderOfBetter(own, Follower::isRequired);
+    Follower holder = holderOfBetter(own, this::isCountedOn);
     if (holder == null && inDoubt) {
-      holder = holderOfBetter(own, this::mayKnowBetter);
+      holder = holderOfBetter(own, each -> each.isFenced() && !mayHaveStrayed(each, own));
     }
     LogSummary best = holder == null ? own : holder.opened().log();
     if (best.lastTerm() >= replica.config().term()) {
@@ -109,7 +110,9 @@ final class Takeover {
     LogSummary best = own;
     Follower holder = null;
     for (Follower follower : primary.followers) {
-      if (counts.test(follower) && follower.opened().log().isBetterThan(best)) {
+      if (counts.test(follower)
+          && !isGivenUp(follower)
+          && follower.opened().log().isBetterThan(best)) {
         best = follower.opened().log();
         holder = follower;
       }
@@ -134,9 +137,29 @@ final class Takeover {
     return replica.node.parts.env().nanos() - startNanos < LEARNER_PATIENCE_NANOS;
   }
 
-  /** What a learner holds from before an operator accepted a loss has been given up. */
-  private boolean mayKnowBetter(Follower learner) {
-    return learner.isFenced() && learner.opened().log().lastTerm() >= replica.config().forcedAt();
+  /** A stand-in that is still pending has no more to say than a learner. */
+  private boolean isCountedOn(Follower follower) {
+    Config.StandIn standIn = replica.config().standIn();
+    return (follower.role == Follower.Role.STAND_IN && standIn != null)
+        ? standIn.cover() != Config.Cover.PENDING
+        : follower.isRequired();
+  }
+
+  /**
+   * An old image may have opened a term before it was found out. Its log then looks the best,
+   * though it lacks committed entries and has seen no commit since it left this one.
+   */
+  private boolean mayHaveStrayed(Follower follower, LogSummary own) {
+    long commonIndex = own.commonIndex(follower.opened().log());
+    return commonIndex < own.lastIndex()
+        && follower.opened().commitIndex() <= Math.max(commonIndex, replica.keptIndex())
+        && replica.config().formers().stream()
+            .anyMatch(former -> former.sameDisk(follower.member) && former.boot() == Member.LOST);
+  }
+
+  /** What another replica holds from before an operator accepted a loss has been given up. */
+  private boolean isGivenUp(Follower follower) {
+    return follower.opened().log().lastTerm() < replica.config().forcedAt();
   }
 
   private void adopt(Follower holder, long commonIndex) {

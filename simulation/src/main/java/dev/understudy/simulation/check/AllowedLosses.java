@@ -48,6 +48,16 @@ final class AllowedLosses {
     allowed[partition] = true;
   }
 
+  void disallow(int partition) {
+    allowed[partition] = false;
+  }
+
+  /** An operator has given up the entries from this index on. */
+  void forgetFrom(int partition, long index) {
+    lastApplied[partition] = Math.min(lastApplied[partition], index - 1);
+    lastWrite[partition] = Math.min(lastWrite[partition], index - 1);
+  }
+
   boolean isUnderWay(int partition) {
     return allowed[partition] || atStake[partition] != null || tookWritesOf(partition);
   }

@@ -30,6 +30,16 @@ final class AppliedOnce {
   }
 
   void onExecuted(int partition, Entry entry, long idDigest, int resultDigest) {
+    if (remember(partition, idDigest, resultDigest) != resultDigest) {
+      verdicts.broken(
+          "P3",
+          partition,
+          "entry " + entry.index() + ", " + describe.apply(entry) + ", was applied twice");
+    }
+  }
+
+  /** Gives the id's first result. */
+  long remember(int partition, long idDigest, int resultDigest) {
     if (3 * (sizes[partition] + 1) > tables[partition].length) {
       tables[partition] = doubled(tables[partition]);
     }
@@ -39,12 +49,8 @@ final class AppliedOnce {
       table[slot] = idDigest | 1;
       table[slot + 1] = resultDigest;
       sizes[partition]++;
-    } else if (table[slot + 1] != resultDigest) {
-      verdicts.broken(
-          "P3",
-          partition,
-          "entry " + entry.index() + ", " + describe.apply(entry) + ", was applied twice");
     }
+    return table[slot + 1];
   }
 
   private static long[] doubled(long[] table) {

@@ -70,13 +70,27 @@ public final class BackInTime {
     return conditions.hasManagerQuorum() && conditions.hasEnoughNodes();
   }
 
-  private boolean hasIntactReplica(Config config, Conditions conditions) {
+  /** Whether P4 covers the partition, given the managers and enough nodes. */
+  public boolean hasIntactReplica(Config config, Conditions conditions) {
+    if (wasRecoveredInVain(config)) {
+      return false;
+    }
     for (Member member : config.members()) {
       if (conditions.isIntact(member.node())) {
         return true;
       }
     }
     return hasIntactHeir(config, conditions);
+  }
+
+  /** Whether the source of a recovery lost its copy, or the empty start, before it began a term. */
+  boolean wasRecoveredInVain(Config config) {
+    return config.forcedAt() > primaries.newestTerm(config.partition())
+        && config.members().stream()
+            .allMatch(
+                source ->
+                    source.boot() == Member.LOST
+                        && !saved.covers(config.partition(), source.node(), 0, config.forcedAt()));
   }
 
   /**

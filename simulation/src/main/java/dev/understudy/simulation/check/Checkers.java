@@ -8,8 +8,12 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
 import dev.understudy.workload.check.Hints;
+import dev.understudy.workload.history.Request;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -27,8 +31,11 @@ public final class Checkers {
   private final TrueOrder order;
   private final RestlessHeirs heirs;
 
-  /** For each partition, the last forced recovery that the checkers have allowed for. */
-  private final long[] forgivenAt;
+  /** Empty unless an operator may recover partitions, because it keeps every entry. */
+  private final List<AcceptedLosses> accepted = new ArrayList<>();
+
+  private final LongSupplier clock;
+  private final Verdicts verdicts;
 
   private final AllowedLosses losses;
 
@@ -45,7 +52,8 @@ public final class Checkers {
     once = new AppliedOnce(partitions, describe, verdicts);
     order = new TrueOrder(partitions);
     heirs = new RestlessHeirs(verdicts);
-    forgivenAt = new long[partitions];
+    this.clock = clock;
+    this.verdicts = verdicts;
     losses = new AllowedLosses(partitions, primaries, replicas);
     back = new BackInTime(configurations, primaries, saved, verdicts);
   }
@@ -92,6 +100,40 @@ public final class Checkers {
     losses.allow(partition);
   }
 
+  /** Takes that back, unless the term has already committed. */
+  public void disallowLoss(int partition) {
+    losses.disallow(partition);
+  }
+
+  /** To be called before anything is applied, if an operator may run {@code recover}. */
+  public void expectRecoveries() {
+    for (int partition = 0; partition < configurations.partitions(); partition++) {
+      accepted.add(new AcceptedLosses(partition, verdicts));
+    }
+  }
+
+  /** The operator is about to accept a dry run that keeps all through that entry. */
+  public void onLossAccepted(int partition, long keptIndex) {
+    accepted.get(partition).onAccepted(keptIndex);
+  }
+
+  /** Whether a recovered partition has left its old history. A second such loss is not excused. */
+  public boolean hasForked(int partition) {
+    return accepted.get(partition).hasForked();
+  }
+
+  /** Whether some partition is rightly unavailable again, since a crash undid its recovery. */
+  public boolean needsAnotherRecovery() {
+    return IntStream.range(0, accepted.size())
+        .mapToObj(configurations::of)
+        .anyMatch(config -> config != null && back.wasRecoveredInVain(config));
+  }
+
+  /** The request as the history that survived a recovery knows it. */
+  public Request revise(int partition, Request request, boolean isWrite) {
+    return accepted.get(partition).revise(request, isWrite);
+  }
+
   /** Whether a write went with an allowed loss, after which no promise holds. */
   public boolean hasLostWritesUndetectably() {
     return losses.tookWrites();
@@ -117,15 +159,12 @@ public final class Checkers {
     }
   }
 
-  private void onTermOpened(int partition, Entry entry) {
-    Config config = configurations.of(partition);
-    if (config != null
-        && config.forcedAt() == entry.term()
-        && forgivenAt[partition] != entry.term()) {
-      forgivenAt[partition] = entry.term();
-      replicas.forgetFrom(partition, entry.index());
-      once.forget(partition);
-    }
+  private void fork(int partition, long index, AcceptedLosses recovery) {
+    replicas.forgetFrom(partition, index);
+    losses.forgetFrom(partition, index);
+    once.forget(partition);
+    recovery.fork(index).forEach(kept -> once.remember(partition, kept.idDigest(), kept.result()));
+    order.forget(recovery::hasLost);
   }
 
   private final class Feed implements Observer {
@@ -145,6 +184,9 @@ public final class Checkers {
             if (configurations.onConfigured(config)) {
               requireWholeMembers(config);
               heirs.onConfigured(config);
+              if (!accepted.isEmpty()) {
+                accepted.get(config.partition()).onConfigured(config, clock.getAsLong());
+              }
             }
           });
     }
@@ -165,6 +207,9 @@ public final class Checkers {
           config.partition(),
           () -> {
             saved.onCommitted(config, index, entryTerm);
+            if (!accepted.isEmpty() && accepted.get(config.partition()).hasGivenUp(entryTerm)) {
+              return;
+            }
             losses.beforeCommit(config.partition(), index, entryTerm);
             primaries.onCommitted(node, config, index, entryTerm);
           });
@@ -193,13 +238,26 @@ public final class Checkers {
       machine.tell(
           partition,
           () -> {
-            if (write == null) {
-              onTermOpened(partition, entry);
+            AcceptedLosses recovery = accepted.isEmpty() ? null : accepted.get(partition);
+            if (recovery != null && recovery.isGivenUp(entry)) {
+              if (executed != null) {
+                recovery.onGivenUpApplied(AcceptedLosses.idOf(executed));
+              }
+              return;
+            } else if (recovery != null && recovery.forksAt(entry)) {
+              fork(partition, entry.index(), recovery);
             }
             losses.onApplied(partition, entry, entryDigest);
-            if (replicas.onApplied(node, partition, entry, entryDigest, resultDigest)
-                && executed != null
-                && !losses.tookWritesOf(partition)) {
+            if (!replicas.onApplied(node, partition, entry, entryDigest, resultDigest)) {
+              return;
+            }
+            if (recovery != null) {
+              String name = executed == null ? null : AcceptedLosses.idOf(executed);
+              recovery.onFirstApplied(
+                  new AcceptedLosses.Applied(
+                      entry.index(), entry.term(), nanos, name, id, resultDigest));
+            }
+            if (executed != null && !losses.tookWritesOf(partition)) {
               once.onExecuted(partition, entry, id, resultDigest);
               order.onExecuted(partition, executed, nanos);
             }

@@ -26,10 +26,13 @@ record Estate(
   /** What the managers wait, less the time that a slow commit may take. */
   private static final long LEAST_WAIT_NANOS = 3_000_000_000L;
 
-  /** Null with several members, and once the last one has waited and then gone on alone. */
+  /**
+   * Null with several members, after a recovery, and once the last one has waited and then gone on
+   * alone.
+   */
   static @Nullable Estate after(
       @Nullable Estate estate, @Nullable Config before, Config config, long nowNanos) {
-    if (before == null || config.members().size() > 1) {
+    if (before == null || config.members().size() > 1 || config.forcedAt() != before.forcedAt()) {
       return null;
     }
     Config.StandIn standIn = config.standIn();

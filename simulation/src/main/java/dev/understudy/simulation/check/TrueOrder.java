@@ -1,12 +1,12 @@
 package dev.understudy.simulation.check;
 
-import dev.understudy.client.RequestId;
 import dev.understudy.protocol.Write;
 import dev.understudy.workload.check.Hints;
 import dev.understudy.workload.history.Request;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** When each write was first applied, for a check of the history that finds no order unaided. */
 final class TrueOrder implements Hints {
@@ -29,10 +29,12 @@ final class TrueOrder implements Hints {
       counts[partition]++;
       // Writes that are applied at one instant still have an order.
       latestNanos[partition] = Math.max(latestNanos[partition] + 1, nanos);
-      appliedNanos.putIfAbsent(
-          new RequestId(write.client(), write.sequence(), write.issuedMillis()).toString(),
-          latestNanos[partition]);
+      appliedNanos.putIfAbsent(AcceptedLosses.idOf(write), latestNanos[partition]);
     }
+  }
+
+  void forget(Predicate<String> ids) {
+    appliedNanos.keySet().removeIf(ids);
   }
 
   @Override

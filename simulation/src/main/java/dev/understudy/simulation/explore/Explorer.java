@@ -159,7 +159,7 @@ public final class Explorer {
   }
 
   private Result run(Shrinker.Attempt attempt) {
-    return new Simulation(attempt.scenario(), subject, attempt.seed()).run();
+    return new Simulation(attempt.scenario(), subject, attempt.seed()).runOrFail();
   }
 
   private final class Search {

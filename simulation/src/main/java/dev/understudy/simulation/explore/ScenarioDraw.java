@@ -6,6 +6,7 @@ import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,10 @@ final class ScenarioDraw {
   static Scenario draw(long seed, @Nullable Scenario base, boolean inbox) {
     ScenarioDraw draw = new ScenarioDraw(seed, base == null ? Scenario.parse("") : base);
     long stormMillis = draw.dice.pick(3000, 6000, 12_000, 20_000);
+    // Dice of its own, so that every other seed stands for the same scenario with or without this.
+    Dice fate = new Dice(SeededRandom.mix(seed, 2));
+    boolean disaster = base == null && inbox && fate.oneIn(8);
+    stormMillis = disaster ? Disasters.LONGEST_MILLIS : stormMillis;
     if (base == null) {
       draw.fleet();
       draw.settings();
@@ -37,9 +42,18 @@ final class ScenarioDraw {
     } else {
       stormMillis = Math.max(1000, base.workload().durationNanos() / 1_000_000 - LIVENESS_MILLIS);
     }
+    if (disaster) {
+      draw.set("settings.recover", true);
+    }
     Scenario drawn = draw.scenario;
     List<Fault> faults = new ArrayList<>(drawn.faults());
     faults.addAll(new FaultDraw(draw.dice, drawn, stormMillis).faults());
+    if (disaster) {
+      // With the other disks gone, nobody need be left to notice a rollback.
+      faults.removeIf(fault -> fault.kind() == Fault.Kind.ROLLBACK);
+      faults.addAll(Disasters.draw(fate));
+      faults.sort(Comparator.comparingLong(Fault::atNanos));
+    }
     // A file's limits are for its own faults. The promises hold under any.
     Map<String, Double> expect = inbox && base == null ? Map.of("undecided_keys", 0.0) : Map.of();
     return new Scenario(

@@ -23,6 +23,7 @@ class CheckersTest {
   private final Machine machine = world.add("all");
   private final Verdicts verdicts = new Verdicts(world::nanos);
   private final Checkers checkers = new Checkers(1, 3, Entry::toString, () -> 0, verdicts);
+  private long forcedAt;
 
   private Observer node(int node) {
     world.runFor(Duration.ofMillis(1));
@@ -44,7 +45,7 @@ class CheckersTest {
             false,
             NodeIds.NONE,
             false,
-            0);
+            forcedAt);
     node(NodeIds.NONE).onConfigured(config);
     return config;
   }
@@ -55,7 +56,11 @@ class CheckersTest {
   }
 
   private void apply(int node, long index, long sequence, int result) {
-    Entry entry = new Entry(1, index, 0, 0, new Write(7, sequence, 0, 0, new byte[1]));
+    apply(node, 1, index, sequence, result);
+  }
+
+  private void apply(int node, long term, long index, long sequence, int result) {
+    Entry entry = new Entry(term, index, 0, 0, new Write(7, sequence, 0, 0, new byte[1]));
     node(node).onApplied(0, entry, CallMessage.Status.OK, new byte[] {(byte) result});
   }
 
@@ -129,6 +134,42 @@ class CheckersTest {
     assertBroken();
     apply(0, 102, 3, 101);
     assertBroken("P3");
+  }
+
+  @Test
+  void aRecoveryThatKeepsLessThanItsDryRunNamed() {
+    recoverAfter(3);
+    open(9, 3);
+    assertBroken("P1");
+  }
+
+  @Test
+  void aRecoveryExcusesOneForkAndOnlyTheRetriesOfLostWrites() {
+    recoverAfter(3);
+    // The forced term itself never got that far.
+    open(10, 4);
+    apply(0, 10, 5, 5, 50);
+    assertBroken();
+    apply(0, 10, 6, 3, 60);
+    assertBroken("P3");
+    open(11, 5);
+    assertBroken("P3", "P2");
+  }
+
+  /** Five writes of term 1, and then a recovery in term 9. */
+  private void recoverAfter(long keptIndex) {
+    checkers.expectRecoveries();
+    configure(1, 0, 1, 2);
+    for (int i = 1; i <= 5; i++) {
+      apply(1, i, i, i);
+    }
+    checkers.onLossAccepted(0, keptIndex);
+    forcedAt = 9;
+    configure(9, 0);
+  }
+
+  private void open(long term, long index) {
+    node(0).onApplied(0, Entry.opening(term, index, 0, 1), CallMessage.Status.OK, new byte[0]);
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,11 @@ public final class Checker {
 
   public Verdict check(History history) {
     return check(history, (requests, findings) -> requests);
+  }
+
+  /** Checks the history as it is once each request has been revised. */
+  public Verdict check(History history, UnaryOperator<Request> revision) {
+    return check(history, (requests, findings) -> requests.stream().map(revision).toList());
   }
 
   private Verdict check(

@@ -11,6 +11,7 @@ import dev.understudy.workload.check.Hints;
 import dev.understudy.workload.check.Verdict;
 import dev.understudy.workload.history.History;
 import dev.understudy.workload.history.HistoryFile;
+import dev.understudy.workload.history.Request;
 import dev.understudy.workload.report.Measurements;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
@@ -27,6 +28,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,7 @@ public final class Load {
   private final AtomicLong generation = new AtomicLong();
   private @Nullable Verdict verdict;
   private @Nullable Hints hints;
+  private @Nullable UnaryOperator<Request> revision;
 
   /**
    * Throws {@link ScenarioException} if the scenario does not fit the workload or the part.
@@ -135,10 +138,16 @@ public final class Load {
     hints = order;
   }
 
+  /** Has the check take each request as this says, since an operator may have given some up. */
+  public void revise(UnaryOperator<Request> change) {
+    revision = change;
+  }
+
   /** Checks every answer, on all cores if there are many. A second call checks nothing again. */
   public Verdict verdict() {
     if (verdict == null) {
-      verdict = new Checker(service, workload, hints).check(history());
+      Checker checker = new Checker(service, workload, hints);
+      verdict = revision == null ? checker.check(history()) : checker.check(history(), revision);
     }
     return verdict;
   }

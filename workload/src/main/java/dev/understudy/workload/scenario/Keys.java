@@ -113,6 +113,7 @@ final class Keys {
               Map.entry("turn_gap", TIME),
               Map.entry("pacing", FLAG),
               Map.entry("mixed_settings", FLAG),
+              Map.entry("recover", FLAG),
               Map.entry("rare_branches", real(0, 1)),
               Map.entry("cpu_percent", whole(0, 100_000)),
               Map.entry("message_cpu", TIME)));

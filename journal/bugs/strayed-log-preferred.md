@@ -1,0 +1,19 @@
+# The log of an old image was taken for the better one
+
+**Found by** exploration. `WitnessTest.aWitnessThatReturnsBeforeAnythingIsServedLosesNothing` tells the story. An acknowledged write was lost, although the
+replica that had saved it was back before any client had been served without it.
+
+**Cause.** A primary's disk was rolled back with its only witness away, so the managers trusted it. It logged the entry that opens a term, but with `min_copies = 2`
+could commit nothing. The witness returned, its mark exposed the rollback, and it was made the heir. The exposed node became its stand-in, and there the rule
+for the best log chose wrongly: the opening entry had the highest term, so the heir cut off its own committed entries to adopt it.
+
+**The kind.** "The highest term wins" assumes that whoever opened that term had every commit. That is just what an exposed disk has been shown to lack.
+
+| Option | Outcome |
+|---|---|
+| Ignore every log that the managers call lost | Not built. It is those logs that [mend members which were all rolled back](witnesses-never-asked.md). |
+| Ignore it if it has left this log and has seen no commit since | Chosen. Nothing on that branch is known to be committed. A stand-in that is still pending is weighed as a learner is. |
+
+**The checker excused it.** Its leave for one loss, given when the old image was trusted, outlived the exposure. It now ends there.
+
+**What remains.** If the old image has committed on its branch, that is the [loss that nobody could detect](undetectable-losses.md) in time.

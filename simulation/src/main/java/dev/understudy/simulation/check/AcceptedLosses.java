@@ -1,0 +1,188 @@
+package dev.understudy.simulation.check;
+
+import dev.understudy.client.Outcome;
+import dev.understudy.client.RequestId;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
+import dev.understudy.workload.history.Request;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an operator's {@code recover} may cost one partition: the entries after the one that the dry
+ * run named, once. The history forks there, and every promise holds for the new branch.
+ */
+final class AcceptedLosses {
+  private final int partition;
+  private final Verdicts verdicts;
+  private final List<Applied> history = new ArrayList<>();
+  private final Set<String> lostIds = new HashSet<>();
+  private final Set<String> redoneIds = new HashSet<>();
+
+  private long offeredIndex = -1;
+  private long keptIndex;
+  private long firstForcedAt = Long.MAX_VALUE;
+  private long forcedAt;
+  private long forcedNanos;
+  private boolean hasOpened = true;
+  private long forkIndex;
+  private long firstLostTerm;
+  private long firstLostNanos = Long.MAX_VALUE;
+
+  /** An entry as it was first applied. Only a write that took effect has an id. */
+  record Applied(
+      long index, long term, long nanos, @Nullable String id, long idDigest, int result) {}
+
+  AcceptedLosses(int partition, Verdicts verdicts) {
+    this.partition = partition;
+    this.verdicts = verdicts;
+  }
+
+  static String idOf(Write write) {
+    return new RequestId(write.client(), write.sequence(), write.issuedMillis()).toString();
+  }
+
+  /** Without the time of issue, which a client may set anew for an id that was never applied. */
+  private static String undated(String id) {
+    return id.substring(0, id.lastIndexOf('-'));
+  }
+
+  /** The operator accepts a dry run that named this entry, or 0 for an empty start. */
+  void onAccepted(long index) {
+    offeredIndex = index;
+  }
+
+  void onConfigured(Config config, long nanos) {
+    if (config.forcedAt() > forcedAt) {
+      if (offeredIndex < 0) {
+        verdicts.broken("P1", partition, "was recovered although no operator accepted a loss");
+      }
+      forcedAt = config.forcedAt();
+      firstForcedAt = Math.min(firstForcedAt, forcedAt);
+      forcedNanos = nanos;
+      keptIndex = offeredIndex;
+      hasOpened = false;
+    }
+  }
+
+  boolean hasForked() {
+    return forkIndex > 0;
+  }
+
+  /** Whether the history has forked since that term. */
+  boolean hasGivenUp(long term) {
+    return hasForked() && term < firstForcedAt;
+  }
+
+  /** Whether only a replica that has not heard of the recovery can be applying this entry. */
+  boolean isGivenUp(Entry entry) {
+    return hasGivenUp(entry.term()) && entry.index() >= forkIndex && entry.term() >= firstLostTerm;
+  }
+
+  /** A deposed primary may still answer a write that it had saved before the recovery. */
+  void onGivenUpApplied(String id) {
+    if (hasLost(id)) {
+      return;
+    }
+    Optional<Applied> again =
+        history.stream()
+            .filter(each -> each.id() != null && undated(each.id()).equals(undated(id)))
+            .findFirst();
+    if (again.isEmpty()) {
+      lostIds.add(undated(id));
+    } else if (again.get().index() >= forkIndex) {
+      lostIds.add(undated(id));
+      redoneIds.add(undated(id));
+    }
+  }
+
+  /**
+   * Says whether the history forks at this entry. That may be before the named one, where the
+   * source ends in entries that a later term had replaced.
+   */
+  boolean forksAt(Entry entry) {
+    if (hasOpened) {
+      return false;
+    }
+    if (entry.term() >= forcedAt) {
+      hasOpened = true;
+      if (entry.index() <= keptIndex) {
+        verdicts.broken(
+            "P1",
+            partition,
+            "went on after entry %s, although the dry run kept all through %s"
+                .formatted(entry.index() - 1, keptIndex));
+      }
+    }
+    return !hasForked()
+        && (entry.term() >= firstForcedAt || replacedTerm(entry.index()) > entry.term());
+  }
+
+  private long replacedTerm(long index) {
+    return index <= history.size() ? history.get((int) index - 1).term() : 0;
+  }
+
+  /** Gives up the entries from that index on, and says which writes are left. */
+  List<Applied> fork(long index) {
+    forkIndex = index;
+    firstLostTerm = replacedTerm(index);
+    for (Applied lost : from(index)) {
+      if (lost.id() != null) {
+        lostIds.add(undated(lost.id()));
+        firstLostNanos = Math.min(firstLostNanos, lost.nanos());
+      }
+    }
+    from(index).clear();
+    List<Applied> kept = history.stream().filter(each -> each.id() != null).toList();
+    kept.forEach(each -> lostIds.remove(undated(Objects.requireNonNull(each.id()))));
+    return kept;
+  }
+
+  boolean hasLost(String id) {
+    return lostIds.contains(undated(id));
+  }
+
+  void onFirstApplied(Applied entry) {
+    from(entry.index()).clear();
+    history.add(entry);
+    if (entry.id() != null && hasLost(entry.id())) {
+      redoneIds.add(undated(entry.id()));
+    }
+  }
+
+  private List<Applied> from(long index) {
+    return history.subList((int) Math.min(index - 1, history.size()), history.size());
+  }
+
+  /**
+   * The request as the surviving branch knows it. A lost write never happened, unless a retry made
+   * it again, and a read that may have seen one says nothing.
+   */
+  Request revise(Request request, boolean isWrite) {
+    boolean lost =
+        isWrite
+            ? hasLost(request.id())
+            : request.startNanos() < forcedNanos && request.endNanos() >= firstLostNanos;
+    return !lost
+        ? request
+        : new Request(
+            request.client(),
+            request.id(),
+            request.op(),
+            request.key(),
+            request.args(),
+            request.startNanos(),
+            request.endNanos(),
+            isWrite && redoneIds.contains(undated(request.id()))
+                ? Outcome.UNKNOWN
+                : Outcome.REFUSED,
+            null,
+            null);
+  }
+}

@@ -1,0 +1,43 @@
+package dev.understudy.simulation.explore;
+
+import dev.understudy.workload.scenario.Fault;
+import dev.understudy.workload.scenario.Fault.Kind;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * More than the promises cover: backups fall behind, and about when they return every member is
+ * lost. Some members come back later, with the writes that an operator has given up by then.
+ */
+final class Disasters {
+  /** None lasts longer. */
+  static final long LONGEST_MILLIS = 20_000;
+
+  private static final long MILLIS = 1_000_000;
+
+  private Disasters() {}
+
+  static List<Fault> draw(Dice dice) {
+    List<Fault> faults = new ArrayList<>();
+    long lossAt = 2000L + dice.below(8000);
+    for (int absences = dice.pick(0, 1, 1, 1, 2); absences > 0; absences--) {
+      long at = dice.below((int) lossAt - 1000);
+      long back = lossAt + dice.pick(-1, -1, 1) * dice.below(dice.pick(50, 300, 1000));
+      Kind kind = dice.pick(Kind.KILL, Kind.POWER_LOSS, Kind.ISOLATE, Kind.PAUSE);
+      faults.add(fault(at, kind, dice.pick("backup:u0", "backup:u0", "primary:u0"), back - at));
+    }
+    for (String target :
+        List.of(dice.pick("backups:u0", "backups:u0", "backup:u0"), "primary:u0")) {
+      lossAt += dice.pick(0, 0, dice.below(1000));
+      faults.add(
+          dice.oneIn(3)
+              ? fault(lossAt, Kind.WIPE, target, 1 + dice.below(4000))
+              : fault(lossAt, Kind.POWER_LOSS, target, 3000 + dice.below(5000)));
+    }
+    return faults;
+  }
+
+  private static Fault fault(long atMillis, Kind kind, String target, long forMillis) {
+    return Fault.of(atMillis * MILLIS, kind, FaultDraw.targets(target), forMillis * MILLIS);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Drive;
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.operations.OperatorMessage.Recover;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.protocol.operations.OperatorMessage.Refused;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A recovery loses what its dry run said, and what it gave up never comes back. */
+class RecoverTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void itIsRefusedIfTheNamedCopyDoesNotAnswerAgain(long seed) {
+    try (Story story = new Story(seed)) {
+      List<Integer> members = List.of(story.primary(), story.backups().get(1));
+      int source = leaveBehind(story);
+      members.forEach(story::wipe);
+      members.forEach(story::start);
+      story.start(source);
+      StoryOperator operator = new StoryOperator(story);
+      Recover accept = dryRun(story, operator, source);
+
+      story.node(source).pause();
+      assertTrue(operator.ask(accept, Refused.class).reason().contains("has changed"));
+      story.node(source).resume();
+      assertTrue(operator.ask(dryRun(story, operator, source), Recovery.class).done());
+      assertEquals(List.of("kept"), story.client.bodies());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aStandInWithTheLongerHistoryThatWasGivenUpDoesNotUndoIt(long seed) {
+    try (Story story = Story.withSmallLog(seed, "memory", "2KB", "settings.log_bytes", "8KB")) {
+      List<Integer> members = List.of(story.primary(), story.backups().get(1));
+      int source = leaveBehind(story);
+      members.forEach(member -> story.stop(member, Machine::powerLoss));
+      story.start(source);
+      StoryOperator operator = new StoryOperator(story);
+      Recover accept = dryRun(story, operator, source);
+
+      // The source crashes before the entry that opens its term is on its disk.
+      story.node(source).drive().stall(true);
+      Drive.Snapshot unsynced = story.node(source).drive().snapshot();
+      assertTrue(operator.ask(accept, Recovery.class).done());
+      story.stop(source, machine -> machine.rollback(unsynced));
+      story.node(source).drive().stall(false);
+      story.start(members.get(0));
+      story.start(source);
+      assertEquals(List.of("kept"), story.client.bodies());
+    }
+  }
+
+  /** The ballast keeps the stand-in copying, so that nothing takes the place of its old state. */
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk"})
+  void aCrashBringsNoGivenUpStateBackOverAStandInsLog(String store) {
+    try (Story story = Story.withSmallLog(1, store, "2KB", "fleet.ballast", "20GB")) {
+      List<Integer> members = List.of(story.primary(), story.backups().get(1));
+      int source = leaveBehind(story);
+      members.forEach(member -> story.stop(member, Machine::powerLoss));
+      story.start(source);
+      StoryOperator operator = new StoryOperator(story);
+      assertTrue(operator.ask(dryRun(story, operator, source), Recovery.class).done());
+      story.client.append("alone");
+
+      int standIn = members.get(0);
+      story.start(standIn);
+      story.await(() -> story.config().standIn() != null);
+      story.client.append("on the stand-in");
+      story.stop(source, Machine::powerLoss);
+      story.stop(standIn, Machine::powerLoss);
+      story.start(standIn);
+      StoryClient.Pending read = story.client.send("list", Story.USER, 1000);
+      story.run(ofSeconds(60));
+      story.start(source);
+      assertEquals(3, ((List<?>) read.result()).size());
+      assertEquals(List.of("kept", "alone", "on the stand-in"), story.client.bodies());
+    }
+  }
+
+  /** Stops a backup after one write, and makes enough others for checkpoints. */
+  private static int leaveBehind(Story story) {
+    int backup = story.backups().get(0);
+    story.client.append("kept");
+    story.stop(backup, Machine::powerLoss);
+    IntStream.range(0, 200).forEach(i -> story.client.append("lost".repeat(50)));
+    story.run(ofSeconds(2));
+    return backup;
+  }
+
+  private static Recover dryRun(Story story, StoryOperator operator, int source) {
+    story.run(ofSeconds(10));
+    Recovery offer = operator.ask(new Recover(0, 0), Recovery.class);
+    assertEquals(source, offer.source());
+    return new Recover(0, offer.version());
+  }
+}
