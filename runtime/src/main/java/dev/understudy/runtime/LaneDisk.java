@@ -29,10 +29,6 @@ final class LaneDisk implements Disk {
     void run() throws IOException;
   }
 
-  private interface Opener {
-    Storage.Handle open() throws IOException;
-  }
-
   LaneDisk(Loop loop, Storage storage) {
     this.loop = loop;
     this.storage = storage;
@@ -107,7 +103,7 @@ final class LaneDisk implements Disk {
     private Storage.@Nullable Handle handle;
     private @Nullable IOException openFailure;
 
-    LaneFile(Opener opener, Lane lane) {
+    LaneFile(Storage.Opener opener, Lane lane) {
       this.lane = lane;
       onLane(
           lane,

@@ -32,4 +32,9 @@ public interface Storage extends Closeable {
     /** Reads up to {@code length} bytes: fewer only at the end of the file. */
     byte[] read(long position, int length) throws IOException;
   }
+
+  /** One of the ways to open a file. */
+  interface Opener {
+    Handle open() throws IOException;
+  }
 }

@@ -121,6 +121,45 @@ class FaultsTest {
     assertFalse(Arrays.equals(ones, Arrays.copyOfRange(left, ones.length, 2 * ones.length)));
   }
 
+  /** Only a direct write fills its last block. */
+  @Test
+  void aSequentialFileIsWrittenAsItIsWithoutFaults(@TempDir Path plain, @TempDir Path faulty)
+      throws Exception {
+    for (RealEnvironment env :
+        List.of(
+            loops.start(loops.options(null, plain, Security.LOOPBACK)),
+            loops.startFaulty(faulty, Conditions.HEALTHY).real())) {
+      on(env, () -> env.disk().openSequential("a", Lane.LOG).writeAndSync(0, new byte[9], 9, note));
+      assertEquals("done", next(events));
+    }
+    assertEquals(Files.size(plain.resolve("a")), Files.size(faulty.resolve("a")));
+  }
+
+  @Test
+  void aPowerLossGivesASequentialFileItsOldSectorsBack(@TempDir Path directory) throws Exception {
+    byte[] ones = new byte[1 << 16];
+    byte[] twos = new byte[1 << 16];
+    Arrays.fill(ones, (byte) 1);
+    Arrays.fill(twos, (byte) 2);
+    Files.write(directory.resolve("a"), new byte[3 << 16]);
+    FaultyEnvironment env =
+        FaultyEnvironment.start(
+            loops.options(null, directory, Security.LOOPBACK), Conditions.HEALTHY);
+    on(
+        env.real(),
+        () -> {
+          DiskFile file = env.disk().openSequential("a", Lane.LOG);
+          file.writeAndSync(0, ones, 1000, failure -> {});
+          file.write(992, twos, twos.length, note);
+        });
+    assertEquals("done", next(events));
+    env.apply(disk(false, false, true));
+    byte[] left = Files.readAllBytes(directory.resolve("a"));
+    assertArrayEquals(Arrays.copyOf(ones, 992), Arrays.copyOf(left, 992));
+    assertEquals(left[1000] == 0 ? 1 : 2, left[999]);
+    assertFalse(Arrays.equals(twos, Arrays.copyOfRange(left, 992, 992 + twos.length)));
+  }
+
   @Test
   void aJumpMovesOnlyTheWallClock() {
     FaultyEnvironment env = loops.startFaulty(null, Conditions.HEALTHY);

@@ -84,11 +84,22 @@ final class FaultyStorage implements Storage {
 
   @Override
   public Handle open(String name) throws IOException {
+    return open(name, () -> inner().open(name));
+  }
+
+  /** A drill must write the log as production does. */
+  @Override
+  public Handle openSequential(String name) throws IOException {
+    return open(
+        name, () -> new ReadableSequential(inner().openSequential(name), inner().open(name)));
+  }
+
+  private Handle open(String name, Opener opener) throws IOException {
     List<Handle> opened = new ArrayList<>();
     change(
         () -> {
           Unsynced.Writes writes = unsynced.beforeOpen(name);
-          opened.add(new FaultyHandle(inner().open(name), writes));
+          opened.add(new FaultyHandle(opener.open(), writes));
         });
     return opened.get(0);
   }
