@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** A real directory, locked against other processes for as long as it is open. */
 final class DataDirectory implements Storage {
   private static final String LOCK = "lock";
+  static final String PROBE = "probe";
 
   /** The JDK copies through a native buffer as large as the transfer, and keeps it per thread. */
   private static final int TRANSFER_BYTES = 1 << 20;
@@ -27,6 +28,7 @@ final class DataDirectory implements Storage {
   private final FileChannel lock;
   private final TreeMap<String, Long> filesAtStart = new TreeMap<>();
   private final Set<FileChannel> openFiles = ConcurrentHashMap.newKeySet();
+  private volatile boolean takesDirectWrites;
 
   private DataDirectory(Path path, FileChannel lock) throws IOException {
     this.path = path;
@@ -67,8 +69,12 @@ final class DataDirectory implements Storage {
 
   @Override
   public Handle openSequential(String name) throws IOException {
-    FileChannel direct = DirectFile.tryOpen(path.resolve(name));
-    return direct == null ? open(name) : new DirectFile(track(direct));
+    // A refusal is not remembered, as a full disk gives one too.
+    if (!takesDirectWrites && !DirectFile.worksAt(path.resolve(PROBE))) {
+      return open(name);
+    }
+    takesDirectWrites = true;
+    return new DirectFile(track(DirectFile.open(path.resolve(name))));
   }
 
   private FileChannel track(FileChannel channel) {

@@ -9,8 +9,8 @@ import dev.understudy.env.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A file that is written in order, past the page cache, with one system call that also syncs.
@@ -39,19 +39,24 @@ final class DirectFile implements Storage.Handle {
     this.channel = channel;
   }
 
-  /** Returns null if the file cannot be opened so, or its file system has larger blocks. */
-  static @Nullable FileChannel tryOpen(Path path) throws IOException {
-    FileChannel channel = null;
+  static FileChannel open(Path path) throws IOException {
+    return FileChannel.open(path, CREATE, WRITE, DSYNC, ExtendedOpenOption.DIRECT);
+  }
+
+  /**
+   * Tries a direct write to a scratch file. Nothing less will do: some file systems refuse the
+   * open, some have larger blocks, and some that run in user space refuse only the write.
+   */
+  static boolean worksAt(Path scratch) {
     try {
-      channel = FileChannel.open(path, CREATE, WRITE, DSYNC, ExtendedOpenOption.DIRECT);
-      // This writes nothing, but has the position checked against the size of a block.
-      channel.write(blocksFor(BLOCK_BYTES).limit(0), BLOCK_BYTES);
-      return channel;
-    } catch (IOException | UnsupportedOperationException refused) {
-      if (channel != null) {
-        channel.close();
+      try (FileChannel channel = open(scratch)) {
+        return channel.write(blocksFor(BLOCK_BYTES).put(ZEROS).flip(), 0) == BLOCK_BYTES;
+      } finally {
+        // Even an open that was refused has made the file.
+        Files.deleteIfExists(scratch);
       }
-      return null;
+    } catch (IOException | UnsupportedOperationException refused) {
+      return false;
     }
   }
 

@@ -89,6 +89,18 @@ class SequentialFileTest {
   }
 
   @Test
+  void directWritesBeginOnlyOnceOneHasWorked() throws IOException {
+    Path obstacle = Files.createDirectory(directory.resolve(DataDirectory.PROBE));
+    try (Storage storage = DataDirectory.lock(directory)) {
+      storage.openSequential("f").write(0, new byte[] {1, 2}, 2);
+      assertArrayEquals(new byte[] {1, 2}, Files.readAllBytes(directory.resolve("f")));
+      assertTrue(Files.notExists(obstacle));
+      assumeTrue(DirectFile.worksAt(obstacle), "this file system has no direct I/O");
+      assertTrue(storage.openSequential("g") instanceof DirectFile);
+    }
+  }
+
+  @Test
   void aFileThatCannotBeOpenedAtAllSaysSo() throws IOException {
     Files.createDirectory(directory.resolve("f"));
     try (Storage storage = DataDirectory.lock(directory)) {
