@@ -37,7 +37,7 @@ lose data, give a wrong answer or crash a process now also has a story or a unit
 | [heirs-that-could-not-inherit](bugs/heirs-that-could-not-inherit.md) | `RepairTest` and `HeirTest`, for its first and fourth rows | `heirs-reset-too-early`, `stand-in-cannot-inherit` |
 | [witnesses-never-asked](bugs/witnesses-never-asked.md) | `WitnessTest`; `TakeoverTest` and `OldDamageTest` for the third case | `witnesses-not-asked`, `deaf-time-counts`, `learners-not-consulted`, `shown-commit-forgotten`, `bad-first-batch-unseen` |
 | [strayed-log-preferred](bugs/strayed-log-preferred.md) | `WitnessTest` | `strayed-log-preferred` |
-| [recover-unexplored](bugs/recover-unexplored.md) | `RecoverTest`, for its first three rows | `another-copy-accepted`, `given-up-log-preferred`, `given-up-state-returns` |
+| [recover-unexplored](bugs/recover-unexplored.md) | `RecoverTest`, for its first four rows | `another-copy-accepted`, `given-up-log-preferred`, `given-up-state-returns`, `deleted-state-returns` |
 | [old-damage-counted-again](bugs/old-damage-counted-again.md) | `OldDamageTest` | `known-damage-forgotten`, `end-not-marked`, `spare-taken-for-a-tail` |
 | [damaged-tail-taken-for-torn](bugs/damaged-tail-taken-for-torn.md) | `RecoveryTest` | `bad-tail-beside-damage`, `flipped-bit-not-mended` |
 | [idle-stand-in-rolled-back](bugs/idle-stand-in-rolled-back.md) | `StandInTest` | `empty-stand-in-trusted` |

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
@@ -84,6 +85,34 @@ class RecoverTest {
       story.start(source);
       assertEquals(3, ((List<?>) read.result()).size());
       assertEquals(List.of("kept", "alone", "on the stand-in"), story.client.bodies());
+    }
+  }
+
+  /** The node was told to delete its copy, and was then named a stand-in that nobody aligned. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aCrashBringsNoDeletedStateBackOverAnEmptyStart(long seed) {
+    try (Story story =
+        Story.withSmallLog(seed, "disk", "2KB", "fleet.nodes", 4, "settings.copy_delay", "1s")) {
+      IntStream.range(0, 200).forEach(i -> story.client.append("lost".repeat(50)));
+      story.run(ofSeconds(2));
+      int source = story.backups().get(0);
+      story.stop(source, Machine::powerLoss);
+      story.await(() -> !story.config().nodes().contains(source));
+      int last = story.primary();
+      story.start(source);
+      story.run(ofSeconds(1));
+      story.world.cut(List.of(story.node(source)), List.of(story.node(last)));
+      story.backups().forEach(backup -> story.stop(backup, Machine::powerLoss));
+      story.await(() -> story.config().standIn() != null);
+      story.stop(last, Machine::powerLoss);
+      StoryOperator operator = new StoryOperator(story);
+      assertTrue(operator.ask(dryRun(story, operator, NodeIds.NONE), Recovery.class).done());
+      story.client.append("anew");
+
+      story.stop(source, Machine::powerLoss);
+      story.start(source);
+      assertEquals(List.of("anew"), story.client.bodies());
     }
   }
 

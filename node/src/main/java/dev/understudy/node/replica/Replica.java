@@ -136,6 +136,7 @@ final class Replica {
         // A stand-in's copy may have outrun the news of commits, which nobody is left to send.
         commitIndex = Math.max(commitIndex, state.appliedIndex());
       }
+      finishErasing();
       primary = new Primary(this, member ? followedTerm : 0);
       followedTerm = 0;
     }
@@ -300,6 +301,7 @@ final class Replica {
     boolean outranLog = state.appliedIndex() > log.lastIndex();
     if (log.lastIndex() == 0 || predatesRecovery()) {
       discardState();
+      finishErasing();
       log.reset(index, term);
     } else if (!state.exists() || (outranLog && state.appliedIndex() >= index)) {
       log.reset(index, term);
@@ -324,6 +326,7 @@ final class Replica {
     if (predatesRecovery() && (!state.exists() || state.appliedIndex() > index)) {
       discardState();
     }
+    finishErasing();
     if (index < log.lastIndex()) {
       node.parts.env().reached("backup truncates an uncommitted tail");
       log.truncateAfter(index);
@@ -337,8 +340,14 @@ final class Replica {
   private void discardState() {
     state.discard();
     copying = false;
+  }
+
+  /**
+   * Comes before a log goes on into a recovered history. A crash could bring back a state of the
+   * other one, however long ago it was erased, and the log would be reset to fit that.
+   */
+  private void finishErasing() {
     if (predatesRecovery()) {
-      // A crash would bring back a state from the other history, and reset the log to fit it.
       state.finishErasing();
     }
   }

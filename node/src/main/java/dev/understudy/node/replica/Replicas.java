@@ -159,7 +159,6 @@ public final class Replicas implements Links.Listener {
         parts.log().remove(partition);
       }
       parts.log().partition(partition).setDamaged(false);
-      parts.state().partition(partition).finishErasing();
     }
     Replica replica = new Replica(this, config);
     byPartition.put(partition, replica);
