@@ -8,7 +8,7 @@ operator recovers it, often just before more crashes. 54 of the first 501 such s
 | The dry run named a copy, and the recovery started empty. | The second call asked the nodes again and took the best answer. The version does not change when a former member is slow or stops. | The leader remembers where its last dry run ended, and refuses anything else. |
 | The recovered primary called its own log damaged, and the partition was unavailable again. | It ignored a learner's given-up history, but not a stand-in's, which was longer and out of reach. | No log from before the recovery counts. |
 | Reads returned writes that had been given up, and acknowledged ones were gone. | A stand-in discarded its old state, and acknowledged writes. A crash brought the state back, and the log was reset to fit it. The primary alone had been guarded against that. | A replica acknowledges nothing until the erasure is durable. |
-| The same, on the source of an empty start (seed 31101150). | It had deleted its copy seconds before, so it discarded nothing and did not wait. | Every replica that enters the new history first makes all its erasures durable. |
+| The same, on the source of an empty start (seeds 31101150 and 31104634). | It had deleted its copy seconds before, so it discarded nothing and did not wait. | Every replica that enters the new history first makes all its erasures durable. |
 | A primary crashed while it aligned a stand-in. | It remembered a commit point of the longer history as that stand-in's base. | A reset of the log lowers that point. |
 
 A learner could also have kept a copy from the other history that was ahead of its log. That was found by reading, and no seed has shown it. It now discards the copy.

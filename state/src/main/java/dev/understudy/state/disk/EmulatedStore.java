@@ -210,7 +210,7 @@ public final class EmulatedStore implements DiskStore {
   private void requireReadable(byte[] key, Set<byte[]> unreadable) {
     if (unreadable.contains(key)) {
       Objects.requireNonNull(env).reached("a read of the store finds damage");
-      throw faults.badChecksum();
+      throw faults.failedRead();
     }
   }
 
@@ -236,7 +236,7 @@ public final class EmulatedStore implements DiskStore {
     onAccess();
     if (faults.hasCompactionFailed()) {
       Objects.requireNonNull(env).reached("a compaction of the store finds damage");
-      throw faults.badChecksum();
+      throw faults.failedCompaction();
     }
     if (flushFailed) {
       throw new Failure(false, new IOException("the last flush failed"));

@@ -26,6 +26,8 @@ public final class StoreFaults {
   final TreeSet<byte[]> unreadable = new TreeSet<>(Arrays::compareUnsigned);
 
   private Runnable onFound = () -> {};
+  private boolean foundByRead;
+  private boolean foundByCompaction;
   private long accessNanos;
   private int blocksToDamage;
   private int flushesUntilFound = NEVER;
@@ -40,9 +42,16 @@ public final class StoreFaults {
     accessNanos = nanos;
   }
 
-  /** Damages a block. Which one is drawn when the store is next used and has rows. */
-  public void damageABlock(Runnable onFirstFound) {
-    onFound = onFirstFound;
+  /**
+   * Damages a block. Which one is drawn when the store is next used and has rows.
+   *
+   * @param onFailure runs when a read first meets it, which costs one partition's copy, and when a
+   *     compaction first does, which costs them all
+   */
+  public void damageABlock(Runnable onFailure) {
+    onFound = onFailure;
+    foundByRead = false;
+    foundByCompaction = false;
     blocksToDamage++;
   }
 
@@ -80,9 +89,23 @@ public final class StoreFaults {
     flushesUntilFound = NEVER;
   }
 
-  DiskStore.Failure badChecksum() {
-    onFound.run();
-    onFound = () -> {};
+  DiskStore.Failure failedRead() {
+    boolean isNews = !foundByRead;
+    foundByRead = true;
+    return badChecksum(isNews);
+  }
+
+  DiskStore.Failure failedCompaction() {
+    boolean isNews = !foundByCompaction;
+    foundByRead = true;
+    foundByCompaction = true;
+    return badChecksum(isNews);
+  }
+
+  private DiskStore.Failure badChecksum(boolean isNews) {
+    if (isNews) {
+      onFound.run();
+    }
     return new DiskStore.Failure(true, new IOException("a block's checksum is wrong"));
   }
 }
