@@ -272,7 +272,7 @@ final class BatchWriter {
     waiting.sinceNanos = failed.sinceNanos;
     backingOff = true;
     env.schedule(
-        Steps.RETRY_NANOS,
+        SharedLog.RETRY_NANOS,
         () -> {
           backingOff = false;
           flush();

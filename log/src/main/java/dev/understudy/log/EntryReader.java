@@ -248,7 +248,7 @@ final class EntryReader {
         log.env.log(Environment.Level.WARN, "cannot read the log: " + failed.getMessage());
       }
       jobs.forEach(job -> waiting.add(job.request));
-      log.env.schedule(Steps.RETRY_NANOS, this::startRound);
+      log.env.schedule(SharedLog.RETRY_NANOS, this::startRound);
       return;
     }
     failures = 0;

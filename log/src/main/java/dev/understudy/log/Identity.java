@@ -1,5 +1,7 @@
 package dev.understudy.log;
 
+import static dev.understudy.env.Completion.orFail;
+
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
@@ -81,8 +83,8 @@ record Identity(int node, long cluster, long salt, int newestSegment) {
                 DRAFT,
                 FILE,
                 Disk.Lane.BULK,
-                Steps.then(done, () -> disk.syncDirectory(Disk.Lane.BULK, done)));
-    draft.writeAndSync(0, bytes, bytes.length, Steps.then(done, publish));
+                orFail(() -> disk.syncDirectory(Disk.Lane.BULK, done), done));
+    draft.writeAndSync(0, bytes, bytes.length, orFail(publish, done));
     draft.close();
   }
 

@@ -1,5 +1,7 @@
 package dev.understudy.log;
 
+import static dev.understudy.env.Completion.orFail;
+
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
@@ -182,7 +184,7 @@ final class Segments {
     Segment old = retired.pollLast();
     Segment next = new Segment(++lastNumber, old == null ? wanted : old.fileBytes);
     Completion end = failure -> onPrepared(next, old, failure);
-    Completion listed = Steps.then(end, () -> disk.syncDirectory(Disk.Lane.BULK, end));
+    Completion listed = orFail(() -> disk.syncDirectory(Disk.Lane.BULK, end), end);
     if (old != null) {
       env.reached("log: recycled a segment");
       next.recycled = true;
@@ -203,7 +205,7 @@ final class Segments {
     Completion next =
         from + length == to
             ? done
-            : Steps.then(done, () -> fill(fresh, zeros, from + length, to, done));
+            : orFail(() -> fill(fresh, zeros, from + length, to, done), done);
     fresh.writeAndSync(from, zeros, length, next);
   }
 
@@ -220,7 +222,7 @@ final class Segments {
       delete(old);
     }
     env.schedule(
-        Steps.RETRY_NANOS,
+        SharedLog.RETRY_NANOS,
         () -> {
           preparing = false;
           onSpareReady.run();

@@ -20,6 +20,9 @@ public final class SharedLog implements NodeLog {
   public static final String NEW_DISK_ALARM =
       "part of the log is damaged or missing; this node counts as having a new disk";
 
+  /** How long to wait before trying a failed disk operation again. */
+  static final long RETRY_NANOS = 200_000_000;
+
   private static final int KEPT_BOOTS = 32;
 
   final Environment env;
@@ -351,7 +354,7 @@ public final class SharedLog implements NodeLog {
   private void onIdentitySaved(@Nullable IOException failure) {
     savingIdentity = false;
     if (failure != null) {
-      env.schedule(Steps.RETRY_NANOS, this::saveIdentity);
+      env.schedule(RETRY_NANOS, this::saveIdentity);
       return;
     }
     if (identityStale) {
