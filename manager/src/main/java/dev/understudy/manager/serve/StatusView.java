@@ -8,7 +8,6 @@ import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
@@ -65,8 +64,8 @@ public final class StatusView {
     unavailable.forEach(config -> inDoubt.add(config.primary().node()));
     int replicas = state.hasPlan() ? state.plan().replicas() : 0;
     int alone = replicas == 1 ? 0 : (int) unsettled.stream().filter(Config::alone).count();
-    List<CopyStatus> copies =
-        slots == null ? List.of() : running(slots).stream().map(this::copy).toList();
+    CopyView progress = new CopyView(state, this::reportOf);
+    List<CopyStatus> copies = slots == null ? List.of() : progress.running(slots);
     int waiting = slots == null ? 0 : slots.waitingCount();
     Seat leader = raft.leader();
     return new OperatorMessage.Status(
@@ -88,7 +87,7 @@ public final class StatusView {
         nodes.stream().mapToLong(NodeStatus::requestsPerSecond).sum(),
         copies.size(),
         waiting,
-        repairSeconds(copies, waiting),
+        progress.repairSeconds(copies, waiting),
         raft.seats().stream().map(this::manager).toList(),
         racks(),
         nodes.stream().filter(node -> !node.state().equals("up")).limit(SAMPLE).toList(),
@@ -240,74 +239,6 @@ public final class StatusView {
               sum.primaries() + entry.primaries()));
     }
     return racks.values().stream().limit(OperatorMessage.MAX_PAGE).toList();
-  }
-
-  /** A former takes no slot, as the log's tail usually does for it. Its reports show if not. */
-  private List<CopySlots.Copy> running(CopySlots admitted) {
-    Set<CopySlots.Copy> copies =
-        new TreeSet<>(
-            Comparator.comparingInt(CopySlots.Copy::partition)
-                .thenComparingInt(CopySlots.Copy::to));
-    copies.addAll(admitted.running());
-    for (NodeEntry entry : state.entries()) {
-      int node = entry.record().node();
-      for (CopyProgress progress : copiesOf(node)) {
-        if (state.hasPartition(progress.partition()) && entry.record().health().isAlive()) {
-          Config config = state.config(progress.partition());
-          if (config.member(node) == null && config.nodes().contains(node)) {
-            copies.add(new CopySlots.Copy(config.partition(), sourceFor(node, config), node));
-          }
-        }
-      }
-    }
-    return List.copyOf(copies);
-  }
-
-  private static int sourceFor(int node, Config config) {
-    return config.learners().stream()
-        .filter(learner -> learner.node() == node)
-        .map(Config.Learner::source)
-        .findFirst()
-        .orElse(config.members().get(0).node());
-  }
-
-  private List<CopyProgress> copiesOf(int node) {
-    ReportMessage.Report report = reportOf(node);
-    return report == null ? List.of() : report.copies();
-  }
-
-  private CopyStatus copy(CopySlots.Copy copy) {
-    for (CopyProgress progress : copiesOf(copy.to())) {
-      if (progress.partition() == copy.partition()) {
-        long left = Math.max(0, progress.totalBytes() - progress.receivedBytes());
-        return new CopyStatus(
-            copy.partition(),
-            copy.from(),
-            copy.to(),
-            progress.receivedBytes(),
-            progress.totalBytes(),
-            progress.bytesPerSecond() <= 0 ? -1 : left / progress.bytesPerSecond());
-      }
-    }
-    return new CopyStatus(copy.partition(), copy.from(), copy.to(), 0, 0, -1);
-  }
-
-  /** Takes the waiting copies to be like the running ones, and to run as many at a time. */
-  private long repairSeconds(List<CopyStatus> copies, int waiting) {
-    if (copies.isEmpty()) {
-      return waiting == 0 ? 0 : -1;
-    }
-    double meanSeconds =
-        state.entries().stream()
-            .flatMap(entry -> copiesOf(entry.record().node()).stream())
-            .filter(progress -> progress.bytesPerSecond() > 0)
-            .mapToDouble(progress -> (double) progress.totalBytes() / progress.bytesPerSecond())
-            .average()
-            .orElse(-1);
-    long longest = copies.stream().mapToLong(CopyStatus::secondsLeft).max().orElseThrow();
-    return meanSeconds < 0
-        ? -1
-        : Math.max(longest, Math.round(meanSeconds * (0.5 + (double) waiting / copies.size())));
   }
 
   private List<PartitionLoad> hotPartitions() {

@@ -3,9 +3,7 @@ package dev.understudy.manager.state;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.index.NodeMap;
 import dev.understudy.manager.index.PartitionSet;
-import dev.understudy.manager.placement.Layout;
 import dev.understudy.manager.placement.Placement;
-import dev.understudy.manager.placement.Site;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
@@ -17,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterState {
   private static final int HISTORY_EVENTS = 5000;
   private static final int INDEX_BITS = 40;
-  private static final int PARTITIONS_PER_STEP = 2500;
 
   private final LongSupplier clock;
   private final Listener listener;
@@ -45,13 +41,10 @@ public final class ClusterState {
   private final PartitionSet underReplicated = new PartitionSet();
   private long[] shortSinceNanos = {};
 
-  /** Shares one list among the partitions of a copyset, while they are laid out. */
-  private final Map<List<Member>, List<Member>> firstMembers = new HashMap<>();
-
   Config[] configs = {};
   private @Nullable ClusterPlan plan;
   private @Nullable Placement placement;
-  private @Nullable Layout layout;
+  private @Nullable FirstLayout layout;
   int placed;
   private byte[] enabledSchema = {};
   private long version;
@@ -171,19 +164,14 @@ public final class ClusterState {
    * No node may register between the first and the last.
    */
   public Batch.LayoutStep nextLayoutStep() {
+    return layout().stepFrom(placed);
+  }
+
+  private FirstLayout layout() {
     if (layout == null) {
-      List<Site> sites =
-          entries().stream()
-              .map(entry -> new Site(entry.record.node(), entry.record.rack()))
-              .toList();
-      layout = Layout.of(sites, configs.length, plan().replicas(), plan().copysetsPerNode());
+      layout = new FirstLayout(this);
     }
-    int count = Math.min(PARTITIONS_PER_STEP, configs.length - placed);
-    long checksum = 0;
-    for (int partition = placed; partition < placed + count; partition++) {
-      checksum = checksum * 1_000_003 + Arrays.hashCode(layout.members(partition));
-    }
-    return new Batch.LayoutStep(count, checksum);
+    return layout;
   }
 
   private void layOut(Batch.LayoutStep step) {
@@ -194,28 +182,11 @@ public final class ClusterState {
       buildPlacement();
     }
     for (int partition = placed; partition < placed + step.partitions(); partition++) {
-      int[] chosen = Objects.requireNonNull(layout).members(partition);
-      List<Member> members =
-          Arrays.stream(chosen).sorted().mapToObj(node -> entry(node).record.life()).toList();
-      putConfig(
-          new Config(
-              partition,
-              version,
-              version,
-              entry(chosen[0]).record.life(),
-              firstMembers.computeIfAbsent(members, List::copyOf),
-              null,
-              List.of(),
-              List.of(),
-              false,
-              NodeIds.NONE,
-              members.size() == 1 && plan().minCopies() == 1,
-              0));
+      putConfig(layout().config(partition, version));
     }
     placed += step.partitions();
     if (isLaidOut()) {
       layout = null;
-      firstMembers.clear();
     }
   }
 

@@ -1,0 +1,65 @@
+package dev.understudy.manager.state;
+
+import dev.understudy.manager.ClusterPlan;
+import dev.understudy.manager.placement.Layout;
+import dev.understudy.manager.placement.Site;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Every partition's first configuration, which each manager works out from the same nodes. */
+final class FirstLayout {
+  private static final int PARTITIONS_PER_STEP = 2500;
+
+  private final ClusterState state;
+  private final ClusterPlan plan;
+  private final Layout layout;
+
+  /** Shares one list among the partitions of a copyset. */
+  private final Map<List<Member>, List<Member>> sharedMembers = new HashMap<>();
+
+  FirstLayout(ClusterState state) {
+    this.state = state;
+    plan = state.plan();
+    List<Site> sites =
+        state.entries().stream()
+            .map(entry -> new Site(entry.record.node(), entry.record.rack()))
+            .toList();
+    layout = Layout.of(sites, plan.partitions(), plan.replicas(), plan.copysetsPerNode());
+  }
+
+  Batch.LayoutStep stepFrom(int first) {
+    int count = Math.min(PARTITIONS_PER_STEP, plan.partitions() - first);
+    long checksum = 0;
+    for (int partition = first; partition < first + count; partition++) {
+      checksum = checksum * 1_000_003 + Arrays.hashCode(layout.members(partition));
+    }
+    return new Batch.LayoutStep(count, checksum);
+  }
+
+  Config config(int partition, long version) {
+    int[] chosen = layout.members(partition);
+    List<Member> members = Arrays.stream(chosen).sorted().mapToObj(this::lifeOf).toList();
+    return new Config(
+        partition,
+        version,
+        version,
+        lifeOf(chosen[0]),
+        sharedMembers.computeIfAbsent(members, List::copyOf),
+        null,
+        List.of(),
+        List.of(),
+        false,
+        NodeIds.NONE,
+        members.size() == 1 && plan.minCopies() == 1,
+        0);
+  }
+
+  private Member lifeOf(int node) {
+    return state.entry(node).record.life();
+  }
+}
