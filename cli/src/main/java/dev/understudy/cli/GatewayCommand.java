@@ -3,6 +3,7 @@ package dev.understudy.cli;
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.options.ServiceOptions;
 import dev.understudy.cli.support.Failure;
+import dev.understudy.cli.support.Ranges;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
@@ -52,10 +53,8 @@ final class GatewayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    if (maxConnections < 1 || loops < 1 || loops > 64) {
-      throw new IllegalArgumentException(
-          "--max-connections must be at least 1, and --loops from 1 to 64");
-    }
+    Ranges.require("--max-connections", maxConnections, 1, Integer.MAX_VALUE);
+    Ranges.require("--loops", loops, 1, 64);
     Address address = Address.parse(host + ":" + port);
     Security security = options.security(Rights.SERVER);
     Ports.requireFree(security.bindable(address));

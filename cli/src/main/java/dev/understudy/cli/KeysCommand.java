@@ -1,5 +1,6 @@
 package dev.understudy.cli;
 
+import dev.understudy.cli.support.Ranges;
 import dev.understudy.runtime.Keys;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,9 +35,7 @@ final class KeysCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (days < 1 || days > 36_500) {
-      throw new IllegalArgumentException("--days must be from 1 to 36500");
-    }
+    Ranges.require("--days", days, 1, 36_500);
     List<String> names =
         Stream.concat(Stream.of("localhost", "127.0.0.1"), hosts.stream()).distinct().toList();
     Keys.generate(directory, names, Duration.ofDays(days));

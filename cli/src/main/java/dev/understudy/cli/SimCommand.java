@@ -3,6 +3,7 @@ package dev.understudy.cli;
 import dev.understudy.cli.options.OutputOptions;
 import dev.understudy.cli.options.ServiceOptions;
 import dev.understudy.cli.options.TuningOptions;
+import dev.understudy.cli.support.Ranges;
 import dev.understudy.simulation.Simulation;
 import dev.understudy.simulation.Subject;
 import dev.understudy.simulation.explore.Explorer;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Parameters;
 /** Runs scenarios in the emulator. */
 @Command(
     name = "sim",
-    description = "Run a scenario in the emulator, or explore scenarios drawn from seeds.",
+    description = "Runs a scenario in the emulator, or explores scenarios drawn from seeds.",
     sortOptions = false)
 final class SimCommand implements Callable<Integer> {
   @Parameters(
@@ -80,8 +81,8 @@ final class SimCommand implements Callable<Integer> {
             service.settings(),
             workload == null ? null : service.load(workload));
     Scenario scenario = file == null ? null : Scenario.read(file);
-    if (threads != null && (threads < 1 || threads > 1024)) {
-      throw new IllegalArgumentException("--threads must be from 1 to 1024");
+    if (threads != null) {
+      Ranges.require("--threads", threads, 1, 1024);
     }
     Explorer explorer = new Explorer(subject, scenario).adjust(tuning::applyTo);
     if (exploration.isWanted()) {
