@@ -9,7 +9,6 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
 import dev.understudy.runtime.Loops.Heard;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,17 +27,7 @@ class AcknowledgementTest {
   private record Ends(Connection dialled, Connection accepted) {}
 
   private Ends connect() throws InterruptedException {
-    BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
-    on(
-        server,
-        () ->
-            server
-                .network()
-                .listen(
-                    connection -> {
-                      accepted.add(connection);
-                      return heard;
-                    }));
+    BlockingQueue<Connection> accepted = Loops.accept(server, heard);
     Connection dialled = client.call(() -> client.network().connect(address, new Heard())).join();
     on(client, () -> dialled.send(new byte[1], 1));
     next(heard.frames);

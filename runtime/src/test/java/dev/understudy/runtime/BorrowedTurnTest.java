@@ -1,5 +1,6 @@
 package dev.understudy.runtime;
 
+import static dev.understudy.runtime.Loops.accept;
 import static dev.understudy.runtime.Loops.next;
 import static dev.understudy.runtime.Loops.on;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -53,21 +54,6 @@ class BorrowedTurnTest {
     }
   }
 
-  private BlockingQueue<Connection> listen(RealEnvironment server, Heard heard) {
-    BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
-    on(
-        server,
-        () ->
-            server
-                .network()
-                .listen(
-                    connection -> {
-                      accepted.add(connection);
-                      return heard;
-                    }));
-    return accepted;
-  }
-
   @Test
   void aBorrowerEndsItsTurnAndItsTimersStillFire() throws Exception {
     RealEnvironment env = loops.start((Address) null);
@@ -87,7 +73,7 @@ class BorrowedTurnTest {
   void nothingElseRunsDuringABorrowedTurn() throws Exception {
     RealEnvironment env = loops.start(address);
     Heard heard = new Heard();
-    BlockingQueue<Connection> accepted = listen(env, heard);
+    BlockingQueue<Connection> accepted = accept(env, heard);
     try (Socket peer = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
       next(accepted);
       CompletableFuture<Void> release = new CompletableFuture<>();
@@ -112,7 +98,7 @@ class BorrowedTurnTest {
   @Test
   void tasksAndFramesKeepTheirOrderWhoeverTakesTheTurn() throws Exception {
     RealEnvironment env = loops.start(address);
-    BlockingQueue<Connection> accepted = listen(env, new Heard());
+    BlockingQueue<Connection> accepted = accept(env, new Heard());
     int frames = 6000;
     try (Socket peer = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
       Connection connection = next(accepted);

@@ -3,6 +3,7 @@ package dev.understudy.runtime;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 
 import dev.understudy.env.Address;
+import dev.understudy.env.Connection;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Receiver;
 import dev.understudy.runtime.faults.Conditions;
@@ -69,6 +70,22 @@ final class Loops implements AutoCloseable {
         .join();
     // A bind or a close that the task asked for takes one more turn.
     env.call(() -> true).join();
+  }
+
+  /** Listens, and collects the connections that come. */
+  static BlockingQueue<Connection> accept(RealEnvironment server, Heard heard) {
+    BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
+    on(
+        server,
+        () ->
+            server
+                .network()
+                .listen(
+                    connection -> {
+                      accepted.add(connection);
+                      return heard;
+                    }));
+    return accepted;
   }
 
   static void echo(Environment env) {

@@ -2,9 +2,7 @@ package dev.understudy.workload.load;
 
 import dev.understudy.client.Client;
 import dev.understudy.env.Environment;
-import dev.understudy.inbox.StoredInbox;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.Services;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.workload.check.Checker;
 import dev.understudy.workload.check.Hints;
@@ -85,12 +83,6 @@ public final class Load {
             / new Zipf(traffic.users(), traffic.zipf(), Part.WHOLE).total();
     written = new WrittenUsers(users);
     service.contract().methods().forEach(method -> methods.put(method.signature().name(), method));
-  }
-
-  /** The inbox, with the scenario's {@code keep}. */
-  public static BoundService inbox(Scenario scenario) {
-    return Services.bind(
-        StoredInbox.class, Map.of("keep", String.valueOf(scenario.workload().keep())));
   }
 
   /** How many clients this part has. */

@@ -58,22 +58,8 @@ final class Histories {
       int step = history.size();
       int client = random.nextInt(clients);
       long newest = seen.get(client).floorEntry(timed.start).getValue();
-      int kind =
-          step == lose || step == twice || step == stale - 1
-              ? 0
-              : step == stale ? 70 : random.nextInt(100);
-      String op =
-          kind < 45
-              ? "append"
-              : kind < 65 ? "markRead" : kind < 70 ? "delete" : kind < 85 ? "list" : "unread";
-      List<Object> args =
-          switch (op) {
-            case "append" -> List.of("m" + step);
-            case "markRead" -> List.of(newest - random.nextInt(3));
-            case "delete" -> List.of(newest - random.nextInt((int) Math.min(20, newest)));
-            case "list" -> List.of(20L);
-            default -> List.of();
-          };
+      String op = drawOperation(step, random);
+      List<Object> args = drawArguments(op, step, newest, random);
       Signature method = service.description().method(op);
       byte[] command =
           ModelJudge.command(
@@ -108,21 +94,39 @@ final class Histories {
               known ? result : null,
               null));
     }
+    history.add(readBack(service, inbox, history));
+    return history;
+  }
+
+  /** A planted fault needs an append to spoil, or a list that shows it. */
+  private String drawOperation(int step, Random random) {
+    if (step == lose || step == twice || step == stale - 1) {
+      return "append";
+    } else if (step == stale) {
+      return "list";
+    }
+    int kind = random.nextInt(100);
+    return kind < 45
+        ? "append"
+        : kind < 65 ? "markRead" : kind < 70 ? "delete" : kind < 85 ? "list" : "unread";
+  }
+
+  private static List<Object> drawArguments(String op, int step, long newest, Random random) {
+    return switch (op) {
+      case "append" -> List.of("m" + step);
+      case "markRead" -> List.of(newest - random.nextInt(3));
+      case "delete" -> List.of(newest - random.nextInt((int) Math.min(20, newest)));
+      case "list" -> List.of(20L);
+      default -> List.of();
+    };
+  }
+
+  private Request readBack(BoundService service, StateMachine inbox, List<Request> history) {
     long last = history.stream().mapToLong(Request::endNanos).max().orElseThrow() + 1;
     Signature list = service.description().method("list");
-    history.add(
-        new Request(
-            0,
-            "last",
-            "list",
-            "u",
-            List.of((long) keep),
-            last,
-            last,
-            Outcome.OK,
-            list.plainResult(inbox.read(list.encodePlain(List.of("u", keep)))),
-            null));
-    return history;
+    Object messages = list.plainResult(inbox.read(list.encodePlain(List.of("u", keep))));
+    return new Request(
+        0, "last", "list", "u", List.of((long) keep), last, last, Outcome.OK, messages, null);
   }
 
   private List<Timed> times(Random random) {
