@@ -81,7 +81,7 @@ final class Leadership implements NodeLinks.Listener {
         pusher.enqueue(view.node());
       }
     }
-    pusher.introduce(open.iterator());
+    pusher.introduce(open);
   }
 
   Operations operations() {

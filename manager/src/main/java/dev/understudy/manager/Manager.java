@@ -93,7 +93,7 @@ public final class Manager {
 
   private void rehearse(int times, byte[] schema) {
     if (times > 0) {
-      new Rehearsal(env, schema).run(() -> rehearse(times - 1, schema));
+      new Rehearsal(env, schema).run(times % 2 == 0, () -> rehearse(times - 1, schema));
     }
   }
 

@@ -16,8 +16,14 @@ import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +36,8 @@ final class Rehearsal implements ClusterState.Listener {
 
   private static final int NODES = 20;
   private static final int RACKS = 5;
+  private static final int EXCHANGES = 60;
+  private static final int CONFIGS_PER_PUSH = 25;
 
   /** The verdicts come in the first half, and then the nodes that had to be probed answer. */
   private static final long HALF_NANOS = 30_000_000;
@@ -50,20 +58,25 @@ final class Rehearsal implements ClusterState.Listener {
     planner = new Planner(state, agenda, judges, this::commit, Policy.DEFAULTS, pusher);
   }
 
-  /** Takes a few short turns of the loop, and then calls back. */
-  void run(Runnable then) {
+  /**
+   * Takes a few short turns of the loop, and then calls back.
+   *
+   * @param spreads whether a node of another rack goes too, so that some partitions need a stand-in
+   */
+  void run(boolean spreads, Runnable then) {
+    Predicate<NodeView> fails = view -> view.record().rack() == 0 || (spreads && view.node() == 1);
     Fleet fleet = judges.fleet();
-    List<Suspicion> lostRack =
+    List<Suspicion> lost =
         fleet.views().stream()
-            .filter(view -> view.record().rack() == 0)
+            .filter(fails)
             .map(view -> new Suspicion(view.node(), Suspicion.Reason.SILENT, markOf(view)))
             .toList();
-    List<NodeView> survivors =
-        fleet.views().stream().filter(view -> view.record().rack() != 0).toList();
+    List<NodeView> survivors = fleet.views().stream().filter(fails.negate()).toList();
     for (NodeView view : survivors.subList(0, survivors.size() * 3 / 4)) {
       fleet.onHeard(view);
-      judges.suspicions().onComplaints(view, lostRack, agenda.now());
+      judges.suspicions().onComplaints(view, lost, agenda.now());
     }
+    exchangeMessages(lost);
     agenda.after(
         HALF_NANOS,
         () -> {
@@ -75,6 +88,27 @@ final class Rehearsal implements ClusterState.Listener {
                 then.run();
               });
         });
+  }
+
+  /** Encodes and decodes what a leader and its nodes say to each other in a failure. */
+  private void exchangeMessages(List<Suspicion> lost) {
+    List<Config> configs = IntStream.range(0, CONFIGS_PER_PUSH).mapToObj(state::config).toList();
+    List<NodeAddress> addresses = state.addresses(configs);
+    List<ReportMessage> messages =
+        List.of(
+            new ReportMessage.Complaints(lost.subList(0, 1)),
+            new ReportMessage.Probe(1),
+            new ReportMessage.Configs(configs),
+            new ReportMessage.Synced(1, 1, index, false, PARTITIONS, addresses, new byte[0]),
+            new ReportMessage.Ack(index),
+            new ReportMessage.Reported(1, 1, 1, NODES, addresses));
+    for (int node = 0; node < EXCHANGES; node++) {
+      Encoder out = new Encoder(256);
+      messages.forEach(message -> ReportMessage.CODEC.encode(message, out));
+      for (Decoder in = new Decoder(out.toBytes()); in.remaining() > 0; ) {
+        ReportMessage.CODEC.decode(in);
+      }
+    }
   }
 
   int reconfiguredPartitions() {

@@ -13,7 +13,7 @@ class RehearsalTest {
     try (World world = new World(1)) {
       Rehearsal rehearsal = new Rehearsal(world.add("manager").start(), new byte[] {1});
       AtomicBoolean done = new AtomicBoolean();
-      rehearsal.run(() -> done.set(true));
+      rehearsal.run(false, () -> done.set(true));
       world.await(done::get, Duration.ofSeconds(1));
       // Each partition is in three of the five racks.
       assertEquals(Rehearsal.PARTITIONS * 3 / 5, rehearsal.reconfiguredPartitions());

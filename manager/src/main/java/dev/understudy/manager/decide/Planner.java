@@ -71,6 +71,7 @@ public final class Planner {
 
   private final ArrayDeque<Consumer<Round>> errands = new ArrayDeque<>();
   private @Nullable Round inFlight;
+  private List<Member> askedAhead = List.of();
   private long inFlightIndex;
   private boolean marksDue;
 
@@ -305,6 +306,7 @@ public final class Planner {
     int room = Math.max(MIN_FOLLOW_UPS, MAX_FOLLOW_UPS - agenda.urgentWork());
     agenda.takeFollowUps(room, round::draft);
     // Otherwise each partition of a backlog is reviewed twice: to ask its members, and to decide.
+    askedAhead = List.of();
     agenda.peekDue(MAX_REVIEWS, this::askMembersAhead);
     round.drafts.values().forEach(this::review);
     for (int waiting = slots.nextToTry(); waiting >= 0; waiting = slots.nextToTry()) {
@@ -317,7 +319,9 @@ public final class Planner {
 
   private void askMembersAhead(int partition) {
     List<Member> members = state.config(partition).members();
-    if (!crowd.isAwaitedBy(partition) && !standing.areAllBack(members)) {
+    boolean news = !members.equals(askedAhead);
+    askedAhead = members;
+    if (news && !crowd.isAwaitedBy(partition) && !standing.areAllBack(members)) {
       members.forEach(member -> fleet.refresh(standing.view(member)));
     }
   }

@@ -68,8 +68,10 @@ final class Racks {
   private void sort() {
     for (Holder node : unsorted) {
       node.unsorted = false;
-      remove(node);
-      add(node);
+      if (node.sortedReplicas != node.replicas) {
+        remove(node);
+        add(node);
+      }
     }
     unsorted.clear();
   }

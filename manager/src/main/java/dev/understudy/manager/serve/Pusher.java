@@ -65,12 +65,19 @@ public final class Pusher implements Planner.Replies {
   }
 
   /** Greets the links that were open before this leadership, a few at a time. */
-  public void introduce(Iterator<NodeLink> links) {
-    for (int i = 0; i < GREETINGS_PER_TICK && links.hasNext(); i++) {
+  public void introduce(List<NodeLink> links) {
+    introduce(links.stream().filter(link -> registered(link) == null).toList().iterator(), false);
+    introduce(links.stream().filter(link -> registered(link) != null).toList().iterator(), true);
+  }
+
+  /** Nothing waits for the greeting of a registered node, and its answers would slow a failover. */
+  private void introduce(Iterator<NodeLink> links, boolean mayWait) {
+    int limit = mayWait && agenda.isRushed() ? 1 : GREETINGS_PER_TICK;
+    for (int i = 0; i < limit && links.hasNext(); i++) {
       introduce(links.next());
     }
     if (links.hasNext()) {
-      agenda.after(GREETING_TICK_NANOS, () -> introduce(links));
+      agenda.after(GREETING_TICK_NANOS, () -> introduce(links, mayWait));
     }
   }
 
@@ -83,8 +90,8 @@ public final class Pusher implements Planner.Replies {
 
   /** Invites a new life, or tells a registered one where it should be. */
   public void greet(NodeLink link) {
-    NodeView view = fleet.find(link.life().node());
-    if (view == null || !view.life().equals(link.life())) {
+    NodeView view = registered(link);
+    if (view == null) {
       invite(link);
     } else if (fleet.link(view) == link) {
       if (isAhead(view, link)) {
@@ -93,6 +100,11 @@ public final class Pusher implements Planner.Replies {
         flush(view);
       }
     }
+  }
+
+  private @Nullable NodeView registered(NodeLink link) {
+    NodeView view = fleet.find(link.life().node());
+    return view != null && view.life().equals(link.life()) ? view : null;
   }
 
   /** Notes whether the node holds versions that this leader never issued. */
@@ -112,8 +124,8 @@ public final class Pusher implements Planner.Replies {
 
   @Override
   public void onRegistered(NodeLink link, List<Integer> held) {
-    NodeView view = fleet.find(link.life().node());
-    if (view != null && view.life().equals(link.life())) {
+    NodeView view = registered(link);
+    if (view != null) {
       fleet.onHeard(view);
       resync(view, 0, held);
     }
