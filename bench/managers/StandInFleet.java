@@ -325,7 +325,7 @@ public final class StandInFleet {
       if (restarted.isEmpty()) {
         unverified.remove(config.partition());
       } else if (configs.get(config.partition()) == config) {
-        managers.propose(
+        managers.proposeAtLeisure(
             new Proposal(config.partition(), config.version(), Proposal.Kind.ADMIT, restarted));
       }
     }

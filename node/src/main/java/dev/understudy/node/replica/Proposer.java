@@ -42,7 +42,11 @@ final class Proposer {
       outstanding = kind;
       Config config = replica.config();
       latest = new Proposal(config.partition(), config.version(), kind, subjects);
-      replica.node.parts.managers().propose(latest);
+      if (kind == Kind.ADMIT && config.standIn() == null && !primary.isVerified()) {
+        replica.node.parts.managers().proposeAtLeisure(latest);
+      } else {
+        replica.node.parts.managers().propose(latest);
+      }
     }
   }
 

@@ -37,6 +37,7 @@ public final class ManagerSession implements Managers {
   private final Listener node;
   private final ManagerGroup group;
   private final Petitions petitions;
+  private final Verifications verifications;
   private final Reporter reporter;
   private final Map<Integer, Address> addresses = new HashMap<>();
   private final List<Runnable> leavers = new ArrayList<>();
@@ -61,6 +62,7 @@ public final class ManagerSession implements Managers {
         new ManagerGroup(address -> new ManagerLink(env, switchboard, address, new Conversation()));
     reporter = new Reporter(env, log, state, group, node, () -> syncedVersion);
     petitions = new Petitions(env, group, () -> reporter.reportChange(UNSETTLED_REPORT_NANOS));
+    verifications = new Verifications(env, group, petitions::propose);
   }
 
   /** Starts looking for the managers. The listener hears nothing from inside this call. */
@@ -111,11 +113,18 @@ public final class ManagerSession implements Managers {
 
   @Override
   public void propose(Proposal proposal) {
+    verifications.withdraw(proposal.partition());
     petitions.propose(proposal);
   }
 
   @Override
+  public void proposeAtLeisure(Proposal proposal) {
+    verifications.add(proposal);
+  }
+
+  @Override
   public void withdraw(int partition) {
+    verifications.withdraw(partition);
     petitions.withdraw(partition);
   }
 

@@ -19,6 +19,9 @@ public interface Managers {
   /** Repeats a proposal until it is withdrawn or replaced by another for its partition. */
   void propose(Proposal proposal);
 
+  /** The same, after a delay that follows the fleet's size, for one that no write waits for. */
+  void proposeAtLeisure(Proposal proposal);
+
   void withdraw(int partition);
 
   /** Passes on the last mark of a peer that has gone quiet or restarted. */
