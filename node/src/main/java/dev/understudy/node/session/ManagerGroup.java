@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class ManagerGroup {
   private static final long NANOS_PER_NODE = 500_000L;
 
+  /** Longer than the leader takes over a lost rack, and far shorter than a complaint lasts. */
+  private static final long LONGEST_LULL_NANOS = 400_000_000L;
+
   private final Function<Address, ManagerLink> newLink;
   private final List<ManagerLink> links = new ArrayList<>();
   private @Nullable ManagerLink leader;
@@ -35,6 +38,18 @@ final class ManagerGroup {
   /** Over how long the whole fleet must spread a message for a manager to take it in its stride. */
   long spreadNanos() {
     return fleetSize * NANOS_PER_NODE;
+  }
+
+  /**
+   * For how long a message that no write waits for is held back when the leader may be in the midst
+   * of a failover. In a large fleet such messages would take most of its time.
+   */
+  long lullNanos() {
+    return Math.min(LONGEST_LULL_NANOS, spreadNanos());
+  }
+
+  boolean isLeader(ManagerLink link) {
+    return link == leader;
   }
 
   boolean hasLeader() {

@@ -35,6 +35,8 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
   private int manager = NodeIds.NONE;
   private boolean rejected;
   private boolean takesEarlyComplaints;
+  private List<Suspicion> complained = List.of();
+  private long complainedNanos;
 
   /** Hears from the links. */
   interface Listener {
@@ -51,6 +53,9 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
 
     /** See {@link ManagerGroup#spreadNanos}. */
     long spreadNanos();
+
+    /** See {@link ManagerGroup#lullNanos}. */
+    long lullNanos();
   }
 
   ManagerLink(Environment env, Switchboard switchboard, Address address, Listener listener) {
@@ -95,8 +100,14 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
     }
   }
 
-  /** Sends those complaints that this manager understands. */
+  /** Sends those complaints that this manager understands, unless it has just had them. */
   void complain(List<Suspicion> suspicions) {
+    // A follower keeps them too, and acts on them if it comes to lead.
+    if (suspicions.equals(complained) && env.nanos() - complainedNanos < listener.lullNanos()) {
+      return;
+    }
+    complained = suspicions;
+    complainedNanos = env.nanos();
     send(
         new ReportMessage.Complaints(
             takesEarlyComplaints
@@ -125,6 +136,7 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
     cancelTimer();
     manager = hello.sender().node();
     takesEarlyComplaints = hello.revision() >= Hello.EARLY_COMPLAINTS;
+    complained = List.of();
     rejected = false;
     failedDials = 0;
     listener.onOpen(this);

@@ -245,7 +245,7 @@ public final class ManagerSession implements Managers {
             ? new ReportMessage.Ack(syncedVersion)
             : new ReportMessage.Resync(syncedVersion, node.heldPartitions()));
     if (!registered || !configs.isEmpty()) {
-      reporter.reportChange(SETTLE_NANOS);
+      reporter.reportChange(SETTLE_NANOS + (registered ? group.lullNanos() : 0));
     }
   }
 
@@ -303,7 +303,7 @@ public final class ManagerSession implements Managers {
       if (newLeader) {
         petitions.sendTo(link);
         if (!(message instanceof ReportMessage.Reported)) {
-          reporter.reportWithin(SETTLE_NANOS / 4);
+          reporter.onNewLeader();
         }
       }
     }
@@ -326,6 +326,11 @@ public final class ManagerSession implements Managers {
     @Override
     public long spreadNanos() {
       return group.spreadNanos();
+    }
+
+    @Override
+    public long lullNanos() {
+      return group.lullNanos();
     }
   }
 }

@@ -20,6 +20,7 @@ final class Reporter {
   private static final long PATIENCE_NANOS = 700_000_000L;
   private static final long UNSETTLED_INTERVAL_NANOS = 500_000_000L;
   private static final long KEEP_ALIVE_NANOS = 5_000_000_000L;
+  private static final long INTRODUCTION_NANOS = 50_000_000L;
   private static final int MAX_LISTED = 100_000;
 
   private final Environment env;
@@ -98,6 +99,12 @@ final class Reporter {
   void leave() {
     leaving = true;
     reportWithin(0);
+  }
+
+  /** A new leader has no report yet, but it may well have a failure to deal with first. */
+  void onNewLeader() {
+    boolean hasNotices = leaving || !testimony.isEmpty() || !damaged.isEmpty();
+    reportWithin(INTRODUCTION_NANOS + (hasNotices ? 0 : group.lullNanos()));
   }
 
   /** Brings the next report forward. Nothing is reported until the node has registered. */
@@ -184,7 +191,10 @@ final class Reporter {
     if (env.nanos() - keptAliveNanos >= KEEP_ALIVE_NANOS) {
       // Finds a follower's connection that died silently, before that follower comes to lead.
       keptAliveNanos = env.nanos();
-      group.next().ask(new ReportMessage.Ping(syncedVersion.getAsLong()));
+      ManagerLink link = group.next();
+      if (!group.isLeader(link)) {
+        link.ask(new ReportMessage.Ping(syncedVersion.getAsLong()));
+      }
     }
   }
 }
