@@ -6,7 +6,10 @@ import java.util.function.ToLongFunction;
 
 /** The processor time of each kind of work. */
 public final class Prices {
-  /** As {@code bench/calibrate/run} fitted them to real processes. */
+  /**
+   * As {@code bench/calibrate/run} fitted them to real processes. The two of a manager were later
+   * scaled by what {@code bench/managers/run} measured before and after a change of its code.
+   */
   public static final Prices MEASURED =
       new Prices(
           work ->
@@ -19,8 +22,8 @@ public final class Prices {
                 case DISK_CALL -> 47_200;
                 case WRITE -> 1_030;
                 case ROLE -> 59_000;
-                case DECISION -> 11_600;
-                case CONFIGURATION -> 2_720;
+                case DECISION -> 7_300;
+                case CONFIGURATION -> 1_600;
                 case SYNC -> 131_000;
                 case DISK_BYTE -> 990;
               });
