@@ -31,10 +31,14 @@ final class CheckCommand implements Callable<Integer> {
     Verdict all = new Verdict(0, List.of());
     ProgressLine line = new ProgressLine();
     for (Path file : files) {
-      all =
-          all.plus(
-              Checker.checkFile(
-                  file, service.implementation(), service.settings(), workload.workload(service)));
+      Verdict verdict =
+          Checker.checkFile(
+              file, service.implementation(), service.settings(), workload.workload(service));
+      if (verdict.requests() == 0) {
+        // A load that was killed leaves such a file, and it must not pass for a checked one.
+        throw new IllegalArgumentException(file + ": it has no requests; did its run end?");
+      }
+      all = all.plus(verdict);
       line.show("checked " + file);
     }
     System.out.println(output.json() ? all.toJson() : all.toText().stripTrailing());

@@ -12,6 +12,7 @@ import dev.understudy.cli.options.WorkloadOptions;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.env.Rights;
 import dev.understudy.workload.load.Part;
+import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -72,7 +73,9 @@ final class LoadCommand implements Callable<Integer> {
                   null)) {
         load.claimUsers();
         load.preload();
-        return output.print(load.run(System.nanoTime() + nanosUntilStart(), watch, history));
+        Report report = load.run(System.nanoTime() + nanosUntilStart(), watch, history);
+        return output.print(
+            share.count() == 1 ? report : report.with(MergeCommand.PART, share.toString()));
       }
     }
   }

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -106,11 +108,7 @@ public final class Main {
       return 2;
     }
     if (cause instanceof IOException) {
-      System.err.println(
-          "understudy: "
-              + (cause instanceof NoSuchFileException
-                  ? "no such file or directory: " + cause.getMessage()
-                  : cause));
+      System.err.println("understudy: " + describe(cause));
       return 2;
     }
     if (cause instanceof Failure) {
@@ -119,6 +117,18 @@ public final class Main {
       cause.printStackTrace(System.err);
     }
     return 1;
+  }
+
+  /** The messages of these three are only a path. */
+  private static String describe(Throwable failure) {
+    if (failure instanceof NoSuchFileException) {
+      return "no such file or directory: " + failure.getMessage();
+    } else if (failure instanceof AccessDeniedException) {
+      return "permission denied: " + failure.getMessage();
+    } else if (failure instanceof FileAlreadyExistsException) {
+      return "a file is in the way: " + failure.getMessage();
+    }
+    return failure.toString();
   }
 
   static final class Version implements IVersionProvider {

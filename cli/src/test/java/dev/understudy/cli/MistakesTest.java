@@ -62,4 +62,10 @@ class MistakesTest {
     Run.start(scratch, "status", "--cluster", "nowhere").refuses(2, "HOST:PORT");
     Run.start(scratch, "check", scratch.resolve("absent")).refuses(2, "absent");
   }
+
+  @Test
+  void aHistoryWithNoRequestsDoesNotPass() throws Exception {
+    Path empty = Files.createFile(scratch.resolve("history.jsonl"));
+    Run.start(scratch, "check", empty).refuses(2, "no requests");
+  }
 }

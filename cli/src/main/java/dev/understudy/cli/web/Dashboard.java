@@ -43,9 +43,7 @@ public final class Dashboard implements WebServer.Site {
       case "/api/status" -> ask(new AskStatus());
       case "/api/history" -> ask(new AskHistory(Long.MAX_VALUE, EVENTS));
       case "/api/nodes" ->
-          ask(
-              new AskNodes(
-                  0, Integer.parseInt(parameter(query, "rack")), OperatorMessage.MAX_PAGE));
+          ask(new AskNodes(0, rack(parameter(query, "rack")), OperatorMessage.MAX_PAGE));
       case "/api/key" -> ask(new AskKey(parameter(query, "key")));
       default ->
           CompletableFuture.completedFuture(
@@ -60,6 +58,14 @@ public final class Dashboard implements WebServer.Site {
             reply ->
                 new Response(
                     reply instanceof Refused ? 503 : 200, "application/json", Json.line(reply)));
+  }
+
+  private static int rack(String text) {
+    try {
+      return Integer.parseInt(text);
+    } catch (NumberFormatException bad) {
+      throw new IllegalArgumentException("the parameter 'rack' must be a whole number", bad);
+    }
   }
 
   private static String parameter(Map<String, List<String>> query, String name) {

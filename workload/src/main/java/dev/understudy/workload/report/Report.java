@@ -156,6 +156,11 @@ public final class Report {
     return values.path(name).isNumber() ? values.path(name).doubleValue() : null;
   }
 
+  /** A text by its name, or null if there is none. */
+  public @Nullable String text(String name) {
+    return values.path(name).textValue();
+  }
+
   /** Adds a value, such as {@code seed} or {@code trace_hash}. */
   public Report with(String name, @Nullable Object value) {
     ObjectNode more = values.deepCopy();
@@ -250,8 +255,10 @@ public final class Report {
           decode(extra.path("write_us").asText()),
           decode(extra.path("read_us").asText()),
           true);
-    } catch (JsonProcessingException | DataFormatException | BufferUnderflowException bad) {
-      throw new IllegalArgumentException("this is not a report: " + bad, bad);
+    } catch (JsonProcessingException bad) {
+      throw new IllegalArgumentException("this is not a report: " + bad.getOriginalMessage(), bad);
+    } catch (DataFormatException | BufferUnderflowException bad) {
+      throw new IllegalArgumentException("this report's histograms are damaged", bad);
     }
   }
 
