@@ -7,8 +7,10 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -24,14 +26,17 @@ final class AcceptedLosses {
   private final List<Applied> history = new ArrayList<>();
   private final Set<String> lostIds = new HashSet<>();
   private final Set<String> redoneIds = new HashSet<>();
+  private final Map<Integer, Long> syncedIndexes = new HashMap<>();
 
   private long offeredIndex = -1;
   private long keptIndex;
   private long firstForcedAt = Long.MAX_VALUE;
   private long forcedAt;
   private long forcedNanos;
+  private boolean sourceIsFrail;
   private boolean hasOpened = true;
   private long forkIndex;
+  private long forkTerm;
   private long firstLostTerm;
   private long firstLostNanos = Long.MAX_VALUE;
 
@@ -67,8 +72,20 @@ final class AcceptedLosses {
       firstForcedAt = Math.min(firstForcedAt, forcedAt);
       forcedNanos = nanos;
       keptIndex = offeredIndex;
+      offeredIndex = -1;
+      sourceIsFrail =
+          keptIndex == 0 || syncedIndexes.getOrDefault(config.primary().node(), 0L) != keptIndex;
       hasOpened = false;
     }
+  }
+
+  void onLogged(int node, long index) {
+    syncedIndexes.put(node, index);
+  }
+
+  /** Whether the latest recovery began with anything but its source's synced log as it stood. */
+  boolean isSourceFrail() {
+    return sourceIsFrail;
   }
 
   boolean hasForked() {
@@ -82,7 +99,10 @@ final class AcceptedLosses {
 
   /** Whether only a replica that has not heard of the recovery can be applying this entry. */
   boolean isGivenUp(Entry entry) {
-    return hasGivenUp(entry.term()) && entry.index() >= forkIndex && entry.term() >= firstLostTerm;
+    return hasGivenUp(entry.term())
+        && entry.index() >= forkIndex
+        && entry.term() >= firstLostTerm
+        && entry.term() != forkTerm;
   }
 
   /** A deposed primary may still answer a write that it had saved before the recovery. */
@@ -104,7 +124,7 @@ final class AcceptedLosses {
 
   /**
    * Says whether the history forks at this entry. That may be before the named one, where the
-   * source ends in entries that a later term had replaced.
+   * source ends in entries that were never committed.
    */
   boolean forksAt(Entry entry) {
     if (hasOpened) {
@@ -120,16 +140,20 @@ final class AcceptedLosses {
                 .formatted(entry.index() - 1, keptIndex));
       }
     }
+    long replacedTerm = replacedTerm(entry.index());
     return !hasForked()
-        && (entry.term() >= firstForcedAt || replacedTerm(entry.index()) > entry.term());
+        && (entry.term() >= firstForcedAt
+            || (entry.index() <= keptIndex && replacedTerm != 0 && replacedTerm != entry.term()));
   }
 
   private long replacedTerm(long index) {
     return index <= history.size() ? history.get((int) index - 1).term() : 0;
   }
 
-  /** Gives up the entries from that index on, and says which writes are left. */
-  List<Applied> fork(long index) {
+  /** Gives up the entries from that one's index on, and says which writes are left. */
+  List<Applied> fork(Entry first) {
+    long index = first.index();
+    forkTerm = first.term();
     forkIndex = index;
     firstLostTerm = replacedTerm(index);
     for (Applied lost : from(index)) {

@@ -6,6 +6,7 @@ import dev.understudy.protocol.NodeIds;
 import java.time.Duration;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +19,16 @@ public final class BackInTime {
   private final Configurations configurations;
   private final OnePrimary primaries;
   private final SavedEverywhere saved;
+  private final IntPredicate hasFrailSource;
   private final Verdicts verdicts;
 
   BackInTime(
       Configurations configurations,
       OnePrimary primaries,
       SavedEverywhere saved,
+      IntPredicate hasFrailSource,
       Verdicts verdicts) {
+    this.hasFrailSource = hasFrailSource;
     this.saved = saved;
     this.configurations = configurations;
     this.primaries = primaries;
@@ -86,6 +90,7 @@ public final class BackInTime {
   /** Whether the source of a recovery lost its copy, or the empty start, before it began a term. */
   boolean wasRecoveredInVain(Config config) {
     return config.forcedAt() > primaries.newestTerm(config.partition())
+        && hasFrailSource.test(config.partition())
         && config.members().stream()
             .allMatch(
                 source ->

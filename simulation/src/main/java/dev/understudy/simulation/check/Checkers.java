@@ -55,7 +55,7 @@ public final class Checkers {
     this.clock = clock;
     this.verdicts = verdicts;
     losses = new AllowedLosses(partitions, primaries, replicas);
-    back = new BackInTime(configurations, primaries, saved, verdicts);
+    back = new BackInTime(configurations, primaries, saved, this::hasFrailSource, verdicts);
   }
 
   public Configurations configurations() {
@@ -159,11 +159,15 @@ public final class Checkers {
     }
   }
 
-  private void fork(int partition, long index, AcceptedLosses recovery) {
-    replicas.forgetFrom(partition, index);
-    losses.forgetFrom(partition, index);
+  private boolean hasFrailSource(int partition) {
+    return !accepted.isEmpty() && accepted.get(partition).isSourceFrail();
+  }
+
+  private void fork(int partition, Entry first, AcceptedLosses recovery) {
+    replicas.forgetFrom(partition, first.index());
+    losses.forgetFrom(partition, first.index());
     once.forget(partition);
-    recovery.fork(index).forEach(kept -> once.remember(partition, kept.idDigest(), kept.result()));
+    recovery.fork(first).forEach(kept -> once.remember(partition, kept.idDigest(), kept.result()));
     order.forget(recovery::hasLost);
   }
 
@@ -197,6 +201,9 @@ public final class Checkers {
           partition,
           () -> {
             saved.onLogged(node, partition, index, term);
+            if (!accepted.isEmpty()) {
+              accepted.get(partition).onLogged(node, index);
+            }
             losses.onLogged(node, configurations.of(partition), index);
           });
     }
@@ -245,7 +252,7 @@ public final class Checkers {
               }
               return;
             } else if (recovery != null && recovery.forksAt(entry)) {
-              fork(partition, entry.index(), recovery);
+              fork(partition, entry, recovery);
             }
             losses.onApplied(partition, entry, entryDigest);
             if (!replicas.onApplied(node, partition, entry, entryDigest, resultDigest)) {

@@ -156,6 +156,17 @@ class CheckersTest {
     assertBroken("P3", "P2");
   }
 
+  @Test
+  void aSourcesUncommittedEntriesOfALaterTermAreTheOneFork() {
+    recoverAfter(4);
+    open(2, 3);
+    apply(0, 2, 4, 4, 40);
+    open(9, 5);
+    assertBroken();
+    apply(0, 9, 6, 4, 60);
+    assertBroken("P3");
+  }
+
   /** Five writes of term 1, and then a recovery in term 9. */
   private void recoverAfter(long keptIndex) {
     checkers.expectRecoveries();
