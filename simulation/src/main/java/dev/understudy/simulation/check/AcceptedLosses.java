@@ -142,8 +142,7 @@ final class AcceptedLosses {
     }
     long replacedTerm = replacedTerm(entry.index());
     return !hasForked()
-        && (entry.term() >= firstForcedAt
-            || (entry.index() <= keptIndex && replacedTerm != 0 && replacedTerm != entry.term()));
+        && (entry.term() >= firstForcedAt || (replacedTerm != 0 && replacedTerm != entry.term()));
   }
 
   private long replacedTerm(long index) {

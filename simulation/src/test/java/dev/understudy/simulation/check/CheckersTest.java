@@ -16,6 +16,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each checker is told a short story that is fine, and then one step that is not. */
 class CheckersTest {
@@ -156,9 +158,11 @@ class CheckersTest {
     assertBroken("P3", "P2");
   }
 
-  @Test
-  void aSourcesUncommittedEntriesOfALaterTermAreTheOneFork() {
-    recoverAfter(4);
+  /** A source that did not answer the dry run keeps its copy, though an empty start was named. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 4})
+  void aSourcesUncommittedEntriesOfALaterTermAreTheOneFork(long namedIndex) {
+    recoverAfter(namedIndex);
     open(2, 3);
     apply(0, 2, 4, 4, 40);
     open(9, 5);
