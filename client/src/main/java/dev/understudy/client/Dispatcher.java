@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries open calls to their outcome: it sends them, takes the answers, and tries again. One timer
- * serves all of them, and runs only while there are any.
+ * serves all of them, and runs only while a lane waits.
  */
 final class Dispatcher implements Link.Listener {
   private static final long TICK_NANOS = 10_000_000;
@@ -118,10 +118,13 @@ final class Dispatcher implements Link.Listener {
     for (Lane lane : troubled) {
       while (!lane.isEmpty() && now - lane.oldest().startedNanos >= settings.timeoutNanos()) {
         String cause = routes.route(lane.partition) == null ? directory.problem() : lane.trouble;
+        lane.onTimeout();
         giveUp(lane.oldest(), "timed out at partition " + lane.partition + ": " + cause);
       }
       if (!lane.isEmpty()) {
         resendIfForgotten(lane, now);
+      }
+      if (lane.isWaiting(now) && !closed) {
         advance(lane, now);
       }
     }
@@ -133,14 +136,14 @@ final class Dispatcher implements Link.Listener {
     }
   }
 
-  /** Drops the empty lanes, notes the stalled ones, and returns those that need attention. */
+  /** Drops the idle lanes, notes the stalled ones, and returns those that need attention. */
   private List<Lane> sweep(long now, long lateIfStartedNanos) {
     long stalledIfQuietNanos = now - links.pace.beyondUsual(STALLED_AFTER_NANOS);
     List<Lane> troubled = new ArrayList<>();
-    List<Lane> empty = new ArrayList<>();
+    List<Lane> idle = new ArrayList<>();
     for (Lane lane : lanes.values()) {
-      if (lane.isEmpty()) {
-        empty.add(lane);
+      if (!lane.isWaiting(now)) {
+        idle.add(lane);
         continue;
       }
       if (lane.stallIfQuietSince(stalledIfQuietNanos)) {
@@ -148,11 +151,11 @@ final class Dispatcher implements Link.Listener {
       }
       if (lane.doubtsRoute
           || (lane.hasUnsent() && lane.turn == null)
-          || lane.oldest().startedNanos <= lateIfStartedNanos) {
+          || lane.waitingSinceNanos() <= lateIfStartedNanos) {
         troubled.add(lane);
       }
     }
-    empty.forEach(lane -> lanes.remove(lane.partition));
+    idle.forEach(lane -> lanes.remove(lane.partition));
     if (lanes.capacity() > Math.max(KEPT_LANE_SLOTS, 16 * lanes.size())) {
       lanes.compact();
     }
@@ -183,7 +186,7 @@ final class Dispatcher implements Link.Listener {
       offer(lane, link, now);
     }
     if (lane.doubtsRoute
-        || now - lane.oldest().startedNanos >= links.pace.beyondUsual(SEEK_AFTER_NANOS)) {
+        || now - lane.waitingSinceNanos() >= links.pace.beyondUsual(SEEK_AFTER_NANOS)) {
       navigator.seek(lane, now);
     }
   }
@@ -291,12 +294,14 @@ final class Dispatcher implements Link.Listener {
       survey.onRoute(answer.partition());
     }
     Lane lane = lanes.get(answer.partition());
-    if (lane == null || lane.isEmpty()) {
+    if (lane == null || (lane.isEmpty() && !lane.hasTimedOut())) {
       return news;
     }
     if (news) {
       lane.onNewRoute();
-      advance(lane, env.nanos());
+      if (!lane.isEmpty()) {
+        advance(lane, env.nanos());
+      }
     } else if (!fromManager) {
       navigator.onNoNews(lane, answer.route() == null);
     }
@@ -334,7 +339,7 @@ final class Dispatcher implements Link.Listener {
     calls.remove(call.serial);
     openBytes -= call.command.length;
     call.lane.remove(call);
-    if (call.lane.isEmpty() && !call.lane.isCalm()) {
+    if (call.lane.isEmpty() && !call.lane.isCalm() && !call.lane.hasTimedOut()) {
       lanes.remove(call.lane.partition);
     }
     call.callback.onDone(outcome, body);

@@ -13,6 +13,11 @@ final class Lane {
   /** More would only fill the node, and be worked off ahead of other partitions' older calls. */
   private static final int STALLED_WINDOW = 16;
 
+  /** Long enough to have asked the replicas, a relay and a manager, each more than once. */
+  private static final long SEARCH_NANOS = 5_000_000_000L;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
   final int partition;
 
   /** Where the calls that have been sent are waiting: at the primary, or at a relay. */
@@ -53,6 +58,9 @@ final class Lane {
   private long pauseNanos;
   private long resumeNanos;
 
+  /** The start of the first call that has timed out since the last success or new route. */
+  private long unansweredSinceNanos = NEVER;
+
   Lane(int partition) {
     this.partition = partition;
   }
@@ -63,6 +71,26 @@ final class Lane {
 
   Call oldest() {
     return Objects.requireNonNull(oldest);
+  }
+
+  /** Calls that have timed out count too, or a short time-out would keep every wait short. */
+  long waitingSinceNanos() {
+    return Math.min(unansweredSinceNanos, oldest == null ? NEVER : oldest.startedNanos);
+  }
+
+  /** Notes that the oldest call is about to end without an answer. */
+  void onTimeout() {
+    unansweredSinceNanos = waitingSinceNanos();
+    relayChoice += relayed ? 1 : 0;
+  }
+
+  /** Whether it has calls, or still looks for the primary that the next one will need. */
+  boolean isWaiting(long now) {
+    return oldest != null || (hasTimedOut() && now - unansweredSinceNanos < SEARCH_NANOS);
+  }
+
+  boolean hasTimedOut() {
+    return unansweredSinceNanos != NEVER;
   }
 
   /** Takes a new call, which waits to be sent. */
@@ -97,6 +125,8 @@ final class Lane {
     }
     call.older = null;
     call.newer = null;
+    // A link that is lost takes back only the lanes that have calls.
+    turn = oldest == null ? null : turn;
   }
 
   boolean hasUnsent() {
@@ -209,6 +239,7 @@ final class Lane {
    */
   void onSuccess(Call call, long now) {
     doubtsRoute = false;
+    unansweredSinceNanos = NEVER;
     pauseNanos = 0;
     if (!overloaded) {
       resume();
@@ -228,6 +259,7 @@ final class Lane {
   /** A new configuration may have given the same node a new term, so it is worth another try. */
   void onNewRoute() {
     doubtsRoute = false;
+    unansweredSinceNanos = NEVER;
     nextLocateNanos = 0;
     if (!overloaded) {
       resume();

@@ -91,7 +91,7 @@ final class Navigator {
   void seek(Lane lane, long now) {
     Route route = routes.route(lane.partition);
     int helpers = route == null ? 0 : askReplicas(lane, route, now) - lane.cluelessReplicas;
-    long waited = now - lane.oldest().startedNanos;
+    long waited = now - lane.waitingSinceNanos();
     long sinceLookup = lane.lastLookupNanos == 0 ? Long.MAX_VALUE : now - lane.lastLookupNanos;
     boolean due =
         helpers <= 0
@@ -132,8 +132,8 @@ final class Navigator {
         primary != null
             && !lane.doubtsRoute
             && primary.unreachableNanos(now) == 0
-            && primary.wasHeardSince(lane.oldest().startedNanos)
-            && now - lane.oldest().startedNanos < links.pace.beyondUsual(TRUST_PRIMARY_NANOS);
+            && primary.wasHeardSince(lane.waitingSinceNanos())
+            && now - lane.waitingSinceNanos() < links.pace.beyondUsual(TRUST_PRIMARY_NANOS);
     if (merelySlow) {
       return route.backups().size() + 1;
     }

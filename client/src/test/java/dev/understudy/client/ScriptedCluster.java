@@ -109,6 +109,10 @@ final class ScriptedCluster {
     /** The answer to a request while this node leads; null is none. */
     Function<CallMessage.Request, @Nullable Status> script = request -> Status.OK;
 
+    /** Whether it answers no request, like a primary that is cut off from the other servers. */
+    boolean holdsRequests;
+
+    boolean hearsNews = true;
     boolean knowsRoutes = true;
     int requests;
     int relayed;
@@ -145,7 +149,8 @@ final class ScriptedCluster {
         Runnable answer = () -> channel.send(located(locate.partition()));
         if (!knowsRoutes) {
           channel.send(new CallMessage.Located(locate.partition(), null, List.of()));
-        } else if (routes.apply(locate.partition()).version() > locate.knownVersion()) {
+        } else if (hearsNews
+            && routes.apply(locate.partition()).version() > locate.knownVersion()) {
           answer.run();
         } else {
           held.add(answer);
@@ -157,6 +162,9 @@ final class ScriptedCluster {
 
     private void onRequest(Channel<CallMessage> channel, CallMessage.Request request) {
       requests++;
+      if (holdsRequests) {
+        return;
+      }
       Node primary = nodes.get(routes.apply(request.partition()).primary());
       Status status = Status.NOT_PRIMARY;
       if (primary.id == id) {
