@@ -10,14 +10,15 @@ of the environment inside each process, which is loaded only if the scenario nee
 - **A power loss undoes writes.** The simpler way is to hold writes in memory until their sync and then kill the
   process, but then a plain `kill` would lose them too, and it must not. So writes go through, the old bytes are
   remembered until the sync, and deleted files are kept as links until the directory is synced.
-- **The dead process stays, frozen,** until its machine returns. Killing it would reset its connections, and
-  peers would notice in 300 ms instead of 700.
+- **The dead process stays, frozen,** until its machine returns. Killing it would reset its connections, which
+  is other evidence than a dead machine gives.
 - **Control is a file, and the tether is standard input.** Anyone can write the file, so outside checks can use
   it. A process ends when its standard input closes, so a drill that is itself killed leaves nothing running
   except what it had frozen.
 
 What it misses: RocksDB writes its files itself, so only the emulator's twin of that store loses unsynced data.
-A frozen process's kernel still accepts connections and acknowledges bytes, which a dead machine's does not.
+A frozen process's kernel still accepts connections, which a dead machine's does not. It is kept from acknowledging on the open
+ones by a hop limit that no packet meets ([early-verdicts.md](early-verdicts.md)).
 
 ## A slow failover that was the machine
 

@@ -5,6 +5,9 @@ public interface Connection {
   /** A little more than Linux delays an acknowledgement on a local network. */
   long ACKNOWLEDGEMENT_NANOS = 50_000_000L;
 
+  /** The least that Linux waits before it sends a lost segment again, if nothing follows it. */
+  long RETRANSMISSION_NANOS = 200_000_000L;
+
   /** Copies and queues a frame. Does nothing once closed. */
   void send(byte[] frame, int length);
 

@@ -41,12 +41,18 @@ public record Timing(
     return heartbeatNanos / 2;
   }
 
+  /** The silence after which a node complains of a peer whose machine refuses connections. */
+  public long refusedNanos() {
+    return suspicionNanos * 3 / 7;
+  }
+
   /**
-   * For how long a peer's kernel must be silent for an early complaint. A live one acknowledges the
-   * next heartbeat, however busy its machine is, so this does not grow with a node's patience.
+   * For how long a peer's kernel must be silent for an early complaint. The silence may begin a
+   * heartbeat before the outage, which must outlast a retransmission. A live kernel acknowledges
+   * however busy its machine is, so this does not grow with a node's patience.
    */
   public long unreachableNanos() {
-    return Math.max(suspicionNanos / 3, 2 * heartbeatNanos + Connection.ACKNOWLEDGEMENT_NANOS);
+    return Math.max(refusedNanos(), heartbeatNanos + Connection.RETRANSMISSION_NANOS);
   }
 
   private static void require(boolean condition, String message) {

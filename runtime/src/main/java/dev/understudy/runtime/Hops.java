@@ -9,9 +9,13 @@ enum Hops {
   JOINED(64, 2),
   SEVERED(1, 255);
 
-  private static final ChannelOption<Integer> SENT = new IntegerUnixChannelOption("IP_TTL", 0, 2);
+  private static final int IPPROTO_IP = 0;
+  private static final int IP_TTL = 2;
+  private static final int IP_MINTTL = 21;
+  private static final ChannelOption<Integer> SENT =
+      new IntegerUnixChannelOption("IP_TTL", IPPROTO_IP, IP_TTL);
   private static final ChannelOption<Integer> LEAST =
-      new IntegerUnixChannelOption("IP_MINTTL", 0, 21);
+      new IntegerUnixChannelOption("IP_MINTTL", IPPROTO_IP, IP_MINTTL);
 
   private final int sent;
   private final int least;

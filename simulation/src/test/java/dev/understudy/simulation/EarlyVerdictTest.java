@@ -63,6 +63,16 @@ class EarlyVerdictTest {
   }
 
   @Test
+  void anOutageThatOneRetransmissionMendsMovesNothingEvenOnQuietLinks() {
+    StringBuilder blips = new StringBuilder();
+    for (int node = 0; node < 10; node++) {
+      blips.append(fault(510 * node, "isolate", "'node:" + node + "'", 200));
+    }
+    Report report = run(CLUSTER.replace("rate = 1000", "rate = 20"), blips.toString());
+    assertEquals(0, number(report, "reconfigurations"));
+  }
+
+  @Test
   void aDiskThatHasStalledBeforeGetsTheWholeLimit() {
     String habit = fault(1000, "stall_disk", "'node:1'", 500);
     String longer = fault(3000, "stall_disk", "'node:1'", 1300);
@@ -76,8 +86,12 @@ class EarlyVerdictTest {
   }
 
   private static Report run(String faults) {
+    return run(CLUSTER, faults);
+  }
+
+  private static Report run(String cluster, String faults) {
     Report report =
-        new Simulation(Scenario.parse(CLUSTER + faults), Subject.inbox(), 1).run().report();
+        new Simulation(Scenario.parse(cluster + faults), Subject.inbox(), 1).run().report();
     assertTrue(report.ok(), report.toText());
     return report;
   }

@@ -292,7 +292,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     }
     // Waiting on a refusal costs little, as a successor owes the grace anyway, and it keeps the
     // survivors of a moment from shrinking their partitions while a whole cluster is being killed.
-    return heardAt + (refused ? links.timing.suspicionNanos() * 3 / 7 : patienceNanos());
+    return heardAt + (refused ? links.timing.refusedNanos() : patienceNanos());
   }
 
   private long patienceNanos() {
@@ -332,11 +332,14 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return spokeNanos == 0 && awake - heardAt >= 2 * links.timing.heartbeatNanos();
   }
 
-  /** Whether the peer's machine has left heartbeats unacknowledged, which no pause explains. */
-  boolean isUnreachable(long awake) {
-    return isQuiet(awake)
-        && channel != null
-        && channel.unacknowledgedNanos() >= links.timing.unreachableNanos();
+  /**
+   * When, on the awake clock, the peer's machine will have left heartbeats unacknowledged for long
+   * enough for an early complaint. No pause explains that.
+   */
+  long earlyComplaintDueAt(long awake) {
+    long owedNanos =
+        isExpected() && isQuiet(awake) && channel != null ? channel.unacknowledgedNanos() : 0;
+    return owedNanos == 0 ? Long.MAX_VALUE : awake + links.timing.unreachableNanos() - owedNanos;
   }
 
   /** Whether {@link #wallOffsetMillis} is recent. */

@@ -146,8 +146,11 @@ public final class Links {
       Suspicion.Reason reason = link.complaint(awake);
       if (reason == null) {
         nextAt = Math.min(nextAt, link.complaintDueAt());
-        // A node that has lost most of its peers is likelier to be the one that is cut off.
-        if (link.isExpected() && link.isUnreachable(awake) && !most(each -> each.isQuiet(awake))) {
+        long earlyAt = link.earlyComplaintDueAt(awake);
+        if (earlyAt > awake) {
+          nextAt = Math.min(nextAt, earlyAt);
+        } else if (!most(each -> each.isQuiet(awake))) {
+          // A node that has lost most of its peers is likelier to be the one that is cut off.
           reason = Suspicion.Reason.UNREACHABLE;
         }
       }
