@@ -88,7 +88,7 @@ public final class LaunchOptions {
         Objects.requireNonNullElse(small, earlier.small()),
         earlier.faults(),
         orElse(jvm, earlier.jvm()),
-        orElse(service.arguments(), earlier.service()),
+        service.over(earlier.service()),
         orElse(security.arguments(), earlier.security()),
         orElse(tuning.arguments(), earlier.tuning()));
   }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,6 +22,8 @@ import picocli.CommandLine.Option;
 
 /** The options that choose the hosted service. */
 public final class ServiceOptions {
+  private static final String SETTING = "--setting=";
+
   @Option(
       names = "--service",
       paramLabel = "CLASS",
@@ -88,8 +91,21 @@ public final class ServiceOptions {
           "--classpath="
               + entries().map(Path::toString).collect(Collectors.joining(File.pathSeparator)));
     }
-    settings.forEach((name, value) -> arguments.add("--setting=" + name + "=" + value));
+    settings.forEach((name, value) -> arguments.add(SETTING + name + "=" + value));
     return arguments;
+  }
+
+  /** These arguments, with each earlier one that they do not restate: a new jar keeps its class. */
+  List<String> over(List<String> earlier) {
+    Map<String, String> bySubject = new LinkedHashMap<>();
+    earlier.forEach(argument -> bySubject.put(subjectOf(argument), argument));
+    arguments().forEach(argument -> bySubject.put(subjectOf(argument), argument));
+    return List.copyOf(bySubject.values());
+  }
+
+  private static String subjectOf(String argument) {
+    int from = argument.startsWith(SETTING) ? SETTING.length() : 0;
+    return argument.substring(0, argument.indexOf('=', from));
   }
 
   private Stream<Path> entries() {
