@@ -2,7 +2,8 @@
 
 A fault test may be replaced only by one as strict. This is a model's reading of every change to an existing test, checker,
 scenario, planted bug or emulator model since 0.1.0, by one that wrote none of them. Tests that were only added are left out.
-The runs were made on commit 0281dd5, with single classes patched as `planted/run` does.
+The first two tables go up to 3ab6632, and their runs were made on commit 0281dd5, with single classes patched as `planted/run` does.
+[Later changes](#since-3ab6632) were judged by reading.
 
 ## Looser
 
@@ -43,13 +44,41 @@ Three seeds were open as breaches of P4. With today's system and the **old** clo
 | `ScriptedService` swallows failed reads. `KnownFaultsTest` fails on a slow stop. | Stricter. |
 | `PlacementTest`, `CheckersTest`, `NodeStatesTest`, `WorldTest`, `ScriptedCluster`, `anotherFormatIsRefused`. | Only names, files and versions have changed. |
 
-## A limit that is less than R7
+## Since 3ab6632
+
+These are looser, or kinder to the system:
+
+| Change | Verdict |
+|---|---|
+| P4 waits for a second `recover` if the first one's source crashed at once (269569c, 1fb370b). | Looser, and it covers a [real limit](bugs/recover-unexplored.md). It first took the system's word that the copy was lost, and now needs a source that was empty, shelved or ahead of its log. Meanwhile alarms of damage and unavailability are excused for every partition, as they name none. |
+| After a recovery, the reads that may have seen a lost write are not checked, and the history may fork at an entry of the source (269569c, 1fb370b, c7f2d3e). | The first could be checked against the old history, and is not. The second is right, as a source can end in entries that never committed. It is allowed once. |
+| P4 counts again when a compaction meets a damaged block that a read has met before (aeedab0). | Looser, and changed after seed 22216394 failed. It is right: the read costs one copy and the compaction all the node's others. It cancels a pending verdict on any partition, once more for each such fault. |
+| A manager's two emulated prices fall to 0.63 and 0.59 (e588edd). | Kinder. Real managers gained as much or more, in two series. Emulated figures of a large fleet are not comparable across it. |
+| One seed in eight is a disaster and draws no rollback. Half of the rolling power losses are kills. | Wider, and a little thinner for the older faults. |
+
+These are as strict, or stricter:
+
+| Change | Verdict |
+|---|---|
+| What `recover` may lose. | Stricter: only the entries after the named one, where any loss and any retry were excused. The excuse for an old image now ends when it is exposed. |
+| `Estate`, and P4 for heirs. | Stricter. Whatever was owed before still is, except after a recovery. It is now owed with no stand-in too. It takes 3 s for the managers' 4 s of waiting, and any planned stop in a run excuses not waiting. |
+| New rules: restless heirs, a disk given up for old damage, a sound copy called damaged, a checker that throws. | Stricter. |
+| `TakeoverTest` waits 20 s more. | Stricter. Both assertions stay, and the longer wait [exposed a loss](bugs/only-the-primary-confessed.md). |
+| `ShelvingTest` waits for the erasure, not for a second. | Stricter in time: it restarts as soon as the next write is synced. It asks for the erasure itself, so `RecoverTest` is what shows that a node does. |
+| `anotherFormatIsRefused` offers format 4. | As strict: 3 is now the current one. |
+| The audit's `new_client_with_late_managers` lets an id expire. | As strict. Only an id that is really older than the window may. It also checks the id's date, and a plain call. |
+| The audit's `rolling_reboots` may wipe the last node too, and any early expiry is a violation. | Stricter. |
+| The audit wants a write in the last read only if it ended before that began. | As strict. That is every write, except in the new episodes that accept a loss. |
+| A fault file's cuts silence the kernel too, and its log is written directly. | Closer to real faults. Until 6b43f53 no drill or audit ran the direct writes. |
+| `ClusterStateTest`, `CheckersTest`, `EngineRig`, `StoreContractTest`, `Histories`, `RehearsalTest`, `HungDiskTest`. | Only types, helpers and signatures have changed. |
+
+## A limit that was less than R7
 
 A former member that is the only node able to stand in, and that the primary's log no longer reaches, discards its state.
 R7 has it keep that until the partition is whole. If the last member's disk is lost before the new copy is done, the older writes
 are gone too, although a replica that had saved them never failed. It takes a stand-in that fails first and a trimmed log.
-0.1.0 did the same in more cases, and no checker was loosened for it: P4 was not owed to any heir then. Keeping the old state
-beside the new log would close it.
+0.1.0 did the same in more cases, and no checker was loosened for it: P4 was not owed to any heir then. It has since been closed, by
+[shelving the old state](bugs/discarded-before-the-copy.md) for `recover`.
 
 ## Many regression seeds no longer reach their bugs
 
