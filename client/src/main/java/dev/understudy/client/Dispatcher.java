@@ -112,11 +112,10 @@ final class Dispatcher implements Link.Listener {
   private void onTick() {
     long now = env.nanos();
     links.recentNanos = now;
-    long lateNanos = Math.min(links.pace.beyondUsual(SEEK_AFTER_NANOS), settings.timeoutNanos());
-    List<Lane> troubled = sweep(now, now - lateNanos);
+    List<Lane> troubled = sweep(now);
     links.pace.onTroubledLanes(troubled.size());
     for (Lane lane : troubled) {
-      while (!lane.isEmpty() && now - lane.oldest().startedNanos >= settings.timeoutNanos()) {
+      while (isOutOfTime(lane, now)) {
         String cause = routes.route(lane.partition) == null ? directory.problem() : lane.trouble;
         lane.onTimeout();
         giveUp(lane.oldest(), "timed out at partition " + lane.partition + ": " + cause);
@@ -137,7 +136,7 @@ final class Dispatcher implements Link.Listener {
   }
 
   /** Drops the idle lanes, notes the stalled ones, and returns those that need attention. */
-  private List<Lane> sweep(long now, long lateIfStartedNanos) {
+  private List<Lane> sweep(long now) {
     long stalledIfQuietNanos = now - links.pace.beyondUsual(STALLED_AFTER_NANOS);
     List<Lane> troubled = new ArrayList<>();
     List<Lane> idle = new ArrayList<>();
@@ -149,9 +148,9 @@ final class Dispatcher implements Link.Listener {
       if (lane.stallIfQuietSince(stalledIfQuietNanos)) {
         links.sendSoon(Objects.requireNonNull(lane.target));
       }
-      if (lane.doubtsRoute
+      if (needsSearch(lane, now)
           || (lane.hasUnsent() && lane.turn == null)
-          || lane.waitingSinceNanos() <= lateIfStartedNanos) {
+          || isOutOfTime(lane, now)) {
         troubled.add(lane);
       }
     }
@@ -160,6 +159,14 @@ final class Dispatcher implements Link.Listener {
       lanes.compact();
     }
     return troubled;
+  }
+
+  private boolean needsSearch(Lane lane, long now) {
+    return lane.doubtsRoute || lane.isLate(now - links.pace.beyondUsual(SEEK_AFTER_NANOS), now);
+  }
+
+  private boolean isOutOfTime(Lane lane, long now) {
+    return !lane.isEmpty() && now - lane.oldest().startedNanos >= settings.timeoutNanos();
   }
 
   private void offer(Lane lane, Link link, long now) {
@@ -185,8 +192,7 @@ final class Dispatcher implements Link.Listener {
     if (link != null) {
       offer(lane, link, now);
     }
-    if (lane.doubtsRoute
-        || now - lane.waitingSinceNanos() >= links.pace.beyondUsual(SEEK_AFTER_NANOS)) {
+    if (needsSearch(lane, now)) {
       navigator.seek(lane, now);
     }
   }
@@ -236,7 +242,11 @@ final class Dispatcher implements Link.Listener {
       case EXPIRED -> onExpired(call, link, response.body());
       case OVERLOADED -> {
         overloadListener.accept(env.nanos() - call.sentNanos);
-        retry(call, true, "it is overloaded");
+        if (response.isCrowded()) {
+          onCrowded(call, link);
+        } else {
+          retry(call, true, "it is overloaded");
+        }
       }
       default -> {
         lane.doubtsRoute = true;
@@ -244,6 +254,15 @@ final class Dispatcher implements Link.Listener {
         retry(call, false, "it has no serving primary");
       }
     }
+  }
+
+  /** The partition is not at fault, so its calls keep their place and the whole link slows down. */
+  private void onCrowded(Call call, Link link) {
+    Lane lane = call.lane;
+    lane.trouble = "its node is overloaded";
+    lane.hold(call);
+    link.outbox.onCrowded(links.recentNanos);
+    offer(lane, link, links.recentNanos);
   }
 
   private void retry(Call call, boolean overloaded, String trouble) {

@@ -78,6 +78,17 @@ final class Lane {
     return Math.min(unansweredSinceNanos, oldest == null ? NEVER : oldest.startedNanos);
   }
 
+  /**
+   * Whether it has waited since that time, other than in the client's own backlog. That says
+   * nothing of the route, and asking about it would add to the overload.
+   */
+  boolean isLate(long sinceNanos, long now) {
+    boolean moves = inFlight == 0 ? turn != null : progressNanos > sinceNanos;
+    boolean untroubled = moves && window == Integer.MAX_VALUE && !relayed && !hasTimedOut();
+    return !(untroubled && target != null && target.worksOffBacklog(now))
+        && waitingSinceNanos() <= sinceNanos;
+  }
+
   /** Notes that the oldest call is about to end without an answer. */
   void onTimeout() {
     unansweredSinceNanos = waitingSinceNanos();

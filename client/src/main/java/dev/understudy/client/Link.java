@@ -69,6 +69,11 @@ final class Link implements Channel.Handler<CallMessage> {
     return channel != null && askedNanos == 0 && failedNanos == 0;
   }
 
+  /** Whether calls wait for room in the window, and the node keeps making some. */
+  boolean worksOffBacklog(long now) {
+    return outbox.hasBacklog && isWell() && now - heardNanos < QUIET_NANOS;
+  }
+
   boolean isIdle() {
     return openCalls == 0 && outbox.isEmpty();
   }

@@ -14,6 +14,9 @@ final class Outbox {
   /** The calls at the node, less those of stalled lanes, which must not hold up the others. */
   int movingCalls;
 
+  /** Whether the window was too small for all that waited when the link last sent. */
+  boolean hasBacklog;
+
   boolean isDue;
 
   private final PriorityQueue<Turn> turns = new PriorityQueue<>(1);
@@ -44,6 +47,10 @@ final class Outbox {
     window.onAnswered(tookNanos, inUse, now);
   }
 
+  void onCrowded(long now) {
+    window.onCrowded(movingCalls, now);
+  }
+
   boolean isEmpty() {
     return turns.isEmpty();
   }
@@ -67,10 +74,12 @@ final class Outbox {
       }
     }
     inUse = movingCalls;
+    hasBacklog = !turns.isEmpty();
   }
 
   /** Forgets the queue. Its lanes must be taken back. */
   void clear() {
     turns.clear();
+    hasBacklog = false;
   }
 }

@@ -68,4 +68,38 @@ class BacklogTest {
     cluster.appoint(new Route(2, 1, List.of(2)));
     world.await(() -> answered == 5_000, ofMillis(700));
   }
+
+  @Test
+  void aCrowdedNodeIsSentAboutWhatItTakesAndLaterAllAgain() {
+    primary.answerAfterNanos = 10_000_000;
+    primary.crowded = () -> cluster.applied.size() - answered >= 50;
+    writeFor(100, i -> "key" + i);
+    world.await(() -> answered == 10_000, ofMillis(2_500));
+    assertEquals(10_000, cluster.applied.size());
+    assertTrue(primary.requests < 11_500, primary.requests + " attempts");
+
+    primary.crowded = () -> false;
+    world.runFor(ofSeconds(1));
+    writeFor(200, i -> "key" + i);
+    world.await(() -> answered == 30_000, ofMillis(100));
+  }
+
+  @Test
+  void aWaitInTheClientsOwnBacklogRaisesNoQuestions() {
+    primary.answerAfterNanos = 10_000_000;
+    primary.crowded = () -> cluster.applied.size() - answered >= 50;
+    writeFor(200, i -> "key" + i);
+    world.await(() -> answered >= 19_000, ofSeconds(5));
+    assertEquals(0, cluster.nodes.get(1).locates + cluster.lookups);
+  }
+
+  @Test
+  void aPrimaryThatStopsDuringABacklogIsLeftAsSoonAsEver() {
+    primary.answerAfterNanos = 10_000_000;
+    primary.crowded = () -> cluster.applied.size() - answered >= 50;
+    writeFor(200, i -> "key" + i);
+    primary.machine.powerLoss();
+    cluster.appoint(new Route(2, 1, List.of(2)));
+    world.await(() -> cluster.nodes.get(1).requests > 0, ofMillis(350));
+  }
 }

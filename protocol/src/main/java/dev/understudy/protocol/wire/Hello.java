@@ -22,7 +22,10 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
   /** From this revision on, a manager understands complaints of an unreachable machine. */
   public static final int EARLY_COMPLAINTS = 2;
 
-  static final int REVISION = EARLY_COMPLAINTS;
+  /** From this revision on, a client slows down when a node refuses it as one of a crowd. */
+  public static final int CROWDED_REFUSALS = 3;
+
+  static final int REVISION = CROWDED_REFUSALS;
 
   private static final int MAGIC = 0x59445355;
   private static final Codec<Body> BODY = Records.codec(Body.class);
