@@ -13,6 +13,10 @@ final class Call {
 
   final Lane lane;
   final byte[] command;
+
+  /** A copy, since the command has left the processor's cache by the time of the answer. */
+  final int commandBytes;
+
   final Callback callback;
   final long startedNanos;
 
@@ -39,6 +43,7 @@ final class Call {
     this.serial = serial;
     this.lane = lane;
     this.command = command;
+    this.commandBytes = command.length;
     this.callback = callback;
     this.startedNanos = startedNanos;
   }
@@ -60,6 +65,11 @@ final class Call {
     long confirmedBelow = explicit ? 0 : lane.oldest().serial;
     Write write = new Write(id.client(), id.sequence(), id.issuedMillis(), confirmedBelow, command);
     return new CallMessage.WriteRequest(tag(), lane.partition, relay, write);
+  }
+
+  /** Reads both ends of this object and its callback. See {@link OpenCalls#warm}. */
+  long warm() {
+    return serial + (newer == null ? 0 : 1) + callback.warm();
   }
 
   /** The outcome if the client stops trying now. */

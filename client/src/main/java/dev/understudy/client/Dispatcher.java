@@ -35,6 +35,7 @@ final class Dispatcher implements Link.Listener {
   /** Each tick scans the table of lanes, so it shrinks to this after a burst. */
   private static final int KEPT_LANE_SLOTS = 4096;
 
+  static final boolean WARM = !Boolean.getBoolean("cold");
   final TimeSurvey survey;
   LongConsumer overloadListener = nanos -> {};
 
@@ -89,7 +90,7 @@ final class Dispatcher implements Link.Listener {
     Lane lane = call.lane;
     links.recentNanos = now;
     calls.add(call);
-    openBytes += call.command.length;
+    openBytes += call.commandBytes;
     lane.add(call);
     Link link = navigator.aim(lane, now);
     if (link != null && clock.takeTurnToSample(now)) {
@@ -98,6 +99,7 @@ final class Dispatcher implements Link.Listener {
     if (link != null && call.id == null && lane.letsReadsPass()) {
       lane.send(call, link, now);
     } else if (link != null) {
+      link.outbox.newCalls++;
       offer(lane, link, now);
     }
     if (lane.doubtsRoute && lane.nextLocateNanos == 0) {
@@ -164,6 +166,12 @@ final class Dispatcher implements Link.Listener {
     links.sendSoon(link);
   }
 
+  /** Calls that have been held up already do not wait for company. */
+  private void hurry(Lane lane, Link link, long now) {
+    link.outbox.isUrgent |= lane.hasUnsent();
+    offer(lane, link, now);
+  }
+
   private void resendIfForgotten(Lane lane, long now) {
     Call oldest = lane.oldest();
     Link link = oldest.link;
@@ -180,12 +188,17 @@ final class Dispatcher implements Link.Listener {
   private void advance(Lane lane, long now) {
     Link link = navigator.aim(lane, now);
     if (link != null) {
-      offer(lane, link, now);
+      hurry(lane, link, now);
     }
     if (lane.doubtsRoute
         || now - lane.oldest().startedNanos >= links.pace.beyondUsual(SEEK_AFTER_NANOS)) {
       navigator.seek(lane, now);
     }
+  }
+
+  @Override
+  public void expect(List<CallMessage> messages) {
+    if (WARM) calls.warm(messages);
   }
 
   @Override
@@ -233,7 +246,11 @@ final class Dispatcher implements Link.Listener {
       case EXPIRED -> onExpired(call, link, response.body());
       case OVERLOADED -> {
         overloadListener.accept(env.nanos() - call.sentNanos);
-        retry(call, true, "it is overloaded");
+        if (response.isCrowded()) {
+          onCrowded(call, link);
+        } else {
+          retry(call, true, "it is overloaded");
+        }
       }
       default -> {
         lane.doubtsRoute = true;
@@ -241,6 +258,15 @@ final class Dispatcher implements Link.Listener {
         retry(call, false, "it has no serving primary");
       }
     }
+  }
+
+  /** The partition is not at fault, so its calls keep their place and the whole link slows down. */
+  private void onCrowded(Call call, Link link) {
+    Lane lane = call.lane;
+    lane.trouble = "its node is overloaded";
+    lane.hold(call);
+    link.outbox.onCrowded(links.recentNanos);
+    hurry(lane, link, links.recentNanos);
   }
 
   private void retry(Call call, boolean overloaded, String trouble) {
@@ -332,7 +358,7 @@ final class Dispatcher implements Link.Listener {
 
   private void finish(Call call, Outcome outcome, byte[] body) {
     calls.remove(call.serial);
-    openBytes -= call.command.length;
+    openBytes -= call.commandBytes;
     call.lane.remove(call);
     if (call.lane.isEmpty() && !call.lane.isCalm()) {
       lanes.remove(call.lane.partition);

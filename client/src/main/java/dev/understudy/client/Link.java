@@ -4,6 +4,7 @@ import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to one node, which is dialled when needed, and what is known of its health. */
@@ -19,6 +20,9 @@ final class Link implements Channel.Handler<CallMessage> {
 
   /** Hears from links. */
   interface Listener {
+    /** See {@link Channel.Handler#expect}. */
+    void expect(List<CallMessage> messages);
+
     void onMessage(Link link, CallMessage message);
 
     /** The attempts on the link will get no answer. If undelivered, none of them arrived. */
@@ -150,6 +154,11 @@ final class Link implements Channel.Handler<CallMessage> {
       links.redials.onSuccess();
     }
     heard();
+  }
+
+  @Override
+  public void expect(List<CallMessage> messages) {
+    links.listener.expect(messages);
   }
 
   @Override

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's links to nodes, of which there is a limited number. */
 final class Links {
+  /** No call waits longer than this for others to share its frame. */
+  private static final long LONGEST_GATHER_NANOS = 1_000_000;
+
   final Environment env;
   final Link.Listener listener;
   final Pace pace = new Pace();
@@ -28,6 +31,7 @@ final class Links {
   private final int limit;
   private final Map<Integer, Link> leastRecentFirst = new LinkedHashMap<>(16, 0.75f, true);
   private final ArrayDeque<Link> due = new ArrayDeque<>();
+  private final ArrayDeque<Link> gathering = new ArrayDeque<>();
   private final Runnable sendDue = this::sendDue;
 
   Links(
@@ -69,7 +73,7 @@ final class Links {
         : switchboard.connect(address, Hello.Purpose.CALLS, CallMessage.CODEC, link);
   }
 
-  /** Lets the link send from its outbox at the end of this turn. */
+  /** Lets the link send from its outbox at the end of this turn, or once it has gathered more. */
   void sendSoon(Link link) {
     if (!link.outbox.isDue && !link.outbox.isEmpty()) {
       link.outbox.isDue = true;
@@ -85,12 +89,30 @@ final class Links {
     recentNanos = now;
     for (Link link = due.poll(); link != null; link = due.poll()) {
       link.outbox.isDue = false;
+      if (link.outbox.isWorthAFrame()) {
+        link.outbox.send(link, now);
+      } else if (!link.outbox.isGathering) {
+        link.outbox.isGathering = true;
+        if (gathering.isEmpty()) {
+          env.schedule(LONGEST_GATHER_NANOS, this::sendGathered);
+        }
+        gathering.add(link);
+      }
+    }
+  }
+
+  private void sendGathered() {
+    long now = env.nanos();
+    recentNanos = now;
+    for (Link link = gathering.poll(); link != null; link = gathering.poll()) {
+      link.outbox.isGathering = false;
       link.outbox.send(link, now);
     }
   }
 
   void close() {
     sendDue();
+    sendGathered();
     leastRecentFirst.values().forEach(Link::close);
   }
 }

@@ -1,6 +1,8 @@
 package dev.understudy.client;
 
+import dev.understudy.protocol.CallMessage;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,10 @@ final class OpenCalls {
   private @Nullable Call[] ring = new Call[16];
   private final Map<Long, Call> lapped = new HashMap<>();
   private int size;
+
+  /** The compiler would drop reads whose sum went nowhere. */
+  @SuppressWarnings("UnusedVariable")
+  private long warmth;
 
   int size() {
     return size;
@@ -37,6 +43,21 @@ final class OpenCalls {
   @Nullable Call get(long serial) {
     Call call = ring[slot(serial)];
     return call != null && call.serial == serial ? call : lapped.get(serial);
+  }
+
+  /**
+   * Reads the calls that these messages answer into the processor's cache, and changes nothing. In
+   * one short loop the misses overlap, where taking the answers would wait for each in turn.
+   */
+  void warm(List<CallMessage> messages) {
+    long sum = 0;
+    for (int i = 0; i < messages.size(); i++) {
+      if (messages.get(i) instanceof CallMessage.Response response) {
+        Call call = ring[slot(Call.serialOf(response.tag()))];
+        sum += call == null ? 0 : call.warm();
+      }
+    }
+    warmth += sum;
   }
 
   void remove(long serial) {

@@ -11,10 +11,21 @@ final class Outbox {
   /** A lane may run this many serials ahead of the next, since a node works faster on runs. */
   private static final int RUN_SERIALS = 512;
 
+  /** New calls wait for company until they are one for so many of those at the node. */
+  private static final int GATHERED_SHARE = Integer.getInteger("gather", 4);
+  private static final int LEAST = Integer.getInteger("least", 0);
+
   /** The calls at the node, less those of stalled lanes, which must not hold up the others. */
   int movingCalls;
 
+  /** The calls that have been started since the link last sent. */
+  int newCalls;
+
+  /** Whether the queue holds more than new calls: a repeat, or a backlog. */
+  boolean isUrgent;
+
   boolean isDue;
+  boolean isGathering;
 
   private final PriorityQueue<Turn> turns = new PriorityQueue<>(1);
   private final Window window = new Window();
@@ -44,8 +55,20 @@ final class Outbox {
     window.onAnswered(tookNanos, inUse, now);
   }
 
+  void onCrowded(long now) {
+    window.onCrowded(movingCalls, now);
+  }
+
   boolean isEmpty() {
     return turns.isEmpty();
+  }
+
+  /**
+   * Whether to send now. A frame costs each side as much as a dozen calls, and a node that still
+   * has many of this client's calls will not miss a few more for a moment.
+   */
+  boolean isWorthAFrame() {
+    return isUrgent || movingCalls < LEAST || newCalls >= movingCalls / GATHERED_SHARE;
   }
 
   @SuppressWarnings("ReferenceEquality") // An equal turn may be on another link.
@@ -67,6 +90,8 @@ final class Outbox {
       }
     }
     inUse = movingCalls;
+    newCalls = 0;
+    isUrgent = !turns.isEmpty();
   }
 
   /** Forgets the queue. Its lanes must be taken back. */

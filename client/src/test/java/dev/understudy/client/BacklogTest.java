@@ -1,6 +1,7 @@
 package dev.understudy.client;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -67,5 +68,43 @@ class BacklogTest {
     writeFor(50, i -> "key" + i);
     cluster.appoint(new Route(2, 1, List.of(2)));
     world.await(() -> answered == 5_000, ofMillis(700));
+  }
+
+  @Test
+  void aFewCallsBehindManyWaitForCompanyButOnlyForAMillisecond() {
+    primary.script = request -> null;
+    writeFor(2, i -> "key" + i);
+    world.runFor(ofMillis(3));
+    client.write("late", COMMAND, (outcome, body) -> {});
+    world.runFor(ofNanos(900_000));
+    assertEquals(200, primary.requests);
+    world.await(() -> primary.requests == 201, ofMillis(1));
+  }
+
+  @Test
+  void aCallBehindFewIsSentAtOnce() {
+    primary.script = request -> null;
+    writeFor(1, i -> "warm");
+    world.runFor(ofMillis(100));
+    for (int sent = 101; sent <= 108; sent++) {
+      client.write("key" + sent, COMMAND, (outcome, body) -> {});
+      world.runFor(ofNanos(500_000));
+      assertEquals(sent, primary.requests);
+    }
+  }
+
+  @Test
+  void aCrowdedNodeIsSentAboutWhatItTakesAndLaterAllAgain() {
+    primary.answerAfterNanos = 10_000_000;
+    primary.crowded = () -> cluster.applied.size() - answered >= 50;
+    writeFor(100, i -> "key" + i);
+    world.await(() -> answered == 10_000, ofMillis(2_500));
+    assertEquals(10_000, cluster.applied.size());
+    assertTrue(primary.requests < 11_500, primary.requests + " attempts");
+
+    primary.crowded = () -> false;
+    world.runFor(ofSeconds(1));
+    writeFor(200, i -> "key" + i);
+    world.await(() -> answered == 30_000, ofMillis(100));
   }
 }

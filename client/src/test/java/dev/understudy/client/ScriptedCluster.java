@@ -18,6 +18,7 @@ import dev.understudy.protocol.wire.Switchboard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,10 @@ final class ScriptedCluster {
     /** The answer to a request while this node leads; null is none. */
     Function<CallMessage.Request, @Nullable Status> script = request -> Status.OK;
 
+    /** While this holds, the node refuses requests as it does a crowd's. */
+    BooleanSupplier crowded = () -> false;
+
+    long answerAfterNanos;
     boolean knowsRoutes = true;
     int requests;
     int relayed;
@@ -157,6 +162,10 @@ final class ScriptedCluster {
 
     private void onRequest(Channel<CallMessage> channel, CallMessage.Request request) {
       requests++;
+      if (crowded.getAsBoolean()) {
+        channel.send(CallMessage.Response.crowded(request.tag()));
+        return;
+      }
       Node primary = nodes.get(routes.apply(request.partition()).primary());
       Status status = Status.NOT_PRIMARY;
       if (primary.id == id) {
@@ -171,7 +180,13 @@ final class ScriptedCluster {
         applied.add(write.write());
       }
       if (status != null) {
-        channel.send(new CallMessage.Response(request.tag(), status, new byte[] {(byte) id}));
+        byte[] body = status == Status.OVERLOADED ? new byte[0] : new byte[] {(byte) id};
+        CallMessage answer = new CallMessage.Response(request.tag(), status, body);
+        if (answerAfterNanos == 0) {
+          channel.send(answer);
+        } else {
+          env.schedule(answerAfterNanos, () -> channel.send(answer));
+        }
       }
     }
 

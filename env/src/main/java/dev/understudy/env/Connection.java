@@ -1,5 +1,7 @@
 package dev.understudy.env;
 
+import java.util.function.IntConsumer;
+
 /** One end of a connection. */
 public interface Connection {
   /** A little more than Linux delays an acknowledgement on a local network. */
@@ -28,6 +30,13 @@ public interface Connection {
 
   /** Marks this as one of many client connections, which share a bounded part of each turn. */
   default void rationReading() {}
+
+  /**
+   * Offers to shed load. When this rationed connection has been kept behind by a crowd for too
+   * long, the listener hears its share in bytes, and the rest of that turn brings far more. The
+   * receiver should refuse what is beyond the share, which is cheap.
+   */
+  default void onOverdue(IntConsumer listener) {}
 
   /** What the other end has proved it may do. Known from its first frame on. */
   Rights rights();

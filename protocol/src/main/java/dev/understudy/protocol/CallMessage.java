@@ -18,7 +18,7 @@ public sealed interface CallMessage {
      * it knows better.
      */
     NOT_PRIMARY,
-    /** This attempt had no effect. Try again after a pause. */
+    /** This attempt had no effect. Try again after a pause, or see {@link Response#crowded}. */
     OVERLOADED,
     /** This attempt had no effect and none will. The body says why, in UTF-8. */
     INVALID,
@@ -50,6 +50,17 @@ public sealed interface CallMessage {
   }
 
   record Response(long tag, Status status, byte[] body) implements CallMessage {
+    private static final byte[] CROWDED = {1};
+
+    /** A refusal that asks for fewer calls at once to this node, whatever their partition. */
+    public static Response crowded(long tag) {
+      return new Response(tag, Status.OVERLOADED, CROWDED);
+    }
+
+    public boolean isCrowded() {
+      return status == Status.OVERLOADED && body.length > 0;
+    }
+
     @Override
     public String toString() {
       return "Response[tag=" + tag + ", " + status + ", " + body.length + " bytes]";

@@ -2,6 +2,7 @@ package dev.understudy.remote;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Contract;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Signature;
@@ -32,17 +33,24 @@ import org.jspecify.annotations.Nullable;
  * CallFailedException} if no answer came. Calls that are open together may take effect in any
  * order.
  */
+@SuppressWarnings("ThreadLocalUsage") // A recorder is for one service.
 public final class Remote<S> {
   private final Cluster cluster;
   private final Class<S> type;
   private final Map<Method, Stub> stubs = new HashMap<>();
+  private final ThreadLocal<Recorder<S>> recorders = new ThreadLocal<>();
   private final S blocking;
 
   /** A method, and the value that stands for its result while a call is recorded. */
   private record Stub(
       TypedMethod method,
       Function<byte[], @Nullable Object> decoder,
-      @Nullable Object placeholder) {}
+      @Nullable Object placeholder) {
+    Submission<?> submission(@Nullable RequestId id, Object[] arguments, byte[] command) {
+      return new Submission<>(
+          method.signature().write(), id, method.key(arguments), command, decoder);
+    }
+  }
 
   Remote(Cluster cluster, Class<S> type) {
     this.cluster = cluster;
@@ -64,7 +72,7 @@ public final class Remote<S> {
       Object zero = result == void.class ? null : Array.get(Array.newInstance(result, 1), 0);
       stubs.put(method.javaMethod(), new Stub(method, method::decode, zero));
     }
-    blocking = proxy(new Blocking(null));
+    blocking = proxy(type, new Blocking(null));
   }
 
   /** The service, with methods that wait for their answer. */
@@ -74,7 +82,7 @@ public final class Remote<S> {
 
   /** The service, for making one write under that id, or for retrying it. */
   public S blocking(RequestId id) {
-    return proxy(new Blocking(id));
+    return proxy(type, new Blocking(id));
   }
 
   /**
@@ -89,12 +97,12 @@ public final class Remote<S> {
   /** Starts a write under that id, or a retry of it. */
   @SuppressWarnings("unchecked")
   public <R> CompletableFuture<R> async(@Nullable RequestId id, Function<S, R> call) {
-    Recorder recorder = new Recorder();
-    Object returned = call.apply(proxy(recorder));
+    Recorder<S> recorder = takeRecorder();
+    Object returned = call.apply(recorder.proxy);
     if (!Objects.equals(returned, recorder.stub().placeholder())) {
       throw misuse();
     }
-    return (CompletableFuture<R>) cluster.submit(encode(recorder.stub(), id, recorder.arguments));
+    return (CompletableFuture<R>) cluster.submit(recorder.finish(id));
   }
 
   /** Starts a call to a method whose result is void, or of no interest. */
@@ -104,19 +112,24 @@ public final class Remote<S> {
 
   /** Starts such a write under that id, or a retry of it. */
   public CompletableFuture<?> asyncVoid(@Nullable RequestId id, Consumer<S> call) {
-    Recorder recorder = new Recorder();
-    call.accept(proxy(recorder));
-    return cluster.submit(encode(recorder.stub(), id, recorder.arguments));
+    Recorder<S> recorder = takeRecorder();
+    call.accept(recorder.proxy);
+    return cluster.submit(recorder.finish(id));
   }
 
-  private static Submission<?> encode(Stub stub, @Nullable RequestId id, Object[] arguments) {
-    TypedMethod method = stub.method();
-    byte[] command = method.encode(arguments);
-    return new Submission<>(
-        method.signature().write(), id, method.key(arguments), command, stub.decoder());
+  /** This thread's, unless an outer call is using it, or one that failed has left it unfinished. */
+  private Recorder<S> takeRecorder() {
+    Recorder<S> recorder = recorders.get();
+    if (recorder == null || recorder.inUse) {
+      recorder = new Recorder<>(type, stubs);
+      recorders.set(recorder);
+    }
+    recorder.inUse = true;
+    recorder.stub = null;
+    return recorder;
   }
 
-  private S proxy(InvocationHandler handler) {
+  private static <S> S proxy(Class<S> type, InvocationHandler handler) {
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
@@ -125,12 +138,34 @@ public final class Remote<S> {
         "the function must call exactly one method of the service, and return its result untouched");
   }
 
-  private final class Recorder implements InvocationHandler {
+  /** Takes down one call after another. Its thread keeps it, so it must not refer to the client. */
+  private static final class Recorder<S> implements InvocationHandler {
+    private static final int KEPT_BYTES = 64 << 10;
+    private static final Object[] NONE = {};
+
+    final S proxy;
+    private final Map<Method, Stub> stubs;
+    private Encoder scratch = new Encoder(0);
+    private boolean inUse;
     private @Nullable Stub stub;
-    private Object[] arguments = {};
+    private Object[] arguments = NONE;
+
+    Recorder(Class<S> type, Map<Method, Stub> stubs) {
+      this.stubs = stubs;
+      proxy = proxy(type, this);
+    }
+
+    Submission<?> finish(@Nullable RequestId id) {
+      Submission<?> call =
+          stub().submission(id, arguments, stub().method().encodeWith(scratch, arguments));
+      scratch = scratch.array().length > KEPT_BYTES ? new Encoder(0) : scratch;
+      arguments = NONE;
+      inUse = false;
+      return call;
+    }
 
     @Override
-    public @Nullable Object invoke(Object proxy, Method method, Object[] given) {
+    public @Nullable Object invoke(Object self, Method method, Object[] given) {
       if (stub != null) {
         throw misuse();
       }
@@ -162,7 +197,7 @@ public final class Remote<S> {
         return invokeLocally(proxy, method, arguments);
       }
       try {
-        return cluster.await(encode(stub, id, arguments));
+        return cluster.await(stub.submission(id, arguments, stub.method().encode(arguments)));
       } catch (ExecutionException failed) {
         // The loop's stack would tell the caller nothing.
         throw Objects.requireNonNull(failed.getCause()).fillInStackTrace();

@@ -43,6 +43,11 @@ record Submission<R>(
   }
 
   @Override
+  public long warm() {
+    return future.getNumberOfDependents();
+  }
+
+  @Override
   public void onDone(Outcome outcome, byte[] body) {
     if (outcome != Outcome.OK) {
       String reason = new String(body, StandardCharsets.UTF_8);

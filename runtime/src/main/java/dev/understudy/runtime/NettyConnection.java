@@ -26,6 +26,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -226,6 +227,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   @Override
   public void rationReading() {
     sizes.ration();
+  }
+
+  @Override
+  public void onOverdue(IntConsumer listener) {
+    sizes.shedWith(share -> loop.guard(() -> listener.accept(share)));
+  }
+
+  /** Ends its wait for a share of a turn. */
+  void onCalled(boolean othersStillWait) {
+    sizes.onCalled(othersStillWait);
+    setQueued(false);
   }
 
   @Override

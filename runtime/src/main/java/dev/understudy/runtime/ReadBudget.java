@@ -11,6 +11,7 @@ final class ReadBudget {
   static final int PEER_READ_BYTES = 256 << 10;
   private static final int CLIENT_BYTES_PER_TURN = 256 << 10;
   private static final int CLIENTS_PER_TURN = 16;
+  static final int CROWDED_SHARE_BYTES = CLIENT_BYTES_PER_TURN / CLIENTS_PER_TURN;
   private static final int LAST_SCRAP_BYTES = 1024;
   private static final long MAX_HELD_BYTES =
       Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4);
@@ -64,8 +65,9 @@ final class ReadBudget {
 
   private void endTurn() {
     crowd = Math.max(1, Math.min(CLIENTS_PER_TURN, Math.max(hungry, waiting.size())));
+    boolean crowded = waiting.size() > CLIENTS_PER_TURN;
     for (int called = 0; called < CLIENTS_PER_TURN && !waiting.isEmpty(); called++) {
-      waiting.remove().setQueued(false);
+      waiting.remove().onCalled(crowded);
     }
     hungry = 0;
     spentBytes = 0;

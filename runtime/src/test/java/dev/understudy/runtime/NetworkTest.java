@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -239,6 +240,54 @@ class NetworkTest {
     }
     int busiest = busiestTurnBytes.get(30, TimeUnit.SECONDS);
     assertTrue(busiest > 100_000 && busiest < 350_000, "the busiest turn read " + busiest);
+  }
+
+  @Test
+  void clientsThatACrowdKeepsBehindAreReadOutForRefusing() throws Exception {
+    assertTrue(overdueReadsAmong(64) >= 32);
+  }
+
+  @Test
+  void aFewClientsAreNeverOverdueHoweverFarBehind() throws Exception {
+    assertEquals(0, overdueReadsAmong(8));
+  }
+
+  /** Each client sends 400 KB at once to a loop whose turns take 10 ms. */
+  private int overdueReadsAmong(int clients) throws Exception {
+    RealEnvironment server = loops.start(address);
+    List<Connection> accepted = new ArrayList<>();
+    AtomicInteger overdue = new AtomicInteger();
+    CountDownLatch left = new CountDownLatch(clients * 2000);
+    Receiver counter =
+        new Receiver() {
+          @Override
+          public void onFrame(byte[] bytes, int offset, int length) {
+            left.countDown();
+          }
+
+          @Override
+          public void onClosed(boolean refused, String reason) {}
+        };
+    server.setTurnGap(10_000_000);
+    listen(
+        server,
+        connection -> {
+          connection.rationReading();
+          connection.onOverdue(shareBytes -> overdue.incrementAndGet());
+          connection.setReading(false);
+          accepted.add(connection);
+          return counter;
+        });
+    RealEnvironment client = loops.start((Address) null);
+    for (int i = 0; i < clients; i++) {
+      dial(client, address, heard, new byte[2000][200]);
+    }
+    while (server.call(accepted::size).join() < clients) {
+      Thread.sleep(10);
+    }
+    on(server, () -> accepted.forEach(each -> each.setReading(true)));
+    assertTrue(left.await(30, TimeUnit.SECONDS));
+    return overdue.get();
   }
 
   @Test

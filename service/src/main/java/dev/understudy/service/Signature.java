@@ -45,7 +45,7 @@ public record Signature(
   /** The command for plain arguments. Bytes may also be given as an array. */
   public byte[] encodePlain(List<?> arguments) {
     checkCount(arguments.size());
-    Encoder out = begin(64);
+    Encoder out = begin(new Encoder(64));
     Plain.writeFields(parameters, arguments, out);
     return finish(out);
   }
@@ -62,8 +62,9 @@ public record Signature(
     }
   }
 
-  Encoder begin(int capacity) {
-    return new Encoder(capacity).putInt(id);
+  Encoder begin(Encoder command) {
+    command.clear();
+    return command.putInt(id);
   }
 
   byte[] finish(Encoder command) {

@@ -113,16 +113,20 @@ public final class TypedMethod {
 
   /** The command for a call. Throws {@link IllegalArgumentException} on a bad argument. */
   public byte[] encode(@Nullable Object... arguments) {
-    if (arguments.length != parameters.length) {
-      throw new IllegalArgumentException("wrong number of arguments for " + signature);
-    }
     int capacity = 16;
     for (Object argument : arguments) {
       capacity += argument instanceof String text ? text.length() + 4 : 10;
     }
-    Encoder out = signature.begin(capacity);
-    JavaType.writeFields(parameters, arguments, out);
-    return signature.finish(out);
+    return encodeWith(new Encoder(capacity), arguments);
+  }
+
+  /** The same, with a buffer that the caller keeps for its next call. */
+  public byte[] encodeWith(Encoder scratch, @Nullable Object... arguments) {
+    if (arguments.length != parameters.length) {
+      throw new IllegalArgumentException("wrong number of arguments for " + signature);
+    }
+    JavaType.writeFields(parameters, arguments, signature.begin(scratch));
+    return signature.finish(scratch);
   }
 
   /** What the method returned. Throws {@link ServiceException} if it threw. */

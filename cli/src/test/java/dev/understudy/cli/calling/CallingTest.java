@@ -142,6 +142,17 @@ class CallingTest {
   }
 
   @Test
+  void aCallMayBeStartedInsideAnotherOrAfterOneThatFailed() {
+    assertThrows(IllegalArgumentException.class, () -> inbox.async(each -> 1));
+    CompletableFuture<Long> outer =
+        inbox.async(
+            each ->
+                each.append("outer", "id " + inbox.async(in -> in.append("inner", "m")).join()));
+    assertEquals(1, outer.join());
+    assertEquals("id 1", inbox.async(each -> each.list("outer", 1)).join().get(0).body());
+  }
+
+  @Test
   void pipelinedCommandsTakeEffectAndAreAnsweredInOrder() throws IOException {
     StringBuilder sent = new StringBuilder();
     StringBuilder wanted = new StringBuilder();

@@ -23,6 +23,10 @@ public final class Calls {
   private static final long MAX_BACKLOG_BYTES = 8 << 20;
 
   private static final int BACKLOG_CHECK_BYTES = 64 << 10;
+
+  /** What a request takes on the wire, beyond its command. */
+  private static final int REQUEST_BYTES = 32;
+
   private static final byte[] EMPTY = {};
 
   private final NodeParts parts;
@@ -68,14 +72,16 @@ public final class Calls {
   }
 
   private @Nullable String objectionTo(Request request) {
-    boolean isWrite = request instanceof CallMessage.WriteRequest;
-    byte[] command =
-        request instanceof CallMessage.WriteRequest write
-            ? write.write().command()
-            : ((CallMessage.ReadRequest) request).command();
+    byte[] command = commandOf(request);
     return command.length > Write.MAX_COMMAND_BYTES
         ? "a request may have at most " + Write.MAX_COMMAND_BYTES + " bytes"
-        : gate.objection(command, isWrite, request.partition());
+        : gate.objection(command, request instanceof CallMessage.WriteRequest, request.partition());
+  }
+
+  private static byte[] commandOf(Request request) {
+    return request instanceof CallMessage.WriteRequest write
+        ? write.write().command()
+        : ((CallMessage.ReadRequest) request).command();
   }
 
   private final class ClientConnection implements Channel.Handler<CallMessage>, Caller {
@@ -84,10 +90,30 @@ public final class Calls {
     private long toldVersion;
     private int uncheckedBytes;
     private boolean isMuted;
+    private boolean isOverdue;
+    private int shareLeftBytes;
 
     @Override
     public void onOpen(Channel<CallMessage> opened, Hello hello) {
       channel = opened;
+      opened.onOverdue(this::onOverdue);
+    }
+
+    private void onOverdue(int shareBytes) {
+      isOverdue = true;
+      shareLeftBytes = shareBytes;
+      parts.env().atEndOfTurn(() -> isOverdue = false);
+    }
+
+    /** The first request is taken whatever its size, so that large ones get through too. */
+    private boolean hasRoomFor(Request request) {
+      if (!isOverdue) {
+        return true;
+      } else if (shareLeftBytes <= 0) {
+        return false;
+      }
+      shareLeftBytes -= REQUEST_BYTES + commandOf(request).length;
+      return true;
     }
 
     @Override
@@ -105,7 +131,12 @@ public final class Calls {
     @Override
     public void onMessage(Channel<CallMessage> from, CallMessage message) {
       if (message instanceof Request request) {
-        onRequest(this, request);
+        if (hasRoomFor(request)) {
+          onRequest(this, request);
+        } else {
+          replicas.countRefusal();
+          send(CallMessage.Response.crowded(request.tag()));
+        }
       } else if (message instanceof CallMessage.Locate locate) {
         locator.locate(locate, this::send);
       } else if (message instanceof CallMessage.Ping) {

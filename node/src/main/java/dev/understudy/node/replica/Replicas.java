@@ -191,6 +191,11 @@ public final class Replicas implements Links.Listener {
     return true;
   }
 
+  /** Counts a request that was refused before it reached a replica. */
+  public void countRefusal() {
+    refused++;
+  }
+
   @Override
   public void expect(int[] partitions, int count) {
     Replica[] replicas = new Replica[count];

@@ -7,6 +7,7 @@ import dev.understudy.env.Receiver;
 import dev.understudy.env.Work;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that carries messages of one family. A turn's messages share a frame. */
@@ -105,6 +106,13 @@ public final class Channel<M> {
   public void setReading(boolean reading) {
     if (connection != null) {
       connection.setReading(reading);
+    }
+  }
+
+  /** See {@link Connection#onOverdue}. */
+  public void onOverdue(IntConsumer listener) {
+    if (connection != null) {
+      connection.onOverdue(listener);
     }
   }
 

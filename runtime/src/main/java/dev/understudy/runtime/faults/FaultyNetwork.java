@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,6 +163,11 @@ final class FaultyNetwork implements Network {
     @Override
     public void rationReading() {
       inner().rationReading();
+    }
+
+    @Override
+    public void onOverdue(IntConsumer listener) {
+      inner().onOverdue(listener);
     }
 
     @Override

@@ -69,9 +69,10 @@ public final class HistoryFile {
         node.path("settings")
             .properties()
             .forEach(entry -> settings.put(entry.getKey(), entry.getValue().asText()));
+        byte[] begun = RequestLog.begin(request.key(), packed).toBytes();
         packed.clear();
         Bodies.pack(bytes, packed);
-        log.add(request.key(), packed);
+        log.add(begun, packed);
       }
     } catch (CharacterCodingException bad) {
       throw new IllegalArgumentException(file + ": a history must be in UTF-8", bad);

@@ -3,9 +3,10 @@ package dev.understudy.workload.history;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
 
 /**
  * Requests packed into arrays, which the collector need not look into. They are divided into shards
@@ -14,7 +15,13 @@ import org.jspecify.annotations.Nullable;
 public final class RequestLog {
   static final int SHARDS = 64;
   private static final int FIRST_CHUNK_BYTES = 256;
-  private static final int FULL_CHUNK_BYTES = 1 << 16;
+  private static final long NOWHERE = -1;
+
+  /** The room that an encoder wants for any number. */
+  private static final int LINK_BYTES = 10;
+
+  /** With its header, a full chunk fills 4 MB, which G1 in a heap of up to 8 GB never copies. */
+  private static final int FULL_CHUNK_BYTES = (4 << 20) - 64;
 
   /** Turns a packed request back into plain values. */
   @FunctionalInterface
@@ -31,29 +38,43 @@ public final class RequestLog {
   }
 
   private final Unpacker unpacker;
-  private final List<List<Encoder>> shards = new ArrayList<>();
-  private final @Nullable Encoder[] lastChunks = new Encoder[SHARDS];
+  private final List<Encoder> chunks = new ArrayList<>();
+
+  /** The address of each shard's last request. Each request holds that of the one before it. */
+  private final long[] lastOfShard = new long[SHARDS];
+
+  private Encoder chunk = new Encoder(0);
   private long size;
 
   public RequestLog(Unpacker unpacker) {
     this.unpacker = unpacker;
-    for (int i = 0; i < SHARDS; i++) {
-      shards.add(new ArrayList<>());
-    }
+    Arrays.fill(lastOfShard, NOWHERE);
   }
 
-  public void add(String key, Encoder packed) {
-    int shard = Math.floorMod((key.hashCode() * 0x9E3779B1) >> 16, SHARDS);
-    int needed = packed.length() + 3 * key.length() + 20;
-    Encoder last = lastChunks[shard];
-    if (last == null || last.array().length - last.length() < needed) {
-      int grown =
-          last == null ? FIRST_CHUNK_BYTES : Math.min(FULL_CHUNK_BYTES, 2 * last.array().length);
-      last = new Encoder(Math.max(grown, needed));
-      shards.get(shard).add(last);
-      lastChunks[shard] = last;
+  /** Starts a request's record, to which the caller adds what its {@link Unpacker} will read. */
+  public static Encoder begin(String key, Encoder record) {
+    record.clear();
+    return record
+        .putByte(Math.floorMod((key.hashCode() * 0x9E3779B1) >> 16, SHARDS))
+        .putString(key);
+  }
+
+  /**
+   * Adds a record that was {@linkplain #begin begun}, and the rest of it. All shards share one
+   * sequence of chunks, so that the place to write is in the processor's cache.
+   */
+  public void add(byte[] begun, Encoder rest) {
+    int needed = LINK_BYTES + begun.length + rest.length();
+    if (chunk.array().length - chunk.length() < needed) {
+      int grown = Math.min(FULL_CHUNK_BYTES, Math.max(FIRST_CHUNK_BYTES, 2 * chunk.array().length));
+      chunk = new Encoder(Math.max(grown, needed));
+      chunks.add(chunk);
     }
-    last.putString(key).putVar(packed.length()).putRaw(packed.array(), 0, packed.length());
+    int shard = begun[0];
+    long address = (chunks.size() - 1L) * FULL_CHUNK_BYTES + chunk.length();
+    chunk.putVar(address - lastOfShard[shard]);
+    chunk.putRaw(begun, 1, begun.length - 1).putRaw(rest.array(), 0, rest.length());
+    lastOfShard[shard] = address;
     size++;
   }
 
@@ -61,13 +82,25 @@ public final class RequestLog {
     return size;
   }
 
+  /** Adds a shard's requests to their keys' lists, in the order in which they were added here. */
   void collect(int shard, Map<String, List<Place>> byKey) {
-    for (Encoder chunk : shards.get(shard)) {
-      Decoder in = new Decoder(chunk.array(), 0, chunk.length());
-      while (in.remaining() > 0) {
-        List<Place> places = byKey.computeIfAbsent(in.getString(), key -> new ArrayList<>(2));
-        places.add(new Place(unpacker, chunk.array(), in.skip(in.getVarInt())));
-      }
+    LongStream.Builder lastFirst = LongStream.builder();
+    for (long address = lastOfShard[shard]; address != NOWHERE; address -= at(address).getVar()) {
+      lastFirst.add(address);
     }
+    long[] addresses = lastFirst.build().toArray();
+    for (int i = addresses.length - 1; i >= 0; i--) {
+      Decoder in = at(addresses[i]);
+      in.getVar();
+      List<Place> places = byKey.computeIfAbsent(in.getString(), key -> new ArrayList<>(2));
+      places.add(new Place(unpacker, in.array(), in.position()));
+    }
+  }
+
+  /** A chunk that is larger than a full one holds one request, at its start. */
+  private Decoder at(long address) {
+    byte[] array = chunks.get((int) (address / FULL_CHUNK_BYTES)).array();
+    int offset = (int) (address % FULL_CHUNK_BYTES);
+    return new Decoder(array, offset, array.length - offset);
   }
 }

@@ -51,22 +51,32 @@ final class Caller {
 
   /** A request without an answer, in a list of all such. */
   private final class Open implements Callback {
-    final Call call;
+    final Signature method;
+    final int commandBytes;
     final int user;
     final boolean fills;
     final long intended;
     final long start;
-    @Nullable RequestId id;
+
+    /** The request's part of its record, packed while the processor still had it in its cache. */
+    byte[] begun = NOTHING;
+
     @Nullable Open older;
     @Nullable Open newer;
     boolean ended;
 
     Open(Call call, int user, boolean fills, long intended, long start) {
-      this.call = call;
+      this.method = call.method;
+      this.commandBytes = call.command.length;
       this.user = user;
       this.fills = fills;
       this.intended = intended;
       this.start = start;
+    }
+
+    @Override
+    public long warm() {
+      return start + begun[0] + begun[begun.length - 1];
     }
 
     @Override
@@ -130,13 +140,14 @@ final class Caller {
     newest = request;
     open++;
     openBytes += call.command.length;
+    RequestId id = null;
     if (call.method.write()) {
       load.written.add(user);
-      request.id = client.write(call.key, call.command, request);
-      firstId = firstId == null ? request.id : firstId;
+      id = client.write(call.key, call.command, request);
     } else {
       client.read(call.key, call.command, request);
     }
+    request.begun = packRequest(call, request.start, id);
   }
 
   /** Counts a request that was due, but for which there never was room. */
@@ -175,12 +186,15 @@ final class Caller {
     request.older = null;
     request.newer = null;
     open--;
-    openBytes -= request.call.command.length;
-    count(request.call.method.write(), outcome, request.intended, now);
+    openBytes -= request.commandBytes;
+    count(request.method.write(), outcome, request.intended, now);
     if (request.fills && outcome == Outcome.OK) {
-      draw.remember(request.user, request.call.method, body);
+      draw.remember(request.user, request.method, body);
     }
-    pack(request, outcome, body, now);
+    packed.clear();
+    packed.putByte(outcome.ordinal()).putVar(now - request.start);
+    Bodies.pack(outcome == Outcome.OK ? body : NOTHING, packed);
+    log.add(request.begun, packed);
   }
 
   private void count(boolean write, Outcome outcome, long intended, long now) {
@@ -202,37 +216,34 @@ final class Caller {
     }
   }
 
-  private void pack(Open request, Outcome outcome, byte[] body, long now) {
-    packed.clear();
-    packed.putByte(outcome.ordinal()).putVar(request.start - origin).putVar(now - request.start);
-    if (request.call.fillerBytes > 0) {
-      Bodies.packEndingInFiller(request.call.command, request.call.fillerBytes, packed);
+  private byte[] packRequest(Call call, long start, @Nullable RequestId id) {
+    RequestLog.begin(call.key, packed).putVar(start - origin);
+    if (call.fillerBytes > 0) {
+      Bodies.packEndingInFiller(call.command, call.fillerBytes, packed);
     } else {
-      Bodies.pack(request.call.command, packed);
+      Bodies.pack(call.command, packed);
     }
-    Bodies.pack(outcome == Outcome.OK ? body : NOTHING, packed);
-    RequestId id = request.id;
     if (id != null) {
-      RequestId first = Objects.requireNonNull(firstId);
+      firstId = firstId == null ? id : firstId;
       packed
-          .putVar(id.client() ^ first.client())
+          .putVar(id.client() ^ firstId.client())
           .putVar(id.sequence())
-          .putSigned(id.issuedMillis() - first.issuedMillis());
+          .putSigned(id.issuedMillis() - firstId.issuedMillis());
     }
-    log.add(request.call.key, packed);
+    return packed.toBytes();
   }
 
   private Request unpack(String key, byte[] array, Decoder in) {
-    Outcome outcome = OUTCOMES[in.getByte()];
     long start = origin + in.getVar();
-    long end = start + in.getVar();
     byte[] command = Bodies.unpack(array, in);
-    byte[] body = Bodies.unpack(array, in);
     Signature method = load.service.description().methodOf(command);
-    List<@Nullable Object> arguments = new ArrayList<>(method.plainArguments(command));
-    arguments.remove(method.keyPosition());
     String id =
         method.write() ? unpackId(in) : "read-" + number + "-" + start + "-" + in.position();
+    Outcome outcome = OUTCOMES[in.getByte()];
+    long end = start + in.getVar();
+    byte[] body = Bodies.unpack(array, in);
+    List<@Nullable Object> arguments = new ArrayList<>(method.plainArguments(command));
+    arguments.remove(method.keyPosition());
     try {
       return new Request(
           number,

@@ -92,7 +92,7 @@ public final class Draw {
     }
     TypedMethod typed = load.method(method);
     String key = key();
-    byte[] empty = typed.encode(key, "");
+    byte[] empty = typed.encodeWith(head, key, "");
     head.clear();
     head.putRaw(empty, 0, empty.length - 1).putVar(length);
     byte[] command = new byte[head.length() + length];

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** One client's warm-up, measured time and drain: an open loop, a closed loop, or both at once. */
 final class TimedRun {
   /** So that answers are read between the sends of a client that has fallen behind. */
-  private static final int MAX_SENDS_PER_TURN = 1024;
+  private static final int MAX_SENDS_PER_TURN = 128;
 
   /** Beyond this, due requests wait unsent. Their waits still count from when they were due. */
   private static final int MAX_OPEN = 1 << 16;
