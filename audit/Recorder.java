@@ -32,7 +32,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
  * Loads the inbox through the typed client, and writes down what was sent and what came back. It
@@ -282,7 +281,7 @@ public final class Recorder {
 
     void finish(String outcome, Object result) {
       record.println(
-          json(
+          Json.of(
               Arrays.asList(
                   user.name, number, role.name(), method, argument, start, now(), attempts, outcome,
                   result, piped)));
@@ -413,7 +412,7 @@ public final class Recorder {
       awaitOpenAtMost(255);
     }
     awaitOpenAtMost(0);
-    record.println(json(List.of("end", serial)));
+    record.println(Json.of(List.of("end", serial)));
     record.close();
   }
 
@@ -426,25 +425,6 @@ public final class Recorder {
   private static Message message(List<?> namesAndValues) {
     Function<String, Object> field = name -> namesAndValues.get(namesAndValues.indexOf(name) + 1);
     return new Message((Long) field.apply("id"), (String) field.apply("body"), field.apply("read").equals(1L));
-  }
-
-  private static String json(Object value) {
-    if (value instanceof List<?> list) {
-      return list.stream().map(Recorder::json).collect(Collectors.joining(",", "[", "]"));
-    } else if (value instanceof Message message) {
-      return json(List.of(message.id(), message.body(), message.read()));
-    } else if (value instanceof String text) {
-      StringBuilder quoted = new StringBuilder("\"");
-      for (char c : text.toCharArray()) {
-        if (c < ' ' || c > '~' || c == '"' || c == '\\') {
-          quoted.append("\\u%04x".formatted((int) c));
-        } else {
-          quoted.append(c);
-        }
-      }
-      return quoted.append('"').toString();
-    }
-    return String.valueOf(value);
   }
 
   /** Echoes each order once it has been carried out. */

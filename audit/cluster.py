@@ -232,10 +232,10 @@ class Cluster:
         if old:
             os.rename(live + ".old", live)
 
-    def flip_bit(self, name, draw):
-        """In a stopped node's log or stored state. Returns where."""
+    def flip_bit(self, name, kinds, draw):
+        """In a stopped node's files whose names match one of the kinds. Returns where."""
         live = Path(self._entry(name)["dir"])
-        stored = [file for kind in ("log-*", "checkpoint*", "*.sst", "MANIFEST-*") for file in live.rglob(kind)]
+        stored = [file for kind in kinds for file in live.rglob(kind)]
         used = {file: len(file.read_bytes().rstrip(b"\0")) for file in sorted(stored)}
         file = draw.choice([file for file in used if used[file]])
         offset = draw.randrange(used[file])

@@ -1,18 +1,19 @@
-"""The faults. Each episode starts on a whole cluster, loses at most two disks, and undoes itself."""
+"""Episodes of faults. Each starts on a whole cluster, loses at most two disks, and undoes itself."""
 
-import contextlib
 import signal
 import time
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Broken, understudy
-from promises import MOST_DRIFT_PPM, SLOW_SYNC, Window, id_window_seconds
+from injector import Injector
+from promises import LONGEST_WAIT, MOST_DRIFT_PPM, SLOW_SYNC, Window, id_window_seconds
+from record import SECOND
 
 HOUR_MILLIS = 3_600_000
+WAIT_BEFORE_GOING_ALONE = 4 * SECOND
 
 
-class Faults:
+class Faults(Injector):
     SHORT = ["pauses", "sleeping_primary", "kill_with_leader", "lose_two_disks", "blackout", "last_to_reboot"]
     ALL = SHORT + [
         "kill_rack", "power_loss", "old_disk", "full_disk", "hung_disks", "slow_disks", "cut_pair", "isolate",
@@ -20,89 +21,11 @@ class Faults:
         "during_handovers", "during_rolling_restart", "blackout_with_old_disk", "one_after_another",
         "rolling_power_loss", "last_member", "damaged_bytes", "one_bad_disk", "drifting_clocks", "during_drain",
         "rolling_reboots", "after_copies", "new_client_with_late_managers", "gateway_dies",
-        "last_never_returns",
+        "last_never_returns", "lone_node", "old_damage",
     ]
-
-    def __init__(self, cluster, gateways, random, diary, tell_recorder):
-        self.cluster = cluster
-        self.gateways = gateways
-        self.random = random
-        self.diary = diary
-        self.tell_recorder = tell_recorder
-        self.windows = []
-        self.violations = []
-        self.counts = Counter()
-        self.leader = self.busiest = None
-
-    def episode(self, name):
-        status = self.cluster.await_whole()
-        self.leader = status["manager_leader"]
-        # A node that was hurt a moment ago may lead nothing, and so have nothing stale to serve.
-        busiest = max(status["node_list"], key=lambda loop: loop["primaries"])
-        self.busiest = next(n for n in self.cluster.nodes if busiest["address"] in self.cluster.listeners([n]))
-        self.diary(f"{name}:")
-        getattr(self, name)()
-        if stopped := self.cluster.stopped() + self.gateways.stopped():
-            raise Broken(f"{stopped} stopped for no reason, in {name}")
-
-    def _note(self, fault, detail):
-        self.counts[fault] += 1
-        self.diary(f"  {fault} {detail}")
-
-    def _nodes(self, count=1):
-        return self.random.sample(self.cluster.nodes, count)
-
-    def _all_but(self, names):
-        return [name for name in self.cluster.everyone if name not in names]
-
-    def _linger(self):
-        time.sleep(self.random.uniform(0.2, 3))
-
-    @contextlib.contextmanager
-    def _window(self, kind):
-        start = time.time_ns()
-        yield
-        self.windows.append(Window(kind, start, time.time_ns()))
-
-    def _pause(self, names, seconds):
-        self._note("pause", f"{names} for {seconds:.2f} s")
-        self.cluster.send(signal.SIGSTOP, names)
-        time.sleep(seconds)
-        self.cluster.send(signal.SIGCONT, names)
-
-    def _kill(self, names):
-        self._note("kill", names)
-        self.cluster.kill(names)
-
-    def _cut_power(self, names):
-        self._note("power loss", names)
-        self.cluster.cut_power(names)
-
-    def _bring_back(self, names, empty=(), old=()):
-        self.cluster.kill(names)
-        for name in [*empty, *old]:
-            self._note("old disk" if name in old else "empty disk", name)
-            self.cluster.replace_disk(name, name in old)
-        self.cluster.start()
-
-    @contextlib.contextmanager
-    def _cut(self, these, those, one_way=False):
-        self._note("cut", f"{these} from {those}{', one way' * one_way}")
-        near, far = self.cluster.listeners(these), self.cluster.listeners(those)
-        self.cluster.impose(these, cannot_send_to=far, cannot_hear=None if one_way else far)
-        self.cluster.impose(those, cannot_hear=near, cannot_send_to=None if one_way else near)
-        yield
-        self.cluster.impose(these + those, cannot_send_to=None, cannot_hear=None)
-
-    def _jump(self, names, millis):
-        self._note("clock jump", f"{names} to {millis:+} ms")
-        self.cluster.impose(names, wall_offset_millis=millis)
 
     def _any_passing_fault(self):
         self.random.choice([self.pauses, self.cut_pair, self.cut_from_servers, self.clock_jumps])()
-
-    def _any_crash(self, names):
-        self.random.choice([self._kill, self._cut_power])(names)
 
     def pauses(self):
         """Around the lease and the grace, around the time to suspicion, and well past them."""
@@ -246,6 +169,26 @@ class Faults:
         time.sleep(17)
         self.cluster.impose(order[-1:], loss=None)
 
+    def lone_node(self):
+        """It must wait before it goes on alone. Once it has, the others return first, and must not serve without it."""
+        lone = [self.busiest]
+        others = [name for name in self.cluster.nodes if name not in lone]
+        with self._window("outage"):
+            began = time.time_ns()
+            self._any_crash(others)
+            time.sleep(1)
+            if self.cluster.settings.get("min_copies") == "2":
+                with self._window("no_answers"):
+                    time.sleep(8)
+            else:
+                self.windows.append(Window("no_answers", time.time_ns(), began + WAIT_BEFORE_GOING_ALONE))
+                with self._window("serving"):
+                    time.sleep(max(0, began + LONGEST_WAIT - time.time_ns()) / SECOND)
+            self._cut_power(lone)
+            self._bring_back(others)
+            time.sleep(7)  # The managers wait 5 s for a missing witness.
+            self._bring_back(lone)
+
     def last_member(self):
         """One rack takes writes beside stand-ins. Then one of its nodes loses its disk."""
         *gone, last = self.random.sample(self.cluster.racks, len(self.cluster.racks))
@@ -257,13 +200,28 @@ class Faults:
             self._cut_power(lost)
             self._bring_back(victims + lost, empty=lost)
 
-    def damaged_bytes(self):
-        node = self._nodes()
+    def _damage(self, node, kinds):
         self._any_crash(node)
         self.cluster.kill(node)
         for _ in range(3):
-            self._note("flipped bit", f"{node} {self.cluster.flip_bit(node[0], self.random)}")
+            self._note("flipped bit", f"{node} {self.cluster.flip_bit(node[0], kinds, self.random)}")
         self.cluster.start()
+
+    def damaged_bytes(self):
+        self._damage(self._nodes(), ["log-*", "checkpoint*", "*.sst", "MANIFEST-*"])
+
+    def old_damage(self):
+        """Once its log is repaired the node counts as intact, also after a torn write, so two other disks are lost."""
+        repaired, *others = self._nodes(3)
+        self._damage([repaired], ["log-*"])
+        time.sleep(1)
+        self.cluster.await_whole()
+        self.cluster.impose([repaired], sync_nanos=50_000_000)
+        time.sleep(0.3)
+        with self._window("outage"):
+            self._cut_power([repaired] + others)
+            self.cluster.impose([repaired], sync_nanos=None)
+            self._bring_back([repaired] + others, empty=others)
 
     def one_bad_disk(self):
         fault, key, value = self.random.choice(
@@ -410,10 +368,17 @@ class Faults:
         self.cluster.ask("undrain", leaving)
 
     def upgrade(self):
-        """Nodes first, as the changelog asks."""
+        """Nodes first, as the changelog asks. The new build also meets files that the old one left at a crash."""
+        self.tell_recorder("add ballast")
+        crashing = self._nodes(2) + [self.random.choice(self.cluster.managers)]
         for name in self.cluster.nodes + self.cluster.managers:
             self._note("upgrade", name)
-            understudy("cluster", "restart", "--dir", self.cluster.root, name)
+            self.cluster.await_whole()
+            if name in crashing:
+                self._cut_power([name])
+                self._bring_back([name])
+            else:
+                understudy("cluster", "restart", "--dir", self.cluster.root, name)
             self._pause(self._nodes(), 1)
 
     def during_handovers(self):

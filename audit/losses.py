@@ -10,14 +10,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Broken, wait_until
-from faults import Faults
+from injector import Injector
 from promises import Violation
 
 COPY_MBIT = 8
 OPERATOR_READS_SECONDS = 10
 
 
-class Losses(Faults):
+class Losses(Injector):
     ALL = ["copy_from_last_member", "copy_from_two_members", "copy_with_power_loss"]
     SHAPE = (3, 3, 12)
     SETTINGS = {"segment_bytes": "256KiB", "checkpoint_bytes": "1MiB", "log_bytes": "4MiB"}
@@ -73,7 +73,8 @@ class Losses(Faults):
         time.sleep(OPERATOR_READS_SECONDS)
         for offer in offers:
             self._note("recover", f"{offer['partition']}: {offer['loss']}")
-            self._accept(offer)
+        with ThreadPoolExecutor(3) as pool:
+            list(pool.map(self._accept, offers))
 
     def _offer(self, partition):
         """None if its copy had ended in time."""

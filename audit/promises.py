@@ -12,11 +12,12 @@ SLOW_SYNC = SECOND // 2
 MOST_DRIFT_PPM = 90_000
 
 # A time during which the injected faults change what must hold:
-#   outage   no majority of managers, or no replica, could be reached; P4 counts from its end
-#   no_acks  every partition had a replica that could neither sync nor be dropped
-#   slow     the same, but its syncs took SLOW_SYNC
-#   serving  only managers were down, so writes must go on
-#   lost     what was written in it may be gone, since an operator accepted that at its end
+#   outage      no majority of managers, or no replica, could be reached; P4 counts from its end
+#   no_acks     every partition had a replica that could neither sync nor be dropped
+#   slow        the same, but its syncs took SLOW_SYNC
+#   no_answers  one node was left and might not go on alone, so it may neither write nor read
+#   serving     only managers were down, or one node had to go on alone, so some write must succeed
+#   lost        what was written in it may be gone, since an operator accepted that at its end
 Window = namedtuple("Window", "kind start end")
 Violation = namedtuple("Violation", "promise kind evidence")
 
@@ -133,17 +134,20 @@ def _wait(call, outages):
 def _check_windows(calls, windows):
     # A repeat may be answered from memory, and so may the call that it overtook.
     repeated = {call.number for call in calls if call.role == "REPEAT"}
-    saved = [c for c in calls if c.outcome == "ok" and c.method not in READS and c.number not in repeated]
+    fresh = [call for call in calls if call.outcome == "ok" and call.number not in repeated]
     for window in windows:
         if window.kind in ("outage", "lost"):
             continue
-        inside = [call for call in saved if window.start < call.start and call.end < window.end]
+        answered = [call for call in fresh if window.start < call.start and call.end < window.end]
+        if window.kind == "no_answers" and answered:
+            yield Violation("P1", "a lone node answered", (window, answered[0]))
+        inside = [call for call in answered if call.method not in READS]
         quick = [call for call in inside if call.end - call.start < SLOW_SYNC]
         early = {"no_acks": inside, "slow": quick}.get(window.kind)
         if early:
             yield Violation("P1", "acknowledged before every replica synced", (window, early[0]))
         if window.kind == "serving" and not inside:
-            yield Violation("P4", "no writes without managers", window)
+            yield Violation("P4", "no writes although they were due", window)
 
 
 def _figures(calls, waits):

@@ -17,7 +17,7 @@ ELSEWHERE = {
 def _trace(directory, seed, environment):
     file = directory / "trace.txt"
     command = [LAUNCHER, "sim", HOME / "audit/replay.toml", "--seed", str(seed), "--trace", file]
-    subprocess.run(command, env=os.environ | environment, check=True, capture_output=True)
+    subprocess.run(command, env=os.environ | environment, check=True, capture_output=True, text=True)
     return hashlib.sha256(file.read_bytes()).hexdigest()
 
 
@@ -25,7 +25,11 @@ def check_replay(directory, seeds):
     """Each seed runs twice, with another time zone, locale, core count, collector and identity hashes."""
     seen = set()
     for seed in seeds:
-        first, second = _trace(directory, seed, {}), _trace(directory, seed, ELSEWHERE)
+        try:
+            first, second = _trace(directory, seed, {}), _trace(directory, seed, ELSEWHERE)
+        except subprocess.CalledProcessError as failed:
+            yield Violation("emulator", "the scenario failed", f"seed {seed}: {failed.stdout} {failed.stderr}")
+            continue
         if first != second:
             yield Violation("P5", "traces differ", f"seed {seed}")
         if first in seen:

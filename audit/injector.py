@@ -1,0 +1,91 @@
+"""The single faults that episodes are made of, and the count of those injected."""
+
+import contextlib
+import signal
+import time
+from collections import Counter
+
+from cluster import Broken
+from promises import Window
+
+
+class Injector:
+    def __init__(self, cluster, gateways, random, diary, tell_recorder):
+        self.cluster = cluster
+        self.gateways = gateways
+        self.random = random
+        self.diary = diary
+        self.tell_recorder = tell_recorder
+        self.windows = []
+        self.violations = []
+        self.counts = Counter()
+        self.episodes = Counter()
+        self.leader = self.busiest = None
+
+    def episode(self, name):
+        status = self.cluster.await_whole()
+        self.leader = status["manager_leader"]
+        # A node that was hurt a moment ago may lead nothing, and so have nothing stale to serve.
+        busiest = max(status["node_list"], key=lambda loop: loop["primaries"])
+        self.busiest = next(n for n in self.cluster.nodes if busiest["address"] in self.cluster.listeners([n]))
+        self.diary(f"{name}:")
+        self.episodes[name] += 1
+        getattr(self, name)()
+        if stopped := self.cluster.stopped() + self.gateways.stopped():
+            raise Broken(f"{stopped} stopped for no reason, in {name}")
+
+    def _note(self, fault, detail):
+        self.counts[fault] += 1
+        self.diary(f"  {fault} {detail}")
+
+    def _nodes(self, count=1):
+        return self.random.sample(self.cluster.nodes, count)
+
+    def _all_but(self, names):
+        return [name for name in self.cluster.everyone if name not in names]
+
+    def _linger(self):
+        time.sleep(self.random.uniform(0.2, 3))
+
+    @contextlib.contextmanager
+    def _window(self, kind):
+        start = time.time_ns()
+        yield
+        self.windows.append(Window(kind, start, time.time_ns()))
+
+    def _pause(self, names, seconds):
+        self._note("pause", f"{names} for {seconds:.2f} s")
+        self.cluster.send(signal.SIGSTOP, names)
+        time.sleep(seconds)
+        self.cluster.send(signal.SIGCONT, names)
+
+    def _kill(self, names):
+        self._note("kill", names)
+        self.cluster.kill(names)
+
+    def _cut_power(self, names):
+        self._note("power loss", names)
+        self.cluster.cut_power(names)
+
+    def _bring_back(self, names, empty=(), old=()):
+        self.cluster.kill(names)
+        for name in [*empty, *old]:
+            self._note("old disk" if name in old else "empty disk", name)
+            self.cluster.replace_disk(name, name in old)
+        self.cluster.start()
+
+    @contextlib.contextmanager
+    def _cut(self, these, those, one_way=False):
+        self._note("cut", f"{these} from {those}{', one way' * one_way}")
+        near, far = self.cluster.listeners(these), self.cluster.listeners(those)
+        self.cluster.impose(these, cannot_send_to=far, cannot_hear=None if one_way else far)
+        self.cluster.impose(those, cannot_hear=near, cannot_send_to=None if one_way else near)
+        yield
+        self.cluster.impose(these + those, cannot_send_to=None, cannot_hear=None)
+
+    def _jump(self, names, millis):
+        self._note("clock jump", f"{names} to {millis:+} ms")
+        self.cluster.impose(names, wall_offset_millis=millis)
+
+    def _any_crash(self, names):
+        self.random.choice([self._kill, self._cut_power])(names)
