@@ -54,6 +54,7 @@ These are looser, or kinder to the system:
 | After a recovery, the reads that may have seen a lost write are not checked, and the history may fork at an entry of the source (269569c, 1fb370b, c7f2d3e). | The first could be checked against the old history, and is not. The second is right, as a source can end in entries that never committed. It is allowed once. |
 | P4 counts again when a compaction meets a damaged block that a read has met before (aeedab0). | Looser, and changed after seed 22216394 failed. It is right: the read costs one copy and the compaction all the node's others. It cancels a pending verdict on any partition, once more for each such fault. |
 | A manager's two emulated prices fall to 0.63 and 0.59 (e588edd). | Kinder. Real managers gained as much or more, in two series. Emulated figures of a large fleet are not comparable across it. |
+| The load generator sends at most 128 requests a turn, where it sent 1,024 (095e102). | Smoother bursts. A wait still counts from when its request was due. |
 | One seed in eight is a disaster and draws no rollback. Half of the rolling power losses are kills. | Wider, and a little thinner for the older faults. |
 
 These are as strict, or stricter:
@@ -69,8 +70,9 @@ These are as strict, or stricter:
 | The audit's `new_client_with_late_managers` lets an id expire. | As strict. Only an id that is really older than the window may. It also checks the id's date, and a plain call. |
 | The audit's `rolling_reboots` may wipe the last node too, and any early expiry is a violation. | Stricter. |
 | The audit wants a write in the last read only if it ended before that began. | As strict. That is every write, except in the new episodes that accept a loss. |
+| The audit accepted losses one at a time (41134f6), for no stated reason. | It hid nothing: three at a time passed in six runs, and is the rule again. |
 | A fault file's cuts silence the kernel too, and its log is written directly. | Closer to real faults. Until 6b43f53 no drill or audit ran the direct writes. |
-| `ClusterStateTest`, `CheckersTest`, `EngineRig`, `StoreContractTest`, `Histories`, `RehearsalTest`, `HungDiskTest`. | Only types, helpers and signatures have changed. |
+| `ClusterStateTest`, `CheckersTest`, `EngineRig`, `StoreContractTest`, `Histories`, `RehearsalTest`, `HungDiskTest`, `ScriptedCluster`, `EarlyVerdictTest`. | Only types, helpers and signatures have changed. |
 
 ## A limit that was less than R7
 
