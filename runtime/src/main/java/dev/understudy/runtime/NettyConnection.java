@@ -13,7 +13,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.unix.Socket;
@@ -34,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 /** One TCP connection. A frame is a four-byte big-endian length and that many bytes. */
 final class NettyConnection extends ChannelInboundHandlerAdapter
     implements Connection, Severable, SendBudget.Client {
-  private static final int MAX_BACKLOG_BYTES = 256 << 20;
   private static final long FIRST_FRAME_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -42,6 +40,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private final Loop loop;
   private final boolean dialed;
   private final ReadSizes sizes;
+  private final Backlog backlog;
   private final Receiver receiver;
   private @Nullable Channel channel;
   private @Nullable Timer firstFrameDue;
@@ -50,17 +49,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   /** The socket, once it is connected, unless it carries TLS. */
   private @Nullable Socket plain;
 
-  /**
-   * Bytes that Netty cannot be given yet: the other side is not reached and, under TLS, identified,
-   * or they were sent in a borrowed turn.
-   */
-  private @Nullable ByteBuf early;
-
   private @Nullable ByteBuf unread;
   private int heldBytes;
   private Rights rights = Rights.CLIENT;
   private boolean ready;
-  private boolean nettyMayHold;
   private boolean reading = true;
   private boolean queued;
   private boolean heard;
@@ -76,6 +68,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     this.dialed = dialed;
     loop = network.loop;
     sizes = new ReadSizes(network.budget, this);
+    backlog = new Backlog(loop);
     receiver = receivers.apply(this);
   }
 
@@ -85,7 +78,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
         .config()
         .setAllocator(network.allocator)
         .setRecvByteBufAllocator(sizes)
-        .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_BACKLOG_BYTES, MAX_BACKLOG_BYTES))
+        .setWriteBufferWaterMark(Backlog.WATER_MARK)
         .setAutoRead(reading)
         .setOption(ChannelOption.SO_KEEPALIVE, true);
     if (tls != null) {
@@ -110,16 +103,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     if (closed || ending != null) {
       return;
     }
-    long backlog = backlogBytes();
-    if (backlog > MAX_BACKLOG_BYTES) {
+    long waiting = backlog.bytes();
+    if (waiting > Backlog.MAX_BYTES) {
       reject("it has stopped reading");
       return;
     }
     int whole = Integer.BYTES + length;
-    int sent = backlog == 0 && whole <= SmallTransfers.MAX_BYTES ? sendSmall(frame, length) : 0;
+    int sent = waiting == 0 && whole <= SmallTransfers.MAX_BYTES ? sendSmall(frame, length) : 0;
     if (sent < whole && ending == null) {
       ByteBuf out = network.allocator.directBuffer(whole);
-      enqueue(out.writeInt(length).writeBytes(frame, 0, length).skipBytes(sent));
+      backlog.add(out.writeInt(length).writeBytes(frame, 0, length).skipBytes(sent));
       if (sizes.isRationed() && backlogBytes() > 0) {
         network.unsent.onQueued(this, length);
       }
@@ -135,45 +128,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  /** Netty would queue a borrower's write as a task, which a later write could overtake. */
-  private void enqueue(ByteBuf bytes) {
-    if (ready && channel != null && early == null && !loop.isBorrowed()) {
-      write(channel, bytes);
-      return;
-    }
-    if (early == null) {
-      early = Unpooled.buffer(bytes.readableBytes());
-      if (ready) {
-        loop.execute(this::writeEarly);
-      }
-    }
-    early.writeBytes(bytes);
-    bytes.release();
-  }
-
-  private void writeEarly() {
-    ByteBuf waiting = early;
-    early = null;
-    if (waiting != null && channel != null && channel.isActive()) {
-      write(channel, waiting);
-    }
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to exceptionCaught.
-  private void write(Channel socket, ByteBuf bytes) {
-    nettyMayHold = true;
-    socket.writeAndFlush(bytes, socket.voidPromise());
-  }
-
   @Override
   public long backlogBytes() {
-    long earlyBytes = early == null ? 0 : early.readableBytes();
-    if (!nettyMayHold || channel == null) {
-      return earlyBytes;
-    }
-    long held = channel.isActive() ? MAX_BACKLOG_BYTES + 1 - channel.bytesBeforeUnwritable() : 0;
-    nettyMayHold = held > 0;
-    return earlyBytes + held;
+    return backlog.bytes();
   }
 
   @Override
@@ -259,7 +216,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     stopWaitingForFirstFrame();
     if (channel != null && channel.isOpen()) {
       if (ready) {
-        writeEarly();
+        backlog.writeEarly();
         Timer linger = loop.schedule(LINGER_NANOS, this::closeSocket);
         channel.closeFuture().addListener(done -> linger.cancel());
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
@@ -332,7 +289,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     if (hops != null) {
       hops.applyTo(socket);
     }
-    writeEarly();
+    backlog.onReady(socket);
   }
 
   /** Reads for a quiet connection that is between frames. Everything else is left to Netty. */

@@ -1,0 +1,74 @@
+package dev.understudy.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.WriteBufferWaterMark;
+import org.jspecify.annotations.Nullable;
+
+/** The bytes that a connection has sent and its socket has not taken yet, in order. */
+final class Backlog {
+  static final int MAX_BYTES = 256 << 20;
+
+  /** Netty tells how much it holds only as the distance to this mark. */
+  static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(MAX_BYTES, MAX_BYTES);
+
+  private final Loop loop;
+
+  /** Null until the other side is reached and, under TLS, identified. */
+  private @Nullable Channel socket;
+
+  /** Bytes that Netty cannot be given yet: there is no socket, or their turn was borrowed. */
+  private @Nullable ByteBuf early;
+
+  private boolean nettyMayHold;
+
+  Backlog(Loop loop) {
+    this.loop = loop;
+  }
+
+  void onReady(Channel ready) {
+    socket = ready;
+    writeEarly();
+  }
+
+  /** Netty would queue a borrower's write as a task, which a later write could overtake. */
+  void add(ByteBuf bytes) {
+    if (socket != null && early == null && !loop.isBorrowed()) {
+      write(socket, bytes);
+      return;
+    }
+    if (early == null) {
+      early = Unpooled.buffer(bytes.readableBytes());
+      if (socket != null) {
+        loop.execute(this::writeEarly);
+      }
+    }
+    early.writeBytes(bytes);
+    bytes.release();
+  }
+
+  void writeEarly() {
+    ByteBuf waiting = early;
+    early = null;
+    if (waiting != null && socket != null && socket.isActive()) {
+      write(socket, waiting);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to exceptionCaught.
+  private void write(Channel to, ByteBuf bytes) {
+    nettyMayHold = true;
+    to.writeAndFlush(bytes, to.voidPromise());
+  }
+
+  long bytes() {
+    long earlyBytes = early == null ? 0 : early.readableBytes();
+    if (!nettyMayHold || socket == null) {
+      return earlyBytes;
+    }
+    long held = socket.isActive() ? MAX_BYTES + 1 - socket.bytesBeforeUnwritable() : 0;
+    nettyMayHold = held > 0;
+    return earlyBytes + held;
+  }
+}
