@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failures that no pause explains cost less than the suspicion time, and hiccups cost no role. */
 class EarlyVerdictTest {
@@ -40,6 +41,14 @@ class EarlyVerdictTest {
     assertTrue(number(report, "longest_write_wait_ms") < limitMillis, report.toText());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 7})
+  void aRackThatHoldsMostOfEverySurvivorsPeersIsGivenUpEarlyToo(int nodes) {
+    String uneven = CLUSTER.replace("nodes = 12\nracks = 4", "nodes = " + nodes + "\nracks = 3");
+    Report report = run(uneven, fault(1000, "power_loss", "'rack:0'", 4000));
+    assertTrue(number(report, "longest_write_wait_ms") < 400, report.toText());
+  }
+
   @Test
   void aCutIsSettledAsSoonAsTheSuspicionTimeIsUp() {
     Report report = run(fault(1000, "cut", "'primary:u0'", 4000) + "from = 'backup:u0'");
@@ -54,6 +63,7 @@ class EarlyVerdictTest {
         "pause | 'primary:u0' | 550",
         "pause | 'rack:1' | 550",
         "isolate | 'primary:u0' | 140",
+        "isolate | 'all' | 250",
         "isolate | 'all' | 350",
         "stall_disk | 'primary:u0' | 650",
         "stall_disk | 'nodes' | 1300"

@@ -266,6 +266,7 @@ public final class Fleet {
     return view.record.isAccepting()
         && isInTouch(view)
         && agenda.now() - Math.max(view.changedNanos, view.steadyNanos) >= STEADY_NANOS
+        && (view.accusedNanos == 0 || agenda.now() - view.accusedNanos >= SECOND_NANOS)
         && !probation.isRecent(view.node(), 2);
   }
 

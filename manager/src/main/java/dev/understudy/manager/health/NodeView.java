@@ -25,6 +25,9 @@ public final class NodeView {
   /** Since when it has been in touch without a gap. */
   long steadyNanos;
 
+  /** When a peer last complained of it, or 0. */
+  long accusedNanos;
+
   /** When its life or health last changed. */
   long changedNanos;
 

@@ -84,6 +84,7 @@ public final class Suspicions {
   private void file(NodeView accuser, NodeView suspect, Suspicion suspicion) {
     Map<Integer, Complaint> complaints =
         bySuspect.computeIfAbsent(suspect.node(), unused -> new TreeMap<>());
+    suspect.accusedNanos = agenda.now();
     Complaint before = complaints.get(accuser.node());
     before = before == null || hasLapsed(before) ? null : before;
     boolean news = before == null || before.isEarly() != suspicion.isEarly();

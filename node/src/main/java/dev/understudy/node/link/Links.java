@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** All of a node's links. Its steady work follows their number, not the number of partitions. */
 public final class Links {
+  /** More of a node's peers than the largest of three racks is likely to hold. */
+  private static final double CUT_OFF_SHARE = 0.75;
+
   final Environment env;
   final Switchboard switchboard;
   final Timing timing;
@@ -37,6 +40,12 @@ public final class Links {
   private long[] gapsNanos = new long[1];
   private long patienceNanos;
   private long lastAloneAt;
+
+  /**
+   * A node that loses nearly all its peers is likely to be the one that is cut off. It makes no
+   * early complaint until its connections, which each back off alone, have had time to recover.
+   */
+  private long doubtsItselfUntil;
 
   /** Hears what happens on every link. */
   public interface Listener {
@@ -103,7 +112,7 @@ public final class Links {
   /** Sends heartbeats, dials, and tells the managers when the complaints change. */
   public void onTick(PeerMessage.Health ownHealth) {
     long awake = clock.awakeNanos();
-    disk.onTick(awake, since -> most(link -> link.hasSyncedSince(since)));
+    disk.onTick(awake, since -> shareOfPeers(link -> link.hasSyncedSince(since)) > 0.5);
     setHealth(disk.isHung() ? PeerMessage.Health.DISK_STOPPED : ownHealth);
     long now = env.nanos();
     if (wallOffsets.length <= byPeer.size()) {
@@ -127,6 +136,9 @@ public final class Links {
     patienceNanos = Patience.of(gapsNanos, gaps, timing.suspicionNanos());
     clock.agree(wallOffsets, clocks);
     witness.onTick(now);
+    if (shareOfPeers(link -> link.isQuiet(awake)) > CUT_OFF_SHARE) {
+      doubtsItselfUntil = awake + timing.suspicionNanos();
+    }
     complain(awake);
   }
 
@@ -149,8 +161,7 @@ public final class Links {
         long earlyAt = link.earlyComplaintDueAt(awake);
         if (earlyAt > awake) {
           nextAt = Math.min(nextAt, earlyAt);
-        } else if (!most(each -> each.isQuiet(awake))) {
-          // A node that has lost most of its peers is likelier to be the one that is cut off.
+        } else if (awake >= doubtsItselfUntil) {
           reason = Suspicion.Reason.UNREACHABLE;
         }
       }
@@ -167,15 +178,17 @@ public final class Links {
     }
   }
 
-  /** Whether that holds for more than half of the peers that should be heard. */
-  private boolean most(Predicate<Link> test) {
-    int lead = 0;
+  /** For what share of the peers that should be heard that holds. */
+  private double shareOfPeers(Predicate<Link> test) {
+    int expected = 0;
+    int passed = 0;
     for (Link link : byPeer.values()) {
       if (link.isExpected()) {
-        lead += test.test(link) ? 1 : -1;
+        expected++;
+        passed += test.test(link) ? 1 : 0;
       }
     }
-    return lead > 0;
+    return passed / (double) Math.max(1, expected);
   }
 
   private void complainAt(long awake, long delayNanos) {
