@@ -120,7 +120,9 @@ public final class BackInTime {
             heir ->
                 !estate.hasServed()
                     || hasStandIn
-                    || (onlyFailure && saved.covers(partition, heir, index, term)));
+                    || (onlyFailure
+                        && !estate.recalled().contains(heir)
+                        && saved.covers(partition, heir, index, term)));
   }
 
   private @Nullable String obstacle(Config config, Conditions conditions) {

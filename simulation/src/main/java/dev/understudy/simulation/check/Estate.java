@@ -3,14 +3,17 @@ package dev.understudy.simulation.check;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a partition with one member could go on from if that member were lost (R7).
  *
  * @param heirs the nodes that were dropped last
+ * @param recalled the nodes named to stand in after one had served. An heir among them may have a
+ *     gap between its two logs, from when it is aligned, which is before it is ready
  * @param firstStandIn the one named as they were dropped, while it is in place or is the only one
  *     that has served, or {@link NodeIds#NONE}
  * @param hasServed whether any stand-in has been ready since
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Estate(
     List<Integer> heirs,
+    Set<Integer> recalled,
     int firstStandIn,
     boolean hasServed,
     long awaitedSinceNanos,
@@ -44,7 +48,7 @@ record Estate(
               .map(Member::node)
               .filter(each -> config.member(each) == null)
               .toList();
-      return new Estate(dropped, node, false, nowNanos, config.alone());
+      return new Estate(dropped, Set.of(), node, false, nowNanos, config.alone());
     }
     if (estate == null) {
       return null;
@@ -55,15 +59,15 @@ record Estate(
       return null;
     }
     boolean ready = isReady(standIn);
-    List<Integer> heirs = new ArrayList<>(estate.heirs);
-    if (ready && estate.hasServed && earlier != null && earlier.cover() == Config.Cover.PENDING) {
-      // An heir that stands in after missing writes may have a gap between its two logs.
-      heirs.remove((Integer) node);
+    Set<Integer> recalled = new TreeSet<>(estate.recalled);
+    if (estate.hasServed && standIn != null && standIn.cover() == Config.Cover.PENDING) {
+      recalled.add(standIn.member().node());
     }
     boolean firstCounts =
         node == NodeIds.NONE ? estate.hasServed : node == nodeUnlessPending(earlier);
     return new Estate(
-        heirs,
+        estate.heirs,
+        recalled,
         firstCounts ? estate.firstStandIn : NodeIds.NONE,
         estate.hasServed || ready,
         since,
