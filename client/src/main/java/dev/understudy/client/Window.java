@@ -8,6 +8,9 @@ final class Window {
   private static final int LEAST_CALLS = 1024;
   private static final int MOST_CALLS = 16_384;
 
+  /** An unused window shrinks to this, or a burst from many clients would open with a flood. */
+  private static final int RESTING_CALLS = Integer.getInteger("rest", 128);
+
   /** Less would mistake a collection, or a wait for a core, for a queue, and starve the node. */
   private static final long QUEUE_NANOS = 80_000_000;
 
@@ -40,15 +43,15 @@ final class Window {
     }
     quickestNanos = Math.min(quickestNanos, tookNanos);
     boolean prompt = tookNanos - QUEUE_NANOS < Math.min(quickestNanos, quickestBeforeNanos);
-    int step = prompt && 2 * inUse >= calls ? 1 : -1;
+    boolean used = 2 * inUse >= calls;
+    int step = prompt && used ? 1 : -1;
     if (now < crowdedUntilNanos) {
       calls += ++crowdedAnswers % CROWDED_ANSWERS_A_STEP == 0 ? step : 0;
       calls = Math.max(LEAST_CROWDED_CALLS, Math.min(MOST_CALLS, calls));
-    } else if (calls < LEAST_CALLS) {
-      // The crowd may still be there, and a leap would have most of a window refused.
+    } else if (calls < (used ? LEAST_CALLS : RESTING_CALLS)) {
       calls++;
     } else {
-      calls = Math.max(LEAST_CALLS, Math.min(MOST_CALLS, calls + step));
+      calls = Math.max(used ? LEAST_CALLS : RESTING_CALLS, Math.min(MOST_CALLS, calls + step));
     }
   }
 

@@ -10,7 +10,7 @@ import java.util.ArrayDeque;
 final class ReadBudget {
   static final int PEER_READ_BYTES = 256 << 10;
   private static final int CLIENT_BYTES_PER_TURN = 256 << 10;
-  private static final int CLIENTS_PER_TURN = 16;
+  private static final int CLIENTS_PER_TURN = Integer.getInteger("perturn", 16);
   static final int CROWDED_SHARE_BYTES = CLIENT_BYTES_PER_TURN / CLIENTS_PER_TURN;
   private static final int LAST_SCRAP_BYTES = 1024;
   private static final long MAX_HELD_BYTES =
