@@ -22,6 +22,17 @@ to a polling period, and eight times their messages with only 40 clients.
 Asking moves no call. A call leaves a primary only for a newer route, a broken connection, or a relay
 after about a second in which that node answered nothing. So a false alarm causes no duplicate load.
 
+**Relaying around a cut.** Once a dead machine failed over in 360 ms, a client that alone was cut off had the longest wait of the common faults.
+It now relays after 0.6 s if the primary's machine has not acknowledged its ping, which no pause explains. Relaying that early for every silence
+would move the calls just before a paused node's failover at 0.7 s, so that was not built.
+
+| Longest write wait, ms | Relay after 0.95 s | After 0.6 s around a cut |
+|---|---|---|
+| `bench/faults sim`, cut from clients, seeds 1 to 3 | 973 to 976 | 623 to 625 (641 on real processes) |
+| The same for a power loss, a pause, other cuts and a bad network | | Unchanged |
+| 1,000 emulated nodes lose a rack, and the managers' leader pauses 300 ms later | 923 | 923 |
+| 400 of those nodes lose power for 5 s | 7,008 | 7,009 |
+
 **Wrong guesses.**
 - The first client asked again every 900 ms, on the belief that each question is held for a second. A
   node times all questions about a partition from the first one, so a later client could be answered

@@ -42,6 +42,11 @@ final class Link implements Channel.Handler<CallMessage> {
   /** When the node last failed to answer, if it has said nothing since; otherwise 0. */
   private long failedNanos;
 
+  /** Whether the node's machine has not even acknowledged the ping, and when that was checked. */
+  private boolean cutOff;
+
+  private long checkedNanos;
+
   Link(Links links, int node) {
     this.links = links;
     this.node = node;
@@ -94,6 +99,10 @@ final class Link implements Channel.Handler<CallMessage> {
         : Math.max(0, now - askedNanos - links.pace.beyondUsual(QUIET_NANOS));
   }
 
+  boolean isCutOff() {
+    return cutOff;
+  }
+
   boolean wasHeardSince(long nanos) {
     return heardNanos > nanos;
   }
@@ -106,6 +115,10 @@ final class Link implements Channel.Handler<CallMessage> {
   void probe(long now) {
     if (channel == null) {
       return;
+    }
+    if (!cutOff && unreachableNanos(now) > 0 && now - checkedNanos >= QUIET_NANOS) {
+      checkedNanos = now;
+      cutOff = channel.unacknowledgedNanos() >= QUIET_NANOS;
     }
     if (askedNanos == 0 && now - heardNanos >= links.pace.stretch(QUIET_NANOS)) {
       askedNanos = now;
@@ -147,6 +160,7 @@ final class Link implements Channel.Handler<CallMessage> {
     heardNanos = links.recentNanos;
     askedNanos = 0;
     failedNanos = 0;
+    cutOff = false;
   }
 
   @Override

@@ -14,6 +14,9 @@ final class Navigator {
    */
   private static final long RELAY_AFTER_NANOS = 650_000_000;
 
+  /** The same if its machine is silent too, which its peers would have acted on much sooner. */
+  private static final long RELAY_AROUND_CUT_AFTER_NANOS = 300_000_000;
+
   /** A replica holds a question for a second at most, so after this its answer has been lost. */
   private static final long LOCATE_EVERY_NANOS = 1_100_000_000;
 
@@ -56,7 +59,8 @@ final class Navigator {
     if (primary == null || !primary.connect(now) || unreachable > 0) {
       lane.doubtsRoute = true;
     }
-    if (unreachable >= RELAY_AFTER_NANOS) {
+    boolean cutOff = primary != null && primary.isCutOff();
+    if (unreachable >= (cutOff ? RELAY_AROUND_CUT_AFTER_NANOS : RELAY_AFTER_NANOS)) {
       chosen = relay(lane, now);
       // Looking at the backups may have evicted the primary's link.
       chosen = chosen == null ? links.to(node) : chosen;

@@ -136,6 +136,21 @@ class ClientTest {
   }
 
   @Test
+  void relayingStartsSoonerAroundACutThanAroundAPause() {
+    Client client = warmClient();
+    primary.machine.pause();
+    client.write("k", COMMAND, record);
+    world.runFor(ofMillis(900));
+    assertEquals(0, cluster.nodes.get(1).relayed);
+    primary.machine.resume();
+    expect(ofMillis(5), Outcome.OK);
+
+    world.cut(List.of(cluster.clientMachine), List.of(primary.machine));
+    client.write("k", COMMAND, record);
+    expect(ofMillis(650), Outcome.OK);
+  }
+
+  @Test
   void aRelayedCallIsSentAgainWhenItsRelayBecomesThePrimary() {
     Client client = warmClient();
     cluster.afterLostRelay = null;
