@@ -18,6 +18,16 @@ None of these was timed alone, since the machine drifts by more than any of them
 Calls now leave at the end of the turn, grouped by partition. One typed client on one thread then made 703,000 writes/s against real nodes, at 0.82 µs of its process's CPU a write
 (`TypedClientBenchmark ADDRESS async 4096`, with `keep = 5`). `bench/typed/run` has four of them.
 
+Two later changes are small beside the noise of a shared machine:
+
+| Change | Before | After |
+|---|---|---|
+| A thread keeps its recorder of asynchronous calls (3a980b8) | 1,364 bytes allocated a call | 1,020 |
+| A request is packed for the record while it is in the cache (095e102); three runs in turn | 4.20, 4.13 and 3.88 µs a write in the load | 4.56, 3.58 and 3.30 |
+
+What is left of a typed call is mostly cache misses when its answer comes, on the call, its future and what is chained to it. The benchmark's own checks are a sixth.
+With 256 blocking threads, over half of the samples are the kernel parking and waking them.
+
 ## A thousand clients
 
 They reached a third of the rate of three. Each had 2.6 writes open over six connections, so no two writes ever shared a frame: a write cost the client and its primary a `send` and a `recv` each.
@@ -31,17 +41,7 @@ They reached a third of the rate of three. Each had 2.6 writes open over six con
 
 On a machine of 8 cores, where two of them run all the clients, the sparse row was slower than the release's: 51,434 against 61,419, in one run each. The dense row gave 243,444 against 192,973.
 
-## A burst
+At 23f823f the kernel was half of the samples on both sides, with 1.2 calls to a frame. The largest part of our own was the clients' tick, which scans a table of partitions: 4 to 6%.
+Shrinking that table sooner, to 64 slots and not 4,096, made the share larger, at 8 to 10%.
 
-Five times the peak falls due in one second. A client sends a node only what it answers promptly, so most of a burst now waits in the clients, whose limit on open calls refuses at once.
-Nodes refuse when the clients' windows add up to more than they hold. With a peak of 578,000 and 2.9 million writes in the burst:
-
-| Clients | Attempts refused by nodes | Time to a refusal, p50 and p99 | Longest wait | Reconfigurations |
-|---|---|---|---|---|
-| 16 | 40,681 | 45 and 92 ms | 4,384 ms | 0 |
-| 128 | 115,769 | 305 and 868 ms | 3,473 ms | 0 |
-
-All were answered within the fixed 3 GB heap. Refusals to a crowd are not quick. Our reading is that a node reads only so much from clients in a turn, to keep its heartbeats on time,
-so a request waits in its socket before it can be refused.
-
-On the 8-core machine no node refused at all, probably because two cores cannot make a burst that three nodes cannot take.
+[overload.md](overload.md) has bursts, and [many-cores.md](many-cores.md) the attempts at fuller frames.
