@@ -32,6 +32,9 @@ would move the calls just before a paused node's failover at 0.7 s, so that was 
 | The same for a power loss, a pause, other cuts and a bad network | | Unchanged |
 | 1,000 emulated nodes lose a rack, and the managers' leader pauses 300 ms later | 923 | 923 |
 | 400 of those nodes lose power for 5 s | 7,008 | 7,009 |
+| One of three emulated nodes loses power at 100,000 writes/s, and the managers pause for 450 ms; three seeds | 724 to 729 | 738 to 746 |
+
+The last row is the price: a failover that comes after the relaying has begun must first take the calls back.
 
 **Wrong guesses.**
 - The first client asked again every 900 ms, on the belief that each question is held for a second. A

@@ -30,6 +30,19 @@ To see through such noise, one typed client switched between the options every s
 
 They save up to a tenth of the client's time and move no rate. That does not pay for a timer in every call's path, or for a second method on `Callback`.
 
+## The limit
+
+`bench/variations` at ab2eb35, three rounds on the idle machine. "No disk" puts the nodes' data in memory, so its writes are not saved: it only shows what the rest can do.
+
+| Row | Writes/s | p99, ms | A node's cores |
+|---|---|---|---|
+| 2 cores | 619,000, 552,000, 602,000 | | |
+| 8 cores, 49,152 in flight | 777,000, 1,352,000, 559,000 | 261, 86, 281 | 3.1, 4.8, 1.9 |
+| 8 cores, 16,384 in flight, no disk | 1,892,000, 1,719,000, 1,930,000 | 46, 47, 41 | 7.4, 6.9, 7.1 |
+
+With the disk, more in flight only lengthens the wait, and the cores stay idle. Without it they fill, and give 3.1 times what two cores give with it. So the limit is **the one disk that the three nodes share**,
+and the aim is missed on this machine. Two cores without the disk were not timed in these rounds, nor were nodes with disks of their own.
+
 ## Wrong guess
 
 That small frames were the limit. One pair of runs had shown 891,000 without gathering and 1,010,000 with it, which three rounds did not repeat.

@@ -27,7 +27,9 @@ Commit ed0f82e has three parts.
 | 17a52e8, before | 545, 408, 483 | 1,745, 1,171, 1,270 | 6,475, 4,562, 5,572 |
 | 6c97ed7, with parts 1 and 2 | 72, 63, 66 | 440, 231, 255 | 5,348, 4,683, 4,411 |
 
-The longest wait is the time that it takes to work the burst off, and no refusal can shorten it.
+A silent node at 70% of peak cost 869, 931 and 915 ms with all three parts (ab2eb35), against 899, 942 and 905 before (f8699ad).
+
+In a burst, the longest wait is the time that it takes to work it off, and no refusal can shorten it.
 
 ## The other options
 
