@@ -77,6 +77,11 @@ from 4 to 8 ms left a machine as busy as before (74% and 73%), and huge pages to
 **Not solved.** On two slow load machines a client that started cold took all the processor for 20 to 30 s at only 1,000 writes/s, and its writes waited up to 18 s in the warm-up. We suspect that it redials faster than it can finish 4,000 connections, and did not confirm it.
 At the start, slow syncs and one slow machine caused 26,000 needless reconfigurations before the cluster settled.
 
+## 408 nodes at the full rate
+
+With six nodes to a machine and not 26, the production rate held at the default number of peers, and a write cost the nodes 339 us. The first rate that we tried was the target, so we do not know how much more the machines
+would have carried. The waits are discussed in [early-verdicts.md](early-verdicts.md).
+
 ## Spent
 
-About 630 core-hours for the first climb, 33 of them on a start that failed, and 215 for the second run with its trial.
+About 630 core-hours for the first climb, 33 of them on a start that failed, 215 for the second run with its trial, and 33 for the 408 nodes with theirs.
