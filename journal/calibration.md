@@ -37,13 +37,31 @@ Measuring the emulator's own processor time for each turn was rejected: a seed w
 | Cold, as the real fleet ran | 60 µs a partition | 24.3 µs | 7.0 µs |
 | After managers began to rehearse failures at start | 28 µs | 11.6 µs | 2.7 µs |
 
-Each partition is reviewed twice. The second row is the default, from a new measurement of the changed manager. Both are
+Each partition is reviewed twice. The second row is from a new measurement of the changed manager. Both are
 prices for a process's first failure. A manager that goes through 300,000 partitions is probably faster by the end, and one that
 has just started slower at first; neither was measured.
 
 With the first row's prices and the manager of that time, the emulator showed what the real run had: a turn of 344 ms against an
 election time-out of 350, and a longest wait of 1.6 s in place of 0.73 (a twentieth of peak). It also found that a restart of the
 whole fleet never ended ([bugs/restart-buries-the-manager.md](bugs/restart-buries-the-manager.md)).
+
+## Scaling two prices after the manager got faster
+
+731a4fb and 8b3456e made the real manager cheaper ([manager-at-scale.md](manager-at-scale.md#a-restart-of-the-whole-fleet)). We did not fit again, but scaled the
+two prices by the loops' processor time in `bench/managers/run`: a review from 11.6 to 7.3 µs (0.63, the leader's gain) and a configuration from 2.72 to 1.6 µs
+(0.59, a follower's). The figures behind those two ratios were lost, and lower prices flatter every emulated result, so the measurement was repeated. These are three
+alternating pairs on 8 cores that an emulator run also used, in ms of each loop's own processor time:
+
+| | 9d7e4dd | With 8b8e7f0 | Ratio of the sums |
+|---|---|---|---|
+| A rack: the leader | 132, 144, 125 | 68, 68, 66 | 0.50 |
+| A rack: the followers | 50, 47, 47, 42, 36, 37 | 24, 24, 23, 24, 21, 20 | 0.53 |
+| A rack and the leader: the new leader | 201, 198, 199 | 108, 100, 106 | 0.53 |
+| A rack, from the first complaint to the last primary's news | 260, 241, 213 | 136, 127, 125 | 0.54 |
+| The same with the leader lost | 308, 285, 437 | 206, 184, 315 | 0.68 |
+
+The smaller gains were kept. The leader's time includes its frames, so its ratio is no exact measure of a review; but at the new prices the reviews and configurations
+of a rack alone cost 100 ms, which is more than the real leader's whole loop took.
 
 ## What is still missing
 

@@ -80,3 +80,37 @@ The second failure was often the quicker one before, which was the sign that col
 
 We had meant to decide once for each copyset. A profile of the warm leader put reviewing at about a ninth of its loop's work in the seconds around a failure, level with applying the batch and with writing sockets. A second path through the succession rules
 would have gained some 50 ms and had to be kept in step with the first, so it was not built. Entries and pushes were already small: a list of members is written once for all partitions that share it.
+
+## A restart of the whole fleet
+
+At 15.3 s the restart missed P4 ([scale.md](scale.md)). The leader's loop was the limit, and much of its work was repeated. 731a4fb and 751b351 changed these together:
+
+| Waste | Change |
+|---|---|
+| A partition was reviewed as each of its three members registered. | Once 200 nodes have registered in quick succession, a partition waits until all its members are back or the crowd ends (`Crowd`). |
+| Members were probed although they had just registered. | Where all have merely restarted, nobody has to show that it outlived another, so nobody is asked. |
+| A node got a frame for each batch that named it. | Under a backlog it gets one in 100 ms. |
+| A node sent a report for each mark of a restarted peer. | Marks that its registration carried wait for the next report. |
+| Each new primary proposed at once to verify its members, which took a quarter of the leader's time. | No write waits for that, so a node gathers them for up to 2 s. |
+| Queues and maps boxed their numbers, and each partition worked out its copyset anew. | Primitive collections; neighbours share the result. |
+
+`regressions/restart-repeats-its-work.toml` is a small form with its own prices, so that a change of the defaults cannot make it pass. It fails on 9d7e4dd and waits 7.5 s now.
+The real managers' gain on a lost rack is in [calibration.md](calibration.md#scaling-two-prices-after-the-manager-got-faster).
+
+## Chatter during a failover
+
+With early verdicts, a rack and the leader cost 455 ms at light load but 637 ms at peak. We first suspected the clients, and then the load on the nodes; but 1,000 nodes at
+the same load for each waited 476 ms, with the same 11,250 partitions to move. A trace of the new leader at full size showed it busy from 250 to 620 ms. Its decisions
+explained 100 ms. In that time it also took about 3,700 complaints from some 900 nodes, 1,400 reports and 1,500 pings, and answered the last two, at 25 µs a frame.
+
+| Message | Why it came | Now (8b8e7f0) |
+|---|---|---|
+| The same complaint again | It was repeated after 100 ms, and to a new leader, which had kept it as a follower. | Not within the lull |
+| A report | Due 50 ms after meeting a new leader, and 200 ms after a change | Later by the lull, unless it carries a notice |
+| A ping | It looks for a follower's dead connection, but took the leader in turn too. | Not to the leader |
+
+The lull is 0.5 ms for each node of the fleet and at most 400 ms, so a small cluster is hardly affected. The cost is that `status` learns that much later that a new primary serves.
+The wait fell to 486 ms, although the early complaint had meanwhile moved from 250 ms and a tick to 300 ms. `regressions/chatter-delays-a-failover.toml` is a small form: 585 ms before and 510 after.
+
+What is left is 300 ms until the first complaints and about 190 ms of the leader's loop, half of it decisions and half frames. Below that lies the grace of 360 ms. Deciding once for a copyset
+could gain at most 80 ms. Sending the withdrawal of a complaint in the frame that acknowledges a push could gain about 20. Neither was built.
