@@ -53,6 +53,7 @@ These are looser, or kinder to the system:
 | P4 waits for a second `recover` if the first one's source crashed at once (269569c, 1fb370b). | Looser, and it covers a [real limit](bugs/recover-unexplored.md). It first took the system's word that the copy was lost, and now needs a source that was empty, shelved or ahead of its log. Meanwhile alarms of damage and unavailability are excused for every partition, as they name none. |
 | After a recovery, the reads that may have seen a lost write are not checked, and the history may fork at an entry of the source (269569c, 1fb370b, c7f2d3e). | The first could be checked against the old history, and is not. The second is right, as a source can end in entries that never committed. It is allowed once. |
 | P4 counts again when a compaction meets a damaged block that a read has met before (aeedab0). | Looser, and changed after seed 22216394 failed. It is right: the read costs one copy and the compaction all the node's others. It cancels a pending verdict on any partition, once more for each such fault. |
+| P4 is not owed to an heir from when it is named to stand in again, where it was from when it was ready (dca371a). | Looser, and changed after seed 31311527 failed. That heir's log had a gap, so no whole replica was left. The rule also excuses a recalled heir with no gap. In return such an heir now counts together with the first stand-in. |
 | A manager's two emulated prices fall to 0.63 and 0.59 (e588edd). | Kinder. Real managers gained as much or more, in two series. Emulated figures of a large fleet are not comparable across it. |
 | The load generator sends at most 128 requests a turn, where it sent 1,024 (095e102). | Smoother bursts. A wait still counts from when its request was due. |
 | One seed in eight is a disaster and draws no rollback. Half of the rolling power losses are kills. | Wider, and a little thinner for the older faults. |
@@ -62,7 +63,7 @@ These are as strict, or stricter:
 | Change | Verdict |
 |---|---|
 | What `recover` may lose. | Stricter: only the entries after the named one, where any loss and any retry were excused. The excuse for an old image now ends when it is exposed. |
-| `Estate`, and P4 for heirs. | Stricter. Whatever was owed before still is, except after a recovery. It is now owed with no stand-in too. It takes 3 s for the managers' 4 s of waiting, and any planned stop in a run excuses not waiting. |
+| `Estate`, and P4 for heirs. | Stricter. Whatever was owed before still is, except after a recovery and as above. It is now owed with no stand-in too. It takes 3 s for the managers' 4 s of waiting, and any planned stop in a run excuses not waiting. |
 | New rules: restless heirs, a disk given up for old damage, a sound copy called damaged, a checker that throws. | Stricter. |
 | `TakeoverTest` waits 20 s more. | Stricter. Both assertions stay, and the longer wait [exposed a loss](bugs/only-the-primary-confessed.md). |
 | `ShelvingTest` waits for the erasure, not for a second. | Stricter in time: it restarts as soon as the next write is synced. It asks for the erasure itself, so `RecoverTest` is what shows that a node does. |
@@ -71,6 +72,7 @@ These are as strict, or stricter:
 | The audit's `rolling_reboots` may wipe the last node too, and any early expiry is a violation. | Stricter. |
 | The audit wants a write in the last read only if it ended before that began. | As strict. That is every write, except in the new episodes that accept a loss. |
 | The audit accepted losses one at a time (41134f6), for no stated reason. | It hid nothing: three at a time passed in six runs, and is the rule again. |
+| The audit's upgrade crashes three processes, adds ballast, and waits for a whole cluster before each step (30e26b2). | Stricter on the whole. A restart no longer follows straight on a pause. |
 | A fault file's cuts silence the kernel too, and its log is written directly. | Closer to real faults. Until 6b43f53 no drill or audit ran the direct writes. |
 | `ClusterStateTest`, `CheckersTest`, `EngineRig`, `StoreContractTest`, `Histories`, `RehearsalTest`, `HungDiskTest`, `ScriptedCluster`, `EarlyVerdictTest`. | Only types, helpers and signatures have changed. |
 
