@@ -18,6 +18,11 @@ stand-in, or when the heir reports that its copy has arrived. The alarm comes on
 alarm once a disk had been damaged. `RestlessHeirs` now fails a run that appoints one heir four times with no new fault:
 14 of the 2,000 seeds from 22003000 before the fix, and none after it.
 
+It was too strict while a fault lasts. In seed 31402369 all nine disks took 0.9 s a sync, so each node was called stopped and came back about once a second,
+and each appointment followed such a change. Appointments no longer count while a node has a slow disk or store or a bad network. The 16 s after the storm still do.
+The flapping itself is **not fixed**: the stall counts from the oldest waiting change, which waits for two syncs. Counting from the last sync would double
+the slowness that it takes, and was not tried.
+
 ## Two wrong reports about a former that starts afresh
 
 A former that the log no longer reaches tells the managers that its copy no longer counts, in the message that also

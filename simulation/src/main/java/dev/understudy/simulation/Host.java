@@ -169,6 +169,11 @@ final class Host {
         || has(Kind.STALL_DISK);
   }
 
+  /** Whether a fault is on it that can make it seem dead and alive by turns. */
+  boolean mayFlap() {
+    return !isOut() && (has(Kind.SLOW_DISK) || has(Kind.SLOW_STORE) || has(Kind.BAD_NETWORK));
+  }
+
   private boolean has(Kind kind) {
     return faults.stream().anyMatch(fault -> fault.kind() == kind);
   }

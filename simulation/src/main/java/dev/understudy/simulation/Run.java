@@ -73,6 +73,7 @@ final class Run implements Injector.Listener {
         new Watch(
             world, scenario.fleet(), service, !options.subject.isInbox(), options.trace, timeline);
     cluster = new Cluster(world, scenario, watch);
+    watch.checkers.excuseRestlessHeirsWhile(() -> cluster.nodes.stream().anyMatch(Host::mayFlap));
     clients = new Clients(cluster);
     load = new Load(scenario, service, options.subject.workload(service), Part.WHOLE, options.seed);
     load.hint(watch.checkers.trueOrder());

@@ -11,6 +11,7 @@ import dev.understudy.workload.check.Hints;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -73,6 +74,11 @@ public final class Checkers {
   /** A fault has begun or ended. */
   public void onDisturbance() {
     heirs.onDisturbance();
+  }
+
+  /** A fault that keeps taking a node out and letting it back is a new reason each time. */
+  public void excuseRestlessHeirsWhile(BooleanSupplier condition) {
+    heirs.excuseWhile(condition);
   }
 
   /** Whether every partition has committed an entry. */

@@ -4,6 +4,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** With no new fault, the managers must not appoint the same heir again and again. */
 final class RestlessHeirs {
@@ -12,6 +13,7 @@ final class RestlessHeirs {
 
   private final Verdicts verdicts;
   private final Map<Heir, Integer> appointments = new HashMap<>();
+  private BooleanSupplier excused = () -> false;
 
   private record Heir(int partition, int node) {}
 
@@ -19,11 +21,16 @@ final class RestlessHeirs {
     this.verdicts = verdicts;
   }
 
+  void excuseWhile(BooleanSupplier condition) {
+    excused = condition;
+  }
+
   void onConfigured(Config config) {
     int node = config.primary().node();
     if (node != NodeIds.NONE
         && config.member(node) == null
         && config.term() == config.version()
+        && !excused.getAsBoolean()
         && appointments.merge(new Heir(config.partition(), node), 1, Integer::sum)
             > MOST_APPOINTMENTS) {
       verdicts.broken("R7", config.partition(), "an heir is appointed without end, in " + config);
