@@ -18,6 +18,9 @@ stand-in, or when the heir reports that its copy has arrived. The alarm comes on
 alarm once a disk had been damaged. `RestlessHeirs` now fails a run that appoints one heir four times with no new fault:
 14 of the 2,000 seeds from 22003000 before the fix, and none after it.
 
+It also caught our fix (seed 31409085, `regressions/other-copies-prompt-an-heir.toml`). A report counts the copies of a whole node, so each copy of another partition
+earned the heir a new try. Now only the first does: by then this partition's copy has ended, and nobody leads who could start one.
+
 It was too strict while a fault lasts. In seed 31402369 all nine disks took 0.9 s a sync, so each node was called stopped and came back about once a second,
 and each appointment followed such a change. Appointments no longer count while a node has a slow disk or store or a bad network. The 16 s after the storm still do.
 The flapping itself is **not fixed**: the stall counts from the oldest waiting change, which waits for two syncs. Counting from the last sync would double

@@ -29,7 +29,7 @@ final class FailedHeirs {
     /** The term in which it gave up, or 0. */
     long failedTerm;
 
-    boolean mayGetCopy = true;
+    boolean mayGetCopy;
 
     Attempt(NodeView heir, Member standIn) {
       this.heir = heir.life();
@@ -46,9 +46,12 @@ final class FailedHeirs {
 
   void onAppointed(Draft draft) {
     NodeView heir = fleet.view(draft.primary().node());
+    Attempt attempt = new Attempt(heir, standInOf(draft));
+    // The count of copies is the whole node's. A second try already waited for this partition's.
+    attempt.mayGetCopy = failureOf(draft, heir) == null;
     byPartition
         .computeIfAbsent(draft.partition, unused -> new HashMap<>())
-        .put(heir.node(), new Attempt(heir, standInOf(draft)));
+        .put(heir.node(), attempt);
   }
 
   /** The primary has given up, and may have been an heir. */
@@ -66,12 +69,19 @@ final class FailedHeirs {
   }
 
   boolean wouldFailAgain(Draft draft, NodeView heir) {
+    Attempt failure = failureOf(draft, heir);
+    return failure != null && !mayHaveGotCopy(failure, heir.report(), draft.partition);
+  }
+
+  /** The last attempt, if it failed and was made by these boots of the heir and the stand-in. */
+  private @Nullable Attempt failureOf(Draft draft, NodeView heir) {
     Attempt attempt = attemptOf(draft, heir.node());
-    return attempt != null
-        && attempt.failedTerm != 0
-        && attempt.heir.equals(heir.life())
-        && attempt.standIn.equals(standInOf(draft))
-        && !mayHaveGotCopy(attempt, heir.report(), draft.partition);
+    boolean failedAsIs =
+        attempt != null
+            && attempt.failedTerm != 0
+            && attempt.heir.equals(heir.life())
+            && attempt.standIn.equals(standInOf(draft));
+    return failedAsIs ? attempt : null;
   }
 
   /** Only a leading primary starts a copy, so one that a later report omits will never come. */
