@@ -101,7 +101,7 @@ The real managers' gain on a lost rack is in [calibration.md](calibration.md#sca
 
 With early verdicts, a rack and the leader cost 455 ms at light load but 637 ms at peak. We first suspected the clients, and then the load on the nodes; but 1,000 nodes at
 the same load for each waited 476 ms, with the same 11,250 partitions to move. A trace of the new leader at full size showed it busy from 250 to 620 ms. Its decisions
-explained 100 ms. In that time it also took about 3,700 complaints from some 900 nodes, 1,400 reports and 1,500 pings, and answered the last two, at 25 µs a frame.
+explained 100 ms. In that time it also took about 3,200 complaints from at most 900 nodes, 1,500 reports and 1,600 pings, and answered the last two, at 25 µs a frame.
 
 | Message | Why it came | Now (8b8e7f0) |
 |---|---|---|
