@@ -212,7 +212,7 @@ class Faults(Injector):
 
     def old_damage(self):
         """Once its log is repaired the node counts as intact, also after a torn write, so two other disks are lost."""
-        repaired, *others = self._nodes(3)
+        repaired, *others = self._holders()
         self._damage([repaired], ["log-*"])
         time.sleep(1)
         self.cluster.await_whole()
@@ -347,7 +347,7 @@ class Faults(Injector):
 
     def after_copies(self):
         """Copies that have only just been taken in must outlive a crash, since the senders' disks are then lost."""
-        receiver, *senders = self._nodes(3)
+        receiver, *senders = self._holders()
         self._kill([receiver])
         self._bring_back([receiver], empty=[receiver])
         time.sleep(1)

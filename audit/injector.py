@@ -1,6 +1,7 @@
 """The single faults that episodes are made of, and the count of those injected."""
 
 import contextlib
+import json
 import signal
 import time
 from collections import Counter
@@ -27,7 +28,7 @@ class Injector:
         self.leader = status["manager_leader"]
         # A node that was hurt a moment ago may lead nothing, and so have nothing stale to serve.
         busiest = max(status["node_list"], key=lambda loop: loop["primaries"])
-        self.busiest = next(n for n in self.cluster.nodes if busiest["address"] in self.cluster.listeners([n]))
+        self.busiest = self._process_of(busiest)
         self.diary(f"{name}:")
         self.episodes[name] += 1
         getattr(self, name)()
@@ -40,6 +41,16 @@ class Injector:
 
     def _nodes(self, count=1):
         return self.random.sample(self.cluster.nodes, count)
+
+    def _process_of(self, loop):
+        return next(name for name in self.cluster.nodes if loop["address"] in self.cluster.listeners([name]))
+
+    def _holders(self):
+        """The three nodes of some partition. Three that are drawn freely seldom share one."""
+        status = json.loads(self.cluster.ask("status", "--nodes", "--json", "--key", self.random.randrange(1000)))
+        members = [status["primary"], *status["backups"]]
+        holders = [self._process_of(loop) for loop in status["node_list"] if f"node:{loop['node']}" in members]
+        return self.random.sample(holders, 3)
 
     def _all_but(self, names):
         return [name for name in self.cluster.everyone if name not in names]
