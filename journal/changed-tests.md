@@ -74,6 +74,7 @@ These are as strict, or stricter:
 | The audit wants a write in the last read only if it ended before that began. | As strict. That is every write, except in the new episodes that accept a loss. |
 | The audit accepted losses one at a time (41134f6), for no stated reason. | It hid nothing: three at a time passed in six runs, and is the rule again. |
 | The audit's upgrade crashes three processes, adds ballast, and waits for a whole cluster before each step (30e26b2). | Stricter on the whole. A restart no longer follows straight on a pause. |
+| The audit's `old_damage` and `after_copies` pick three nodes that share a partition, not any three (61a89d0). | Stricter: some partition now always rests on the one that is left. |
 | A fault file's cuts silence the kernel too, and its log is written directly. | Closer to real faults. Until 6b43f53 no drill or audit ran the direct writes. |
 | `ClusterStateTest`, `CheckersTest`, `EngineRig`, `StoreContractTest`, `Histories`, `RehearsalTest`, `HungDiskTest`, `ScriptedCluster`, `EarlyVerdictTest`. | Only types, helpers and signatures have changed. |
 
