@@ -15,8 +15,7 @@ import java.util.List;
 final class CheckpointSave {
   private static final int PIECE_BYTES = 640 << 10;
 
-  /** A sync of the log would otherwise wait for all of a large checkpoint's unwritten pages. */
-  private static final int SYNC_EVERY_BYTES = 1 << 20;
+  private static final byte[] EMPTY_HEAD = new byte[Pack.HEAD_BYTES];
 
   private final Environment env;
   private final Pack pack;
@@ -25,8 +24,7 @@ final class CheckpointSave {
   private final Encoder buffer;
   private final Completion done;
   private int encodedJobs;
-  private long offset = Pack.HEAD_BYTES;
-  private long syncedOffset = offset;
+  private long offset;
 
   /** A checkpoint to be written. Its completion runs once, also if it is erased meanwhile. */
   record Job(Checkpoint checkpoint, long estimatedBytes, Source source, Completion done) {}
@@ -48,12 +46,12 @@ final class CheckpointSave {
     this.jobs = jobs;
     this.buffer = buffer;
     this.done = done;
-    file = env.disk().open(pack.name, Lane.BULK);
+    file = env.disk().openSequential(pack.name, Lane.BULK);
   }
 
   /** A buffer that need not grow while that many bytes are saved. */
   static Encoder newBuffer(long bytes) {
-    return new Encoder((int) Math.min(bytes, 2 * PIECE_BYTES));
+    return new Encoder((int) Math.min(Pack.HEAD_BYTES + bytes, 2 * PIECE_BYTES));
   }
 
   void start() {
@@ -63,6 +61,9 @@ final class CheckpointSave {
 
   private boolean encode(int pieceBytes) {
     buffer.clear();
+    if (offset == 0) {
+      buffer.putRaw(EMPTY_HEAD, 0, EMPTY_HEAD.length);
+    }
     while (encodedJobs < jobs.size() && buffer.length() < pieceBytes) {
       Job job = jobs.get(encodedJobs);
       Checkpoint checkpoint = job.checkpoint;
@@ -82,17 +83,15 @@ final class CheckpointSave {
     offset += buffer.length();
     pack.fileBytes = Math.max(pack.fileBytes, offset);
     Completion next = unlessStopped(more ? this::start : this::publish);
-    if (more && offset - syncedOffset < SYNC_EVERY_BYTES) {
-      file.write(start, buffer.array(), buffer.length(), next);
-    } else {
-      syncedOffset = offset;
-      file.writeAndSync(start, buffer.array(), buffer.length(), next);
-    }
+    // A sync of the log would otherwise wait for all of a large checkpoint's unwritten pages.
+    file.writeAndSync(start, buffer.array(), buffer.length(), next);
   }
 
   private void publish() {
     jobs.stream().map(Job::checkpoint).filter(each -> !each.erased).forEach(pack::list);
-    file.writeAndSync(
+    file.close();
+    DiskFile head = env.disk().open(pack.name, Lane.BULK);
+    head.writeAndSync(
         0,
         pack.encodeHead(),
         Pack.HEAD_BYTES,
@@ -104,7 +103,7 @@ final class CheckpointSave {
             done.onComplete(failure);
           }
         });
-    file.close();
+    head.close();
   }
 
   private Completion unlessStopped(Runnable next) {
