@@ -73,8 +73,11 @@ class HungDiskTest {
   }
 
   private static void assertNoticed(Story story, int node) {
+    // So slow a disk may have been called stopped before.
+    String verdict = "INFO node:" + node + " .*disk";
+    long before = story.count(verdict);
     story.node(node).drive().stall(true);
     story.run(WHILE_READING);
-    assertTrue(story.count("INFO node:" + node + " .*disk") > 0, "the hang went unnoticed");
+    assertTrue(story.count(verdict) > before, "the hang went unnoticed");
   }
 }

@@ -33,6 +33,8 @@ class WitnessTest {
 
       story.managers().forEach(Machine::resume);
       story.run(ofSeconds(2));
+      // Its wait before going on alone would hide for now that it had been trusted.
+      assertEquals(0, story.count("node:" + rolledBack + " p0 is fencing"));
       story.node(witness).rejoin();
       story.run(ofSeconds(8));
       assertEquals(SAVED, story.client.bodies());
