@@ -20,6 +20,26 @@ The rate did not fall evenly: the last real loss was found only two builds befor
 A saved seed stops meeting its bug as soon as timings move. Several late fixes were therefore also applied to the very build that had
 failed, and the seed run there. Step-by-step stories (`HeirTest`, `WitnessTest`) guard better than the saved seeds do.
 
+## With recoveries, early verdicts and direct writes
+
+Exploration then began to [run `recover`](bugs/recover-unexplored.md). We followed each new build from `269569c` to `783a557`, with 118,000 seeds as they are drawn, and 62,000
+from a build in which every seed has a recovery. Seven failed.
+
+| Seed | At fault | What happened |
+|---|---|---|
+| 31101150, 31104634 | The system: **lost writes** | A deleted state came back over an empty start. Both had the recovery forced. |
+| 31409085 | The system | [Other partitions' copies](bugs/heirs-appointed-without-end.md) earned a failed heir new tries. |
+| 31402369 | Both | With every disk at 0.9 s a sync, nodes flapped, which is not fixed. The check of heirs took that for a retry with no cause. |
+| 31113759, 31203420 | The check of recoveries | It missed a fork at a source's uncommitted entries. The second came from our fix of the first. |
+| 31311527 | The check of P4 | It asked for service from an heir whose two logs had a gap between them. |
+
+Seed 22216394, on `1dbc112`, was an error in the check of P4 too. A read met a damaged block at 4.2 s, and a compaction met it at 21.56 s and cost the node all its other copies.
+Only the first restarted the clock. The partition was back after 0.16 s, and was blamed during a later handover. Giving a partition that had just committed another 0.5 s
+would also have passed it. We dropped that, as it loosens the check for every fault.
+
+Exploration's clients never time out, so it [missed a fault of those that do](bugs/short-time-outs.md). We ran 1,500 seeds once with time-outs of 30 ms to 2.5 s, and no answer was wrong.
+They are not drawn: the check of P4 would need a rule for calls that give up.
+
 ## Which test guards which bug
 
 Of 13 saved seeds that we [tried](changed-tests.md#many-regression-seeds-no-longer-reach-their-bugs), 8 no longer reached their bugs. The seeds stay, and every fixed bug that could
@@ -43,6 +63,7 @@ lose data, give a wrong answer or crash a process now also has a story or a unit
 | [idle-stand-in-rolled-back](bugs/idle-stand-in-rolled-back.md) | `StandInTest` | `empty-stand-in-trusted` |
 | [rolling-power-loss](bugs/rolling-power-loss.md) | `StandInTest`, `HeirTest` | `commit-beside-fresh-stand-in`, `heirs-not-fallen-back-on` |
 | [heir-trusts-damaged-stand-in](bugs/heir-trusts-damaged-stand-in.md) | `HeirTest` | `damaged-stand-in-trusted` |
+| [heirs-appointed-without-end](bugs/heirs-appointed-without-end.md) | A saved seed, for the retry after each copy | `any-copy-prompts-an-heir` |
 | [committed-tail-truncated](bugs/committed-tail-truncated.md) | `WitnessTest` | `commit-point-forgotten` |
 | [unequal-id-windows](bugs/unequal-id-windows.md) | `UnequalSettingsTest` | `own-id-window` |
 | [first-id-dated-by-one-clock](bugs/first-id-dated-by-one-clock.md) | `WrongClockTest` | `first-id-by-one-clock` |
@@ -59,6 +80,9 @@ lose data, give a wrong answer or crash a process now also has a story or a unit
 To see whether the new stories depend on luck, we ran each of those in `DropTest`, `RepairTest`, `TakeoverTest`, `HungDiskTest` and `OutdatedKnowledgeTest` on seeds 1 to 30.
 All passed with their fixes. Without, nine of the eleven failed on all 30. `fetch-outlives-connection` failed on 25 and `fetch-unprobed` on 18, since another timer can come to
 the rescue, so those two run on six and four seeds.
+
+**Guards decay too.** On `4694f0f`, two stories passed with their fixes out. The new wait before going on alone saved `deaf-time-counts`, and `fetch-unprobed` counted an early
+verdict from before its hang. Each now asserts more, and fails again.
 
 **Less than it seems.**
 
