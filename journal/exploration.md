@@ -37,6 +37,9 @@ Seed 22216394, on `1dbc112`, was an error in the check of P4 too. A read met a d
 Only the first restarted the clock. The partition was back after 0.16 s, and was blamed during a later handover. Giving a partition that had just committed another 0.5 s
 would also have passed it. We dropped that, as it loosens the check for every fault.
 
+All 23 [planted bugs](../docs/planted-bugs.md) are still found, but two take much longer than on `31f5165`: `trust-rolled-back-disk` 3,032 seeds against 176, and `trust-damaged-log`
+1,189 against 136. Each is a single draw. The wait before going on alone may hide them, as it hid one of the guards below; we did not look.
+
 Exploration's clients never time out, so it [missed a fault of those that do](bugs/short-time-outs.md). We ran 1,500 seeds once with time-outs of 30 ms to 2.5 s, and no answer was wrong.
 They are not drawn: the check of P4 would need a rule for calls that give up.
 
