@@ -94,7 +94,7 @@ At 15.3 s the restart missed P4 ([scale.md](scale.md)). The leader's loop was th
 | Each new primary proposed at once to verify its members, which took a quarter of the leader's time. | No write waits for that, so a node gathers them for up to 2 s. |
 | Queues and maps boxed their numbers, and each partition worked out its copyset anew. | Primitive collections; neighbours share the result. |
 
-`regressions/restart-repeats-its-work.toml` is a small form with its own prices, so that a change of the defaults cannot make it pass. It fails on 9d7e4dd and waits 7.5 s now.
+`regressions/restart-repeats-its-work.toml` is a small form with its own prices, so that a change of the defaults cannot make it pass. It fails on 9d7e4dd, and waited 7.5 s after these changes.
 The real managers' gain on a lost rack is in [calibration.md](calibration.md#scaling-two-prices-after-the-manager-got-faster).
 
 ## Chatter during a failover

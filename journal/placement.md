@@ -22,19 +22,20 @@ nodes that include all three copies of some partition. Peers are the mean, with 
 | 32 | 33 | 66.0 (65-66) | +5% | 4.2% | 67.0 (65-70) | 76.1 (70-82) |
 | random | 225 | 425.3 (408-441) | +4% | 24.4% | 430.1 (411-447) | 477.7 (458-497) |
 
-With the protocol running, in the emulator: `sim scenarios/copyset-trade-off.toml --seed 1 --set settings.copysets=N`
-(400 nodes at the fleet's load for each node, and a rack of 10 lost).
+With the protocol running, in the emulator with measured prices, on commit 4694f0f: `bench/scale copysets-{4,8,16,32,0}`
+(400 nodes at the fleet's load for each node and client, and a rack of 10 lost). The table above came out the same on that commit.
 
 | Setting | Frames/s a node | Modelled cores a node | Write p99 of untouched partitions | Longest write wait | Reconfigurations |
 |---|---|---|---|---|---|
-| 4 | 3,912 | 0.061 | 3.4 ms | 732 ms | 2,698 |
-| **8** | 3,939 | 0.061 | 3.4 ms | 722 ms | 2,434 |
-| 16 | 4,075 | 0.063 | 3.6 ms | 699 ms | 2,296 |
-| random | 8,232 | 0.127 | 5.6 ms | 681 ms | 2,250 |
+| 4 | 3,965 | 0.289 | 3.6 ms | 362 ms | 2,250 |
+| **8** | 3,991 | 0.290 | 3.6 ms | 361 ms | 2,250 |
+| 16 | 4,132 | 0.295 | 3.6 ms | 361 ms | 2,250 |
+| 32 | 4,558 | 0.308 | 3.6 ms | 361 ms | 2,250 |
+| random | 8,436 | 0.414 | 7.1 ms | 364 ms | 2,250 |
 
-Random placement doubles a node's work. Among the others the cost at peak is nearly flat, which I had not expected:
-heartbeats ride on frames that are sent anyway. Reconfigurations above the 2,250 partitions hit fall as the
-load spreads more evenly, since fewer primaries have to be handed on afterwards.
+Random placement doubles a node's frames and the p99, and takes 43% more of its processor. When only frames had a price it seemed to double that too.
+Among the others the cost at peak is nearly flat, which I had not expected: heartbeats ride on frames that are sent anyway.
+A first series kept the scenario's 10 clients, which measured prices saturate; every setting then showed the clients' p99 of 12 to 13 ms.
 
 The default is 8. Doubling it buys 4 points of primary load for twice the peers and twice the chance
 of loss. The starting model expected +25% at this setting; choosing the successor that leads least, one

@@ -35,14 +35,14 @@ first run was not repeated, so we do not know whether the load or the version ma
 
 [calibration.md](calibration.md) has the prices. They moved the bottleneck from the time-outs to the leading manager's one loop.
 
-| Longest write wait | Computing free | Priced, before any fix | Now |
+| Longest write wait | Computing free | Priced, before any fix | After the first fixes |
 |---|---|---|---|
 | A rack and the leader, at peak | 0.77 s | 1.62 s (at a twentieth) | 1.15 s |
 | A rack at 40,000 nodes | 0.68 s | not run | 0.92 s |
 | A tenth fails for 5 s | 7.0 s (at a twentieth) | not run | 7.9 s (at a quarter) |
 | Everything restarts, at a twentieth | 5.4 s | never ended | 16.3 s |
 
-"Now" also has a manager that rehearses, and so lower prices for its work.
+The last column also has a manager that rehearses, and so lower prices for its work.
 
 **The restart's 5.4 s was never true.** It took 644,000 free decisions. Priced, it showed five faults in a row
 ([bugs/restart-buries-the-manager.md](bugs/restart-buries-the-manager.md)), all of which had been in the real code. A sixth needed 400 clients:
@@ -53,7 +53,7 @@ square of the client's pace factor, and news of a route ends it. We confirmed th
 27,000 primaries a second. With 4 clients it does 31,000, so the clients' lookups and pages cost the leader a part of its loop. Deciding once for a copyset,
 and not 25 times for its partitions, was not tried.
 
-Two later changes took it to 15.3 s, which still misses the limit. A leader with a backlog now hangs up on clients, which take their routes from a follower (15.7 s, though on a later commit than the 16.3 s),
+Two later changes took it to 15.3 s, which still missed the limit. A leader with a backlog now hangs up on clients, which take their routes from a follower (15.7 s, though on a later commit than the 16.3 s),
 and it makes 10 follow-up reviews a batch in place of 200 (15.3 s). With 4 clients and 2,000 requests/s the wait had been 14.7 s.
 
 **A tenth of the fleet shows the same limit.** The last of its 81,000 partitions waits about 4 s for a decision, and the write p99 went from 0.4 to 4.1 s.
@@ -63,3 +63,27 @@ the 100 s that the receivers need. The scenario now lasts 110 s.
 
 **`settled_s` stays high after a rack's loss**, at 6.6 s with a longest wait of 1.15 s. The managers are idle again after about 2 s. We take the rest to be clients that
 meet a dead node for the first time and wait 200 ms before they ask: each sends it only about one request a second. That was not traced.
+
+## After early verdicts, and at peak
+
+| Longest write wait | Before | After |
+|---|---|---|
+| A rack and the leader, at peak | 1.14 s | 0.49 s |
+| The rack alone, at peak | 0.99 s | 0.48 s |
+| Everything restarts, at a twentieth | 15.3 s | 7.6 s |
+| Everything restarts, at peak | not run | 10.8 s |
+| A tenth fails for 5 s | 7.9 s (at a quarter) | 7.0 s (at peak) |
+
+Three things changed, and these runs do not separate them: early verdicts, the leader's work ([manager-at-scale.md](manager-at-scale.md)), and
+two of its prices ([calibration.md](calibration.md)). The small form of the restart has fixed prices, and passes only with the new code. On seeds 1 to 3 it waits 7.5, 6.5 and 6.6 s
+on 38edcfa, but 10.3, 6.5 and 6.6 s on 4694f0f. We did not trace the first seed's rise. At 4,000 nodes and a twentieth of peak the two commits differ by 44 ms.
+
+**The storms' memory was not the checkers'.** We had believed that keeping every request for its check ruled out runs at peak. But live memory grows by 2.35 GB for each emulated second,
+and by the sizes of their records the history and the checkers explain about a tenth of that. The rest is what three replicas of 1.5 million writes store, in logs and inboxes. What had stopped the runs
+was the collector's default of giving a third of the heap to young objects. With 9 of 58 GB for them, 16 s fit and no check had to change. The 100 s of a rebuild would need about 240 GB.
+Moving the emulated disks to real files would only halve that, so the rebuild is run in three parts instead.
+
+**At peak, the clients set the end of a restart.** Up to 35,000 calls pile up at each in 7 s, and it sends them on one loop beside 5,000 new ones a second.
+
+**The cold clients' dials need no cure.** They raise a node's load by a sixth for a second or two, and the longest write takes 5.5 ms. Dialling ahead would only move them.
+The model has no TLS, which makes a real dial far dearer.
