@@ -79,8 +79,8 @@ two of its prices ([calibration.md](calibration.md)). The small form of the rest
 on 38edcfa, but 10.3, 6.5 and 6.6 s on 4694f0f. We did not trace the first seed's rise. At 4,000 nodes and a twentieth of peak the two commits differ by 44 ms.
 
 **The storms' memory was not the checkers'.** We had believed that keeping every request for its check ruled out runs at peak. But live memory grows by 2.35 GB for each emulated second,
-and by the sizes of their records the history and the checkers explain about a tenth of that. The rest is what three replicas of 1.5 million writes store, in logs and inboxes. What had stopped the runs
-was the collector's default of giving a third of the heap to young objects. With 9 of 58 GB for them, 16 s fit and no check had to change. The 100 s of a rebuild would need about 240 GB.
+and by the sizes of their records the history and the checkers explain about a tenth of that. The rest is what three replicas of 1.5 million writes store, in logs and inboxes. What gets in the way
+is the collector's default of giving a third of the heap to young objects. With 9 of 58 GB for them, 16 s fit and no check had to change. The 100 s of a rebuild would need about 240 GB.
 Moving the emulated disks to real files would only halve that, so the rebuild is run in three parts instead.
 
 **At peak, the clients set the end of a restart.** Up to 35,000 calls pile up at each in 7 s, and it sends them on one loop beside 5,000 new ones a second.
