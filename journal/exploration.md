@@ -33,6 +33,8 @@ from a build in which every seed has a recovery. Seven failed.
 | 31113759, 31203420 | The check of recoveries | It missed a fork at a source's uncommitted entries. The second came from our fix of the first. |
 | 31311527 | The check of P4 | It asked for service from an heir whose two logs had a gap between them. |
 
+On `ec87bf4`, seeds 41,000,000 to 41,099,999 then all passed, but one of the 100,000 from 42,000,000 [lost a write](bugs/strayed-log-preferred.md).
+
 Seed 22216394, on `1dbc112`, was an error in the check of P4 too. A read met a damaged block at 4.2 s, and a compaction met it at 21.56 s and cost the node all its other copies.
 Only the first restarted the clock. The partition was back after 0.16 s, and was blamed during a later handover. Giving a partition that had just committed another 0.5 s
 would also have passed it. We dropped that, as it loosens the check for every fault.
@@ -59,7 +61,7 @@ lose data, give a wrong answer or crash a process now also has a story or a unit
 | [fetch-lost-in-a-reconnection](bugs/fetch-lost-in-a-reconnection.md) | `TakeoverTest` | `fetch-outlives-connection` |
 | [heirs-that-could-not-inherit](bugs/heirs-that-could-not-inherit.md) | `RepairTest` and `HeirTest`, for its first and fourth rows | `heirs-reset-too-early`, `stand-in-cannot-inherit` |
 | [witnesses-never-asked](bugs/witnesses-never-asked.md) | `WitnessTest`; `TakeoverTest` and `OldDamageTest` for the third case | `witnesses-not-asked`, `deaf-time-counts`, `learners-not-consulted`, `shown-commit-forgotten`, `bad-first-batch-unseen` |
-| [strayed-log-preferred](bugs/strayed-log-preferred.md) | `WitnessTest` | `strayed-log-preferred` |
+| [strayed-log-preferred](bugs/strayed-log-preferred.md) | `WitnessTest`; a saved seed for the fault in its first fix | `strayed-log-preferred`, `admitted-heir-trusted` |
 | [recover-unexplored](bugs/recover-unexplored.md) | `RecoverTest`, for its first four rows | `another-copy-accepted`, `given-up-log-preferred`, `given-up-state-returns`, `deleted-state-returns` |
 | [old-damage-counted-again](bugs/old-damage-counted-again.md) | `OldDamageTest` | `known-damage-forgotten`, `end-not-marked`, `spare-taken-for-a-tail` |
 | [damaged-tail-taken-for-torn](bugs/damaged-tail-taken-for-torn.md) | `RecoveryTest` | `bad-tail-beside-damage`, `flipped-bit-not-mended` |

@@ -12,8 +12,13 @@ for the best log chose wrongly: the opening entry had the highest term, so the h
 | Option | Outcome |
 |---|---|
 | Ignore every log that the managers call lost | Not built. It is those logs that [mend members which were all rolled back](witnesses-never-asked.md). |
-| Ignore it if it has left this log and has seen no commit since | Chosen. Nothing on that branch is known to be committed. A stand-in that is still pending is weighed as a learner is. |
+| Ignore it if it has left this log and has seen no commit since | Chosen. Nothing on that branch is known to be committed. The same goes for a stand-in that is still pending. |
 
 **The checker excused it.** Its leave for one loss, given when the old image was trusted, outlived the exposure. It now ends there.
+
+**Our fix lost a write.** It heard a pending stand-in only when it would hear a learner: while every member's disk is in doubt. In seed 42078383
+(`regressions/heir-mended-by-a-former.toml`), one in 200,000, an heir had been rolled back by one write and the last member's disk was wiped. Another former had that write, but was attached only
+when the heir was admitted, and the admission ended the doubt. Now a pending stand-in is always heard, and an heir's doubt lasts until it leads, which covers a former that
+returns as a learner too. Only the seed guards this: our story for it in `WitnessTest` attaches the former earlier, and passed before the fix.
 
 **What remains.** If the old image has committed on its branch, that is the [loss that nobody could detect](undetectable-losses.md) in time.

@@ -152,6 +152,31 @@ class WitnessTest {
     }
   }
 
+  /** Only the primary saw the heir's last mark. A fourth node is preferred as the next stand-in. */
+  @ParameterizedTest
+  @CsvSource({"1, 3, 0", "1, 3, 1", "2, 4, 0", "2, 4, 1"})
+  void anotherFormerMendsAnHeirThatWasRolledBack(long seed, int nodes, int backup) {
+    try (Story story = new Story(seed, "fleet.nodes", nodes, "fleet.racks", nodes)) {
+      int last = story.primary();
+      int rolledBack = story.backups().get(backup);
+      int intact = story.backups().get(1 - backup);
+      story.client.append("in the image");
+      story.run(ofSeconds(2));
+      Drive.Snapshot image = story.node(rolledBack).drive().snapshot();
+      story.client.append("after it");
+      story.cluster.nodes.get(rolledBack).mayHalt = true;
+      story.stop(rolledBack, machine -> machine.rollback(image));
+      story.stop(intact, Machine::powerLoss);
+      story.stop(last, Machine::powerLoss);
+      story.start(last);
+      story.await(() -> story.config().members().size() == 1);
+      story.wipe(last);
+      story.start(rolledBack);
+      story.start(intact);
+      assertEquals(SAVED, story.client.bodies());
+    }
+  }
+
   /** Leaves the node down with an image that lacks a saved write. */
   private static void rollBackUnseenByManagers(Story story, int node) {
     story.run(ofSeconds(2));

@@ -25,6 +25,9 @@ final class Takeover {
   private final boolean yields;
   private @Nullable Follower source;
 
+  /** Admitting an heir proves nothing of its disk, and only then are other formers attached. */
+  private boolean inheritedInDoubt;
+
   Takeover(Primary primary) {
     this.primary = primary;
     this.replica = primary.replica;
@@ -48,7 +51,10 @@ final class Takeover {
       return false;
     }
     LogSummary own = log.summary();
-    boolean inDoubt = haveAllRestarted();
+    boolean inDoubt = haveAllRestarted() || (!primary.isHeir() && inheritedInDoubt);
+    if (primary.isHeir()) {
+      inheritedInDoubt = inDoubt;
+    }
     for (Follower follower : primary.followers) {
       if (follower.isRequired()) {
         if (!follower.isFenced()) {
@@ -70,8 +76,8 @@ final class Takeover {
     }
     // A learner's log may start where only the best of the others reaches, so it comes after.
     Follower holder = holderOfBetter(own, this::isCountedOn);
-    if (holder == null && inDoubt) {
-      holder = holderOfBetter(own, each -> each.isFenced() && !mayHaveStrayed(each, own));
+    if (holder == null) {
+      holder = holderOfBetter(own, each -> isHeard(each, inDoubt) && !mayHaveStrayed(each, own));
     }
     LogSummary best = holder == null ? own : holder.opened().log();
     if (best.lastTerm() >= replica.config().term()) {
@@ -137,7 +143,11 @@ final class Takeover {
     return replica.node.parts.env().nanos() - startNanos < LEARNER_PATIENCE_NANOS;
   }
 
-  /** A stand-in that is still pending has no more to say than a learner. */
+  private static boolean isHeard(Follower follower, boolean inDoubt) {
+    return follower.isFenced() && (inDoubt || follower.isRequired());
+  }
+
+  /** A stand-in that is still pending may be an old image that has strayed. */
   private boolean isCountedOn(Follower follower) {
     Config.StandIn standIn = replica.config().standIn();
     return (follower.role == Follower.Role.STAND_IN && standIn != null)
