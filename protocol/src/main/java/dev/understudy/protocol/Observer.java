@@ -21,6 +21,11 @@ public interface Observer {
    */
   default void onRead(int partition, long term, long index, boolean leased) {}
 
+  /** Whether it wants {@link #onApplied}, which is costly to call for every entry. */
+  default boolean watchesApplies() {
+    return false;
+  }
+
   /** A replica applied an entry. The result is empty for an entry with no write. */
   default void onApplied(int partition, Entry entry, CallMessage.Status status, byte[] result) {}
 

@@ -188,6 +188,11 @@ final class Watch {
     }
 
     @Override
+    public boolean watchesApplies() {
+      return true;
+    }
+
+    @Override
     public void onApplied(int partition, Entry entry, CallMessage.Status status, byte[] result) {
       if (env.tracing()) {
         env.trace(partition, "applied " + entry.index() + ", " + describe(entry) + ": " + status);

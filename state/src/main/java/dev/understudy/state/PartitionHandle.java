@@ -2,7 +2,7 @@ package dev.understudy.state;
 
 import dev.understudy.env.Address;
 import dev.understudy.log.PartitionLog;
-import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Entries;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
@@ -57,8 +57,8 @@ final class PartitionHandle implements PartitionState {
   }
 
   @Override
-  public void apply(Entry entry, @Nullable Answer answer) {
-    live().apply(entry, answer);
+  public void apply(Entries run, long lastIndex, Answers answers) {
+    live().apply(run, lastIndex, answers);
   }
 
   @Override

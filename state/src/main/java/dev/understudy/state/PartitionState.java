@@ -2,6 +2,7 @@ package dev.understudy.state;
 
 import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.machine.Position;
 import java.util.List;
@@ -32,10 +33,17 @@ public interface PartitionState {
   boolean isBehind();
 
   /**
-   * Applies the committed entry after {@link #appliedIndex}. A repeated request id gets its first
-   * result, and one that is too old gets {@code EXPIRED}.
+   * Applies the committed entries of a run, from the one after {@link #appliedIndex} through an
+   * index. A repeated request id gets its first result, and one that is too old gets {@code
+   * EXPIRED}.
+   *
+   * @param answers is asked for each of them, in order, before this returns
    */
-  void apply(Entry entry, @Nullable Answer answer);
+  void apply(Entries run, long lastIndex, Answers answers);
+
+  default void apply(Entry entry, @Nullable Answer answer) {
+    apply(Entries.of(entry), entry.index(), index -> answer);
+  }
 
   /** Runs a read after everything given so far. */
   void read(byte[] command, Answer answer);
@@ -77,6 +85,12 @@ public interface PartitionState {
 
   /** Whether that is under way. Until it is done, a crash could bring back a longer history. */
   boolean isErasing();
+
+  /** Knows who waits for which entry. */
+  @FunctionalInterface
+  interface Answers {
+    @Nullable Answer of(long index);
+  }
 
   /** Takes the outcome of a write or read. */
   @FunctionalInterface

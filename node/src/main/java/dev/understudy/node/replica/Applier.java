@@ -3,9 +3,9 @@ package dev.understudy.node.replica;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.state.PartitionState;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Feeds one partition's committed entries to its state, from memory or back from the disk. */
 final class Applier {
@@ -14,16 +14,15 @@ final class Applier {
   private final Replica replica;
   private final PartitionLog log;
   private final PartitionState state;
-  private List<Entry> readBack = List.of();
+  private final PartitionState.Answers answers;
+  private List<Entries> readBack = List.of();
   private boolean reading;
-
-  /** How many committed entries wait in {@link BackupApplies}. */
-  long putOffEntries;
 
   Applier(Replica replica) {
     this.replica = replica;
     this.log = replica.log;
     this.state = replica.state;
+    answers = replica::answerFor;
   }
 
   /** Applies as much as is committed and at hand. */
@@ -64,19 +63,10 @@ final class Applier {
   /** Applies from the next entry on, if that is at hand. Otherwise it has the log read it. */
   private boolean applyNext() {
     long index = state.appliedIndex() + 1;
-    long offset = readBack.isEmpty() ? -1 : index - readBack.get(0).index();
-    if (offset >= 0 && offset < readBack.size()) {
-      state.apply(readBack.get((int) offset), replica.answerFor(index));
-      return true;
-    }
-    Entries run = log.cached(index);
+    Entries run = readBack.isEmpty() ? null : readBackAt(index);
+    run = run == null ? log.cached(index) : run;
     if (run != null) {
-      replica.node.warmer.warm(run.bytes());
-      Decoder in = run.at(index);
-      do {
-        state.apply(Entry.view(in), replica.answerFor(index));
-        // Applying can call back, and so apply further entries from within.
-      } while (in.remaining() > 0 && state.appliedIndex() == index++ && canApply());
+      state.apply(run, Math.min(run.lastIndex(), replica.commitIndex()), answers);
     } else if (!reading && index > log.baseIndex()) {
       reading = true;
       log.read(index, READ_BYTES, this::onRead);
@@ -84,10 +74,19 @@ final class Applier {
     return run != null;
   }
 
+  private @Nullable Entries readBackAt(long index) {
+    return readBack.stream()
+        .filter(run -> run.firstIndex() <= index && index <= run.lastIndex())
+        .findFirst()
+        .orElse(null);
+  }
+
   private void onRead(List<Entry> entries) {
     reading = false;
     // An entry past the commit point could still be replaced.
-    readBack = entries.stream().filter(entry -> entry.index() <= replica.commitIndex()).toList();
+    readBack =
+        Entries.of(
+            entries.stream().filter(entry -> entry.index() <= replica.commitIndex()).toList());
     replica.onReady();
   }
 }

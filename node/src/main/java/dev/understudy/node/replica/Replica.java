@@ -63,7 +63,7 @@ final class Replica {
 
   /** See {@link Warmer}. */
   long warm() {
-    long sum = commitIndex + applier.putOffEntries + state.appliedIndex();
+    long sum = commitIndex + state.appliedIndex();
     return backup == null ? sum : sum + backup.warm();
   }
 
@@ -258,8 +258,7 @@ final class Replica {
 
   /** Raises the commit point to an index at which this log is known to match the primary's. */
   void commit(long index) {
-    long entries = index - commitIndex;
-    if (entries > 0) {
+    if (index > commitIndex) {
       commitIndex = index;
       log.committed(index);
       // A primary that commits in its own term has outwaited all those before it.
@@ -269,11 +268,7 @@ final class Replica {
           && log.termAt(index) == config.term()) {
         owesGraceOfEarlierBoot = false;
       }
-      if (backup == null) {
-        applier.run();
-      } else {
-        node.backupApplies.add(this, entries);
-      }
+      applier.run();
     }
   }
 

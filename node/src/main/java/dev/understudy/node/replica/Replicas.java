@@ -47,7 +47,6 @@ public final class Replicas implements Links.Listener {
   final Admission admission = new Admission();
   final Warmer warmer = new Warmer();
   final CatchUps catchUps;
-  final BackupApplies backupApplies;
   boolean saturated;
   long writes;
   long reads;
@@ -81,7 +80,6 @@ public final class Replicas implements Links.Listener {
     this.registeredVersion = registeredVersion;
     this.onRouteChanged = onRouteChanged;
     this.catchUps = new CatchUps(parts.env());
-    this.backupApplies = new BackupApplies(parts.env(), warmer);
     this.links = new Links(parts, this);
     this.loadSinceNanos = parts.env().nanos();
   }

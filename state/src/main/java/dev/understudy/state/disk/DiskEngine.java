@@ -7,13 +7,12 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.engine.WorkQueue;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Slabs;
 import java.io.IOException;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +43,6 @@ public final class DiskEngine implements Engine {
   /** Every partition that may have something in the store, other than an unfinished import. */
   private final TreeMap<Integer, DiskState> states = new TreeMap<>();
 
-  private final LinkedHashSet<DiskState> toldToWait = new LinkedHashSet<>();
-  private final LinkedHashSet<DiskState> heldBack = new LinkedHashSet<>();
   private int storeLife;
   private boolean full;
   private long fullSinceNanos;
@@ -59,7 +56,7 @@ public final class DiskEngine implements Engine {
     tableSeed = env.random().nextLong();
     writeBack = new WriteBack(store, host.settings().writeBackBytes());
     lookAhead = new LookAhead(host.service(), store);
-    queue = new WorkQueue(env, writeBack, lookAhead, this::onBatch);
+    queue = new WorkQueue(env, new Batches());
     flusher = new Flusher(this);
   }
 
@@ -156,29 +153,12 @@ public final class DiskEngine implements Engine {
 
   @Override
   public boolean isSaturated() {
-    return full || queue.isFull();
+    return queue.isFull();
   }
 
   @Override
   public long stalledNanos() {
     return full ? env.nanos() - fullSinceNanos : queue.stalledNanos();
-  }
-
-  /** Whoever is told to wait hears when the wait is over. */
-  boolean isBusy(DiskState asking) {
-    boolean busy = isSaturated();
-    if (busy) {
-      toldToWait.add(asking);
-    }
-    return busy;
-  }
-
-  boolean isBehind(DiskState asking) {
-    boolean behind = queue.isLong();
-    if (behind) {
-      heldBack.add(asking);
-    }
-    return behind;
   }
 
   /** Changes when a damaged store is replaced. */
@@ -205,16 +185,31 @@ public final class DiskEngine implements Engine {
     if (!flusher.isRunning() && (report.flushDue() || env.rarely("disk store flushes early"))) {
       flusher.flush();
     }
-    wake(toldToWait, this::isSaturated);
-    wake(heldBack, queue::isLong);
   }
 
-  /** One at a time, so that those who must wait again go to the back. */
-  private static void wake(LinkedHashSet<DiskState> waiting, BooleanSupplier mustWait) {
-    for (int left = waiting.size(); left > 0 && !mustWait.getAsBoolean(); left--) {
-      DiskState next = waiting.iterator().next();
-      waiting.remove(next);
-      next.onReady();
+  private final class Batches implements WorkQueue.Runner {
+    @Override
+    public Runnable run(List<WorkQueue.Task> batch, long nowNanos) {
+      writeBack.beforeBatch(nowNanos);
+      int announced = 0;
+      for (int at = 0; at < batch.size(); at++) {
+        if (at % (LookAhead.CALLS / 4) == 0 && lookAhead.isWorthwhile()) {
+          int end = Math.min(batch.size(), at + LookAhead.CALLS);
+          for (announced = Math.max(announced, at + 1); announced < end; announced++) {
+            if (batch.get(announced) instanceof DiskState.Call call) {
+              call.announce();
+            }
+          }
+        }
+        batch.get(at).run();
+      }
+      WriteBack.Report report = writeBack.afterBatch();
+      return () -> onBatch(report);
+    }
+
+    @Override
+    public boolean isFull() {
+      return full;
     }
   }
 

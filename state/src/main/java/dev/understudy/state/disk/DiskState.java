@@ -1,19 +1,23 @@
 package dev.understudy.state.disk;
 
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
+import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.PartitionState.Answers;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.engine.WorkQueue;
 import dev.understudy.state.machine.Machine;
 import dev.understudy.state.machine.Position;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The loop's side of one partition's state in the disk store. All work goes to the worker. */
-final class DiskState implements LiveState {
+final class DiskState implements LiveState, WorkQueue.Waiter {
   private static final byte[] NOTHING = {};
 
   private final DiskEngine engine;
@@ -42,18 +46,20 @@ final class DiskState implements LiveState {
 
   @Override
   public boolean isBusy() {
-    return engine.isBusy(this);
+    return engine.queue.isFull(this);
   }
 
   @Override
   public boolean isBehind() {
-    return engine.isBehind(this);
+    return engine.queue.isLong(this);
   }
 
   @Override
-  public void apply(Entry entry, @Nullable Answer answer) {
-    appliedIndex = entry.index();
-    engine.queue.add(new Call(entry, NOTHING, answer));
+  public void apply(Entries run, long lastIndex, Answers answers) {
+    Decoder in = run.at(appliedIndex + 1);
+    while (appliedIndex < lastIndex) {
+      engine.queue.add(new Call(Entry.view(in), NOTHING, answers.of(++appliedIndex)));
+    }
   }
 
   @Override
@@ -88,7 +94,8 @@ final class DiskState implements LiveState {
     }
   }
 
-  void onReady() {
+  @Override
+  public void onReady() {
     if (!closed) {
       engine.host.events().onReady(partition);
     }
@@ -101,7 +108,7 @@ final class DiskState implements LiveState {
   }
 
   /** A write, or else a read. */
-  private final class Call implements WorkQueue.Task {
+  final class Call implements WorkQueue.Task {
     private final @Nullable Entry entry;
     private final byte[] command;
     private final @Nullable Answer answer;
@@ -115,8 +122,8 @@ final class DiskState implements LiveState {
       this.answer = answer;
     }
 
-    @Override
-    public void announce() {
+    /** Fetches what it will read. Runs on the worker, shortly before {@link #run}. */
+    void announce() {
       Write write = entry == null ? null : entry.write();
       if (write == null) {
         engine.lookAhead.fetch(stored, command, 0, command.length, true);

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries the result of work on another thread, or the exception that ended it. */
 public record Attempt<T>(@Nullable T value, @Nullable RuntimeException failure) {
-  /** Runs work on the worker, and hands the loop its result or its exception. */
+  /** Runs work beside the worker, and hands the loop its result or its exception. */
   public static <T> void offload(
       Environment env, Supplier<T> work, Consumer<T> then, Consumer<RuntimeException> failed) {
-    env.offload(
+    env.offloadBulk(
         () -> of(work),
         attempt -> {
           RuntimeException failure = attempt.failure;

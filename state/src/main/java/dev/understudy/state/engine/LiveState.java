@@ -1,7 +1,9 @@
 package dev.understudy.state.engine;
 
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.PartitionState.Answers;
 import dev.understudy.state.copy.Snapshots;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +17,13 @@ public interface LiveState {
 
   boolean isBusy();
 
-  default boolean isBehind() {
-    return false;
-  }
+  boolean isBehind();
 
-  void apply(Entry entry, @Nullable Answer answer);
+  void apply(Entries run, long lastIndex, Answers answers);
+
+  default void apply(Entry entry, @Nullable Answer answer) {
+    apply(Entries.of(entry), entry.index(), index -> answer);
+  }
 
   void read(byte[] command, Answer answer);
 

@@ -53,7 +53,7 @@ final class CheckpointSave {
 
   void start() {
     int pieceBytes = env.rarely("checkpoint is written in tiny pieces") ? 1 : PIECE_BYTES;
-    env.offload(() -> encode(pieceBytes), this::write);
+    env.offloadBulk(() -> encode(pieceBytes), this::write);
   }
 
   private boolean encode(int pieceBytes) {

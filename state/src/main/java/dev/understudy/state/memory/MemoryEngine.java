@@ -6,6 +6,7 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.engine.WorkQueue;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Slabs;
 import java.io.IOException;
@@ -14,25 +15,28 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps each partition's state on the heap, applies entries on the loop, and makes the state
- * durable as a checkpoint file. It serves the memory store, and heap services.
+ * Keeps each partition's state on the heap, and makes the state durable as a checkpoint file. It
+ * serves the memory store, and heap services.
  */
 public final class MemoryEngine implements Engine {
   private static final int SAVES_AT_ONCE = 2;
   private static final int LOADS_AT_ONCE = 4;
 
   final Host host;
-  final ApplyBatch applies;
+  final WorkQueue queue;
   final CheckpointFiles files;
   final Turns saves = new Turns(SAVES_AT_ONCE);
   final Turns loads = new Turns(LOADS_AT_ONCE);
+
+  /** For the queue's tasks only. */
   final Slabs slabs = new Slabs();
+
   final long tableSeed;
   private boolean failing;
 
   public MemoryEngine(Host host) {
     this.host = host;
-    applies = new ApplyBatch(host);
+    queue = new WorkQueue(host.env(), new ApplyRunner(host));
     files = new CheckpointFiles(host.env());
     tableSeed = host.env().random().nextLong();
   }
@@ -62,16 +66,15 @@ public final class MemoryEngine implements Engine {
     files.packs.syncRemovals(done);
   }
 
-  /** Entries are applied within their turn, so none pile up here. */
   @Override
   public boolean isSaturated() {
-    return false;
+    return queue.isFull();
   }
 
   /** A slow checkpoint holds up no write; the log speaks for the disk. */
   @Override
   public long stalledNanos() {
-    return 0;
+    return queue.stalledNanos();
   }
 
   /** Warns once for each spell of failing checkpoints. The log keeps asking for them. */

@@ -34,7 +34,7 @@ final class MemoryExport implements Snapshots.Export {
 
   @Override
   public void next(Consumer<byte @Nullable []> then, Runnable failed) {
-    env.offload(
+    env.offloadBulk(
         () -> Optional.ofNullable(frozen.snapshot().next()),
         block -> {
           if (!closed) {
@@ -48,7 +48,7 @@ final class MemoryExport implements Snapshots.Export {
     if (!closed) {
       closed = true;
       // The worker runs in order, so after this it reads the frozen pages no more.
-      env.offload(() -> frozen, last -> last.release().run());
+      env.offloadBulk(() -> frozen, last -> last.release().run());
     }
   }
 }

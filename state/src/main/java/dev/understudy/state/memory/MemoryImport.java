@@ -45,7 +45,7 @@ final class MemoryImport implements Snapshots.Import {
         builder::build,
         contents ->
             Frozen.of(
-                engine.host,
+                engine,
                 partition,
                 contents,
                 frozen -> save(contents, frozen, done),

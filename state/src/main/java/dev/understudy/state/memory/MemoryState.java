@@ -2,18 +2,25 @@ package dev.understudy.state.memory;
 
 import dev.understudy.env.Completion;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.PartitionState.Answers;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.engine.WorkQueue;
+import dev.understudy.state.machine.Machine;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's state on the heap. It is busy while it loads, and while a heap service saves. */
-final class MemoryState implements LiveState {
+final class MemoryState implements LiveState, WorkQueue.Waiter {
   private static final byte[] NOTHING = {};
 
   private final MemoryEngine engine;
@@ -64,49 +71,102 @@ final class MemoryState implements LiveState {
 
   @Override
   public boolean isBusy() {
-    return held != null;
+    return held != null || engine.queue.isFull(this);
   }
 
   @Override
-  public void apply(Entry entry, @Nullable Answer answer) {
-    appliedIndex = entry.index();
-    if (held != null) {
-      held.add(() -> applyNow(entry, answer));
-    } else if (contents != null) {
-      engine.applies.add(this, contents, entry, answer);
-    } else {
-      applyNow(entry, answer);
+  public boolean isBehind() {
+    return engine.queue.isLong(this);
+  }
+
+  @Override
+  public void onReady() {
+    if (!closed) {
+      engine.host.events().onReady(partition);
     }
   }
 
-  void applyNow(Entry entry, @Nullable Answer answer) {
-    Status status = Status.UNCERTAIN;
-    byte[] result = NOTHING;
-    if (contents != null) {
-      result = contents.machine.apply(entry);
-      status = contents.machine.status();
-      engine.host.observer().onApplied(partition, entry, status, result);
+  @Override
+  public void apply(Entries run, long lastIndex, Answers answers) {
+    long firstIndex = appliedIndex + 1;
+    appliedIndex = lastIndex;
+    if (held == null) {
+      applySoon(run, firstIndex, lastIndex, answers);
+    } else {
+      List<@Nullable Answer> known = new ArrayList<>();
+      LongStream.rangeClosed(firstIndex, lastIndex).forEach(index -> known.add(answers.of(index)));
+      held.add(
+          () ->
+              applySoon(
+                  run, firstIndex, lastIndex, index -> known.get((int) (index - firstIndex))));
     }
-    if (answer != null) {
-      answer.accept(status, result);
+  }
+
+  private void applySoon(Entries run, long firstIndex, long lastIndex, Answers answers) {
+    if (contents != null) {
+      engine.queue.add(new Applying(this, contents, run, firstIndex, lastIndex, answers));
+      return;
+    }
+    for (long index = firstIndex; index <= lastIndex; index++) {
+      Answer answer = answers.of(index);
+      if (answer != null) {
+        answer.accept(Status.UNCERTAIN, NOTHING);
+      }
+    }
+  }
+
+  boolean isWatched() {
+    return engine.host.observer().watchesApplies();
+  }
+
+  void onApplied(Entry entry, Status status, byte[] result) {
+    if (!closed) {
+      engine.host.observer().onApplied(partition, entry, status, result);
     }
   }
 
   @Override
   public void read(byte[] command, Answer answer) {
-    engine.applies.finish();
     if (held == null) {
-      readNow(command, answer);
+      readSoon(command, answer);
     } else {
-      held.add(() -> readNow(command, answer));
+      held.add(() -> readSoon(command, answer));
     }
   }
 
-  private void readNow(byte[] command, Answer answer) {
+  private void readSoon(byte[] command, Answer answer) {
     if (contents == null) {
       answer.accept(Status.NOT_PRIMARY, NOTHING);
     } else {
-      answer.accept(Status.OK, contents.machine.read(command));
+      engine.queue.add(new Reading(contents.machine, command, answer));
+    }
+  }
+
+  private static final class Reading implements WorkQueue.Task {
+    private final Machine machine;
+    private final byte[] command;
+    private final Answer answer;
+    private byte[] result = NOTHING;
+
+    Reading(Machine machine, byte[] command, Answer answer) {
+      this.machine = machine;
+      this.command = command;
+      this.answer = answer;
+    }
+
+    @Override
+    public void run() {
+      result = machine.read(command);
+    }
+
+    @Override
+    public void finish() {
+      answer.accept(Status.OK, result);
+    }
+
+    @Override
+    public int weightBytes() {
+      return 128 + command.length;
     }
   }
 
@@ -154,10 +214,9 @@ final class MemoryState implements LiveState {
 
   @Override
   public void close() {
-    engine.applies.finish();
     closed = true;
     if (contents != null) {
-      contents.end();
+      engine.queue.add(contents::end);
     }
     contents = null;
     resume();
@@ -165,7 +224,6 @@ final class MemoryState implements LiveState {
 
   /** Freezes the state after the work given so far. */
   private void freeze(Consumer<Frozen> then, Consumer<IOException> failed) {
-    engine.applies.finish();
     if (held == null) {
       freezeNow(then, failed);
     } else {
@@ -177,18 +235,29 @@ final class MemoryState implements LiveState {
     if (contents == null) {
       failed.accept(new IOException("the state was dropped"));
     } else if (engine.host.service().usesStore()) {
-      Frozen.of(engine.host, partition, contents, then, failed);
+      Frozen.of(engine, partition, contents, frozen -> unlessClosed(frozen, then, failed), failed);
     } else {
+      Contents saved = contents;
       if (held == null) {
         held = new ArrayDeque<>(0);
       }
       lent = true;
+      engine.queue.drain();
       Frozen.of(
-          engine.host,
+          engine,
           partition,
-          contents,
+          saved,
           frozen -> onReturned(() -> then.accept(frozen), failed),
           failure -> onReturned(() -> failed.accept(failure), failed));
+    }
+  }
+
+  private void unlessClosed(Frozen frozen, Consumer<Frozen> then, Consumer<IOException> failed) {
+    if (closed) {
+      frozen.release().run();
+      failed.accept(new IOException("the state was dropped"));
+    } else {
+      then.accept(frozen);
     }
   }
 
@@ -210,9 +279,7 @@ final class MemoryState implements LiveState {
         next.run();
       } else {
         held = null;
-        if (!closed) {
-          engine.host.events().onReady(partition);
-        }
+        onReady();
       }
     }
   }
