@@ -28,7 +28,9 @@ public interface Rows {
 
   /** A key that sorts as the number does, for numbers that are not negative. */
   static byte[] key(long number) {
-    return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+    byte[] key = new byte[Long.BYTES];
+    BigEndian.LONG.set(key, 0, number);
+    return key;
   }
 
   /** The number that {@link #key} encoded. */

@@ -1,12 +1,19 @@
 package dev.understudy.inbox;
 
 import dev.understudy.api.Rows;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /** The row that sums up one user's messages, so that no method has to visit them all. */
 final class Header {
   /** No message has the id 0. */
   private static final byte[] KEY = Rows.key(0);
+
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   long newest;
 
@@ -26,21 +33,25 @@ final class Header {
     Header header = new Header();
     byte[] value = rows.get(KEY);
     if (value != null) {
-      ByteBuffer in = ByteBuffer.wrap(value);
-      header.newest = in.getLong();
-      header.droppedUpTo = in.getLong();
-      header.readUpTo = in.getLong();
-      header.highestDeleted = in.getLong();
-      header.held = in.getInt();
-      header.unread = in.getInt();
+      header.newest = (long) LONG.get(value, 0);
+      header.droppedUpTo = (long) LONG.get(value, 8);
+      header.readUpTo = (long) LONG.get(value, 16);
+      header.highestDeleted = (long) LONG.get(value, 24);
+      header.held = (int) INT.get(value, 32);
+      header.unread = (int) INT.get(value, 36);
     }
     return header;
   }
 
   void saveTo(Rows rows) {
-    ByteBuffer out = ByteBuffer.allocate(4 * Long.BYTES + 2 * Integer.BYTES);
-    out.putLong(newest).putLong(droppedUpTo).putLong(readUpTo).putLong(highestDeleted);
-    rows.put(KEY, out.putInt(held).putInt(unread).array());
+    byte[] value = new byte[40];
+    LONG.set(value, 0, newest);
+    LONG.set(value, 8, droppedUpTo);
+    LONG.set(value, 16, readUpTo);
+    LONG.set(value, 24, highestDeleted);
+    INT.set(value, 32, held);
+    INT.set(value, 36, unread);
+    rows.put(KEY, value);
   }
 
   void countRemovalOf(long id) {

@@ -41,6 +41,10 @@ final class Admission {
     return OVERHEAD_BYTES + command.length;
   }
 
+  boolean isBusy() {
+    return heldBytes > 32 << 10;
+  }
+
   long heldBytes() {
     return heldBytes;
   }

@@ -262,6 +262,7 @@ final class Primary {
       parts.state().observeWriteLatency(parts.clock().turnNanos() - oldestNanos);
     }
     replica.commit(index);
+    writes.onCommitted();
     followers.onCommitted();
   }
 

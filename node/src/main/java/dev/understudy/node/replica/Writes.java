@@ -19,6 +19,8 @@ final class Writes {
   private final Primary primary;
   private final Replica replica;
   private long lastLoggedMillis;
+  private int unloggedBytes;
+  private boolean logDue;
 
   // One linked queue, whose logged writes come before those that are not yet.
   private @Nullable Taken oldest;
@@ -49,7 +51,29 @@ final class Writes {
     newest = taken;
     if (firstUnlogged == null) {
       firstUnlogged = taken;
+    }
+    unloggedBytes += weight;
+    if (!logDue && !shouldGather()) {
+      logDue = true;
       replica.node.parts.env().atEndOfTurn(this::logWaiting);
+    }
+  }
+
+  private static final int DEPTH = Integer.getInteger("depth", 1);
+  private long lastRunIndex;
+
+  private boolean shouldGather() {
+    return DEPTH > 0
+        && replica.commitIndex() < lastRunIndex
+        && (DEPTH == 1 || replica.commitIndex() < lastRunIndex - 1)
+        && unloggedBytes < Entries.FULL_BYTES
+        && replica.node.admission.isBusy();
+  }
+
+  /** Logs the writes that have gathered behind those just committed. */
+  void onCommitted() {
+    if (firstUnlogged != null && !logDue && !shouldGather()) {
+      logWaiting();
     }
   }
 
@@ -61,6 +85,8 @@ final class Writes {
 
   /** A turn's writes share a run, so that every later step visits the partition once for all. */
   private void logWaiting() {
+    logDue = false;
+    unloggedBytes = 0;
     NodeClock clock = replica.node.parts.clock();
     Encoder out = replica.node.scratch();
     while (firstUnlogged != null && primary.isLeading()) {
@@ -68,6 +94,7 @@ final class Writes {
       long wallMillis = clock.wallMillis();
       long first = replica.log.lastIndex() + 1;
       long next = first;
+      lastRunIndex = first;
       out.clear();
       Taken taken = firstUnlogged;
       for (; taken != null && out.length() < Entries.FULL_BYTES; taken = taken.next) {
