@@ -54,7 +54,7 @@ Putting off applying has a price: a new primary may first have to apply 4,000 en
 | Twice the log, for fewer checkpoints | 524,000 against 501,000. The log was still growing, and filling it with zeros took what the checkpoints had. |
 | Switching off loop optimisations too | Alone: 507,000 against 522,000 |
 
-Direct I/O was not built. By the second table it would save about 4% of a node, and every read of the log would go to the disk.
+Direct I/O was left for the third attempt, [past-the-page-cache.md](past-the-page-cache.md). By the second table it would save about 4% of a node.
 
 ## Wrong guesses
 

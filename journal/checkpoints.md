@@ -42,7 +42,7 @@ The first two rows are `bench/stores/appends memory`, alternating on a busy 8-co
 | A new file for each checkpoint, through commit db80376 | Saving 22,500 partitions (557 MB) took 25 s, and 17.3 s of CPU. Saving 225 (about 800 MB) took 1.55 and 1.62 s of CPU. |
 | **Packs: up to 100 small checkpoints in a file, and files overwritten in place** | 4.4 s, and 3.8 s of CPU, all into fresh files. For 225, over old files, 1.35 and 1.22 s of CPU. |
 | Pieces aligned to 1 MB | No difference in that script: 172 to 200 µs a megabyte, against 179 to 203 |
-| Direct I/O | 80 µs a megabyte against 140 in that script. That is 8 ns a write, and it needs a fallback for file systems that refuse it. |
+| Direct I/O | 80 µs a megabyte against 140 in that script. That is 8 ns a write, and it needs a fallback for file systems that refuse it. It was [built later](past-the-page-cache.md), and gained more than that. |
 | Writing only the rows that changed | Not built. By arithmetic on this workload it writes about 45% less, but into fresh pages that cost 2.5 times as much, and a load must read a chain. It would pay for large partitions that take few writes, which is what the disk store is for. |
 
 A pack needs no rename. Its head, which lists what it holds, is written only after the rest is synced, and is cleared before

@@ -41,7 +41,10 @@ They save up to a tenth of the client's time and move no rate. That does not pay
 | 8 cores, 16,384 in flight, no disk | 1,892,000, 1,719,000, 1,930,000 | 46, 47, 41 | 7.4, 6.9, 7.1 |
 
 With the disk, more in flight only lengthens the wait, and the cores stay idle. Without it they fill, and give 3.1 times what two cores give with it. So the limit is **the one disk that the three nodes share**,
-and the aim is missed on this machine. Two cores without the disk were not timed in these rounds, nor were nodes with disks of their own.
+and the aim is missed on this machine. Nodes with disks of their own were not timed.
+
+In six runs of 55 s the rate on disk switched between about 550,000 and 1.2 to 2.0 million, in spells of 10 to 25 s, and the cores were idle in the slow ones. Twelve direct writers that overwrote
+6 GB for 45 s held a steady 1.5 to 2.2 GB/s. So it is not a plain limit on bandwidth. We suspect the host's cache, which the nodes' 25 GB outgrow, and did not confirm it.
 
 ## Wrong guess
 
