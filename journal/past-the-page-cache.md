@@ -39,7 +39,7 @@ The last two together gave 679,000 against 647,000 in six pairs, of which two we
 
 So the sparse shape gained 12%, and the peak hardly anything.
 
-**Checkpoints are written directly too** (98e7e2b). In twelve pairs at 5,632 in flight the mean rose from 656,000 to 697,000. Nine pairs were better. The worst was 634,000 against 750,000.
+**Checkpoints are written directly too** (98e7e2b). In twelve pairs at 5,632 in flight the mean rose from 656,000 to 697,000. Ten pairs were better. The worst was 634,000 against 750,000.
 The price is that a restart of the memory store reads from the disk, which was not timed.
 
 **Two clients and not four** gave 701,000 against 647,000 in six pairs, as their frames are fuller. That is tuning of the load, and no gain of the product's. With the same load for both,
