@@ -57,6 +57,7 @@ These are looser, or kinder to the system:
 | An heir's appointments are not counted while any node has a slow disk or a bad network (1fcc84e). | Looser, and changed after seed 31402369 failed. It lets a real weakness pass: when every sync takes 0.9 s, nodes are given up and taken back once a second. That is not fixed, and the promises say so. The rule is none of P1 to P5, and still applies once such faults have ended. |
 | A manager's two emulated prices fall to 0.63 and 0.59 (e588edd). | Kinder. Real managers gained as much or more, in two series. Emulated figures of a large fleet are not comparable across it. |
 | The load generator sends at most 128 requests a turn, where it sent 1,024 (095e102). | Smoother bursts. A wait still counts from when its request was due. |
+| The audit lets an id's date be off by the drift that it gave the nodes' clocks ("Allow an id's date the drift that the audit gave the nodes' clocks"). | Looser, and changed after a run failed on an id dated 26 ms ahead. The old check was wrong: a client dates ids by the nodes' clocks, which the previous episode had left about 0.27 s ahead. The allowance grows by that much with each drift, both ways, and outlasts the restart that resets a clock. An id dated by the managers, an hour late, still fails. |
 | One seed in eight is a disaster and draws no rollback. Half of the rolling power losses are kills. | Wider, and a little thinner for the older faults. |
 
 These are as strict, or stricter:
