@@ -21,4 +21,7 @@ for the best log chose wrongly: the opening entry had the highest term, so the h
 when the heir was admitted, and the admission ended the doubt. Now a pending stand-in is always heard, and an heir's doubt lasts until it leads, which covers a former that
 returns as a learner too. Only the seed guards this: our story for it in `WitnessTest` attaches the former earlier, and passed before the fix.
 
-**What remains.** If the old image has committed on its branch, that is the [loss that nobody could detect](undetectable-losses.md) in time.
+**What remains.** A second reader saw two gaps in that fix, neither reproduced nor closed. The 0.5 s for which learners are awaited count from the term's start, so a slow admission uses them up.
+And the doubt is forgotten if the term ends between the admission and leading. Both need a rollback that no witness saw, which the promises exclude. The wait should restart at the admission, and the replica should hold the doubt.
+
+If the old image has committed on its branch, that is the [loss that nobody could detect](undetectable-losses.md) in time.
