@@ -69,6 +69,7 @@ lose data, give a wrong answer or crash a process now also has a story or a unit
 | [rolling-power-loss](bugs/rolling-power-loss.md) | `StandInTest`, `HeirTest` | `commit-beside-fresh-stand-in`, `heirs-not-fallen-back-on` |
 | [heir-trusts-damaged-stand-in](bugs/heir-trusts-damaged-stand-in.md) | `HeirTest` | `damaged-stand-in-trusted` |
 | [heirs-appointed-without-end](bugs/heirs-appointed-without-end.md) | A saved seed, for the retry after each copy | `any-copy-prompts-an-heir` |
+| [stand-in-on-the-same-machine](bugs/stand-in-on-the-same-machine.md) | A saved seed | `stand-in-shares-a-machine` |
 | [committed-tail-truncated](bugs/committed-tail-truncated.md) | `WitnessTest` | `commit-point-forgotten` |
 | [unequal-id-windows](bugs/unequal-id-windows.md) | `UnequalSettingsTest` | `own-id-window` |
 | [first-id-dated-by-one-clock](bugs/first-id-dated-by-one-clock.md) | `WrongClockTest` | `first-id-by-one-clock` |

@@ -19,9 +19,10 @@ for the best log chose wrongly: the opening entry had the highest term, so the h
 **Our fix lost a write.** It heard a pending stand-in only when it would hear a learner: while every member's disk is in doubt. In seed 42078383
 (`regressions/heir-mended-by-a-former.toml`), one in 200,000, an heir had been rolled back by one write and the last member's disk was wiped. Another former had that write, but was attached only
 when the heir was admitted, and the admission ended the doubt. Now a pending stand-in is always heard, and an heir's doubt lasts until it leads, which covers a former that
-returns as a learner too. Only the seed guards this: our story for it in `WitnessTest` attaches the former earlier, and passed before the fix.
+returns as a learner too. The learners' 0.5 s start again at the admission; that was found by reading and has no guard.
+Only the seed guards this: our story for it in `WitnessTest` attaches the former earlier, and passed before the fix.
 
-**What remains.** A second reader saw two gaps in that fix, neither reproduced nor closed. The 0.5 s for which learners are awaited count from the term's start, so a slow admission uses them up.
-And the doubt is forgotten if the term ends between the admission and leading. Both need a rollback that no witness saw, which the promises exclude. The wait should restart at the admission, and the replica should hold the doubt.
+**What remains.** The doubt ends with the term, so an heir that is admitted, deposed and appointed again before it has led does not ask its learners. That was seen by reading,
+and needs a rollback that no witness saw. The replica should hold the doubt.
 
 If the old image has committed on its branch, that is the [loss that nobody could detect](undetectable-losses.md) in time.

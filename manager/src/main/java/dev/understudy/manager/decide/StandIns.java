@@ -106,12 +106,14 @@ final class StandIns {
   /** A stand-in may hold the only other copy of recent writes, so the member must be sound. */
   private boolean mustGo(Member standIn, Draft draft) {
     NodeView view = standing.view(standIn);
+    Member last = draft.members.get(0);
+    // An heir may be another loop of its stand-in's machine, which is then no second disk.
     boolean unusable =
         Draft.isLost(standIn)
+            || NodeIds.machine(standIn.node()) == NodeIds.machine(last.node())
             || leavesFirst(view, draft)
             || standing.silence.isGone(view, draft.partition, draft.members)
             || standing.isCutFromPrimary(draft, view.node());
-    Member last = draft.members.get(0);
     return unusable && standing.confirm(last, draft) && standing.isTrusted(last, draft);
   }
 

@@ -21,12 +21,14 @@ final class Takeover {
   private final Primary primary;
   private final Replica replica;
   private final PartitionLog log;
-  private final long startNanos;
   private final boolean yields;
   private @Nullable Follower source;
 
   /** Admitting an heir proves nothing of its disk, and only then are other formers attached. */
   private boolean inheritedInDoubt;
+
+  private boolean wasHeir;
+  private long startNanos;
 
   Takeover(Primary primary) {
     this.primary = primary;
@@ -54,7 +56,11 @@ final class Takeover {
     boolean inDoubt = haveAllRestarted() || (!primary.isHeir() && inheritedInDoubt);
     if (primary.isHeir()) {
       inheritedInDoubt = inDoubt;
+    } else if (wasHeir) {
+      // The learners that came with the admission get their time too.
+      startNanos = replica.node.parts.env().nanos();
     }
+    wasHeir = primary.isHeir();
     for (Follower follower : primary.followers) {
       if (follower.isRequired()) {
         if (!follower.isFenced()) {
