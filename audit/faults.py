@@ -273,10 +273,12 @@ class Faults(Injector):
     def drifting_clocks(self):
         """The primary's lease lasts as long, and its peers' grace as little, as the promises allow."""
         self._note("clock drift", self.busiest)
+        began = time.monotonic()
         self.cluster.impose(self.cluster.nodes, drift_ppm=MOST_DRIFT_PPM)
         self.cluster.impose([self.busiest], drift_ppm=-MOST_DRIFT_PPM)
         self.cut_from_servers()
         self.cluster.impose(self.cluster.nodes, drift_ppm=None)
+        self.drifted_seconds += (time.monotonic() - began) * MOST_DRIFT_PPM / 10**6
 
     def new_client_with_late_managers(self):
         """A new client must date its ids rightly. Only an id that is really older than the window may expire."""
@@ -286,7 +288,7 @@ class Faults(Injector):
         asked = time.time()
         request_id = self.cluster.ask("call", "--new-id").strip()
         issued = int(request_id.rsplit("-", 1)[1]) / 1000
-        if not asked <= issued <= time.time():
+        if not asked - self.drifted_seconds <= issued <= time.time() + self.drifted_seconds:
             raise Broken(f"{request_id} was asked for at {asked:.3f}, and is dated wrongly", "P3")
         try:
             self.cluster.ask("call", "--id", request_id, "append", "newcomer", "hello")

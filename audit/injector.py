@@ -22,6 +22,7 @@ class Injector:
         self.counts = Counter()
         self.episodes = Counter()
         self.leader = self.busiest = None
+        self.drifted_seconds = 0  # A node's wall clock keeps what it has gained or lost.
 
     def episode(self, name):
         status = self.cluster.await_whole()
