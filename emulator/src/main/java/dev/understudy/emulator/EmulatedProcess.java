@@ -1,5 +1,6 @@
 package dev.understudy.emulator;
 
+import dev.understudy.env.BootMemory;
 import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Network;
@@ -37,6 +38,7 @@ final class EmulatedProcess implements Environment {
 
   private final SeededRandom random;
   private final EmulatedDisk disk;
+  private final BootMemory bootMemory;
   private final ArrayDeque<Runnable> ready = new ArrayDeque<>(4);
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>(4);
   private final Event nextTurn = Event.of(this::onTurnDue);
@@ -51,6 +53,7 @@ final class EmulatedProcess implements Environment {
     random = new SeededRandom(machine.random.nextLong());
     sockets = new Sockets(this);
     disk = new EmulatedDisk(this);
+    bootMemory = new EmulatedMemory(this);
   }
 
   /** Called by an event: runs the task now if the loop is idle, or else in the next turn. */
@@ -215,6 +218,11 @@ final class EmulatedProcess implements Environment {
   @Override
   public Disk disk() {
     return disk;
+  }
+
+  @Override
+  public BootMemory bootMemory() {
+    return bootMemory;
   }
 
   @Override

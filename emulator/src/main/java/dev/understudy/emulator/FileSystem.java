@@ -48,6 +48,12 @@ final class FileSystem {
     unsynced.clear();
   }
 
+  /** Syncs the directory and every file. */
+  void flush() {
+    sync();
+    files.values().forEach(StoredFile::sync);
+  }
+
   /** Keeps a prefix of the unsynced changes, as a journal would, or at times any of them. */
   void losePower(SeededRandom random) {
     if (random.nextInt(4) == 0) {

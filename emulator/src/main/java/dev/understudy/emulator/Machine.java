@@ -26,9 +26,11 @@ public final class Machine {
 
   @Nullable EmulatedProcess process;
   @Nullable String haltReason;
+  byte[] bootMemory = new byte[0];
   boolean powered = true;
   boolean isolated;
   int powerLosses;
+  int bootMemoryLosses;
   double packetLoss;
   long extraDelayNanos;
   long hash;
@@ -99,6 +101,28 @@ public final class Machine {
     powerLosses++;
     kill();
     drive.files.losePower(random);
+    loseBootMemory();
+  }
+
+  /** A kill, after which the system writes out its cache and boots again. */
+  public void reboot() {
+    kill();
+    drive.files.flush();
+    loseBootMemory();
+  }
+
+  /**
+   * Empties the memory that outlives a process. One that runs goes on storing where nobody will
+   * read, as it does when its file is deleted.
+   */
+  public void loseBootMemory() {
+    bootMemory = new byte[0];
+    bootMemoryLosses++;
+  }
+
+  /** Whether the next process would find anything in that memory. */
+  public boolean hasBootMemory() {
+    return bootMemory.length > 0;
   }
 
   /** A power loss, after which the disk is empty. */
@@ -110,6 +134,12 @@ public final class Machine {
   /** A power loss, after which the disk is as it was at the snapshot. */
   public void rollback(Drive.Snapshot snapshot) {
     powerLoss();
+    restore(snapshot);
+  }
+
+  /** A kill, after which the disk is as it was at the snapshot. The machine does not reboot. */
+  public void restore(Drive.Snapshot snapshot) {
+    kill();
     drive.files = snapshot.files.copy();
   }
 

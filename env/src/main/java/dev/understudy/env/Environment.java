@@ -54,6 +54,9 @@ public interface Environment {
 
   Disk disk();
 
+  /** The boot memory of this loop's directory. It has one user. */
+  BootMemory bootMemory();
+
   /**
    * Whether to take a legal but unusual branch, such as a tiny batch. The emulator decides from the
    * seed and reports names that never came true; a real process always says no.

@@ -1,11 +1,13 @@
 package dev.understudy.runtime;
 
 import dev.understudy.env.Address;
+import dev.understudy.env.BootMemory;
 import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Network;
 import dev.understudy.env.Timer;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
@@ -28,6 +30,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   private final Loop loop;
   private final NettyNetwork network;
   private final @Nullable LaneDisk disk;
+  private final MappedMemory bootMemory;
   private final ExecutorService worker;
   private final ExecutorService bulkWorker;
 
@@ -35,8 +38,25 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     loop = new Loop(options.name(), options.onFatal());
     network = new NettyNetwork(loop, options);
     disk = storage == null ? null : new LaneDisk(loop, storage);
+    bootMemory = openBootMemory(options);
     worker = loop.newHelper("worker");
     bulkWorker = loop.newHelper("copies");
+  }
+
+  private MappedMemory openBootMemory(RuntimeOptions options) {
+    Path directory = options.directory();
+    try {
+      return directory == null
+          ? MappedMemory.none()
+          : BootFiles.ofThisMachine().open(directory, options.name());
+    } catch (IOException failure) {
+      loop.log(
+          Level.WARN,
+          "cannot keep a proof of the disk in /dev/shm, so a crash of this process will count as"
+              + " a power loss: "
+              + failure);
+      return MappedMemory.none();
+    }
   }
 
   /**
@@ -157,6 +177,11 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   }
 
   @Override
+  public BootMemory bootMemory() {
+    return bootMemory;
+  }
+
+  @Override
   public void log(Level level, String message) {
     loop.log(level, message);
   }
@@ -175,6 +200,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     worker.shutdown();
     bulkWorker.shutdown();
     network.close();
+    bootMemory.close();
     if (disk != null) {
       disk.close();
     }

@@ -14,6 +14,7 @@ import dev.understudy.cli.options.LaunchOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.env.Rights;
+import dev.understudy.runtime.BootFiles;
 import dev.understudy.simulation.Tuning;
 import dev.understudy.workload.load.Part;
 import dev.understudy.workload.report.Report;
@@ -202,6 +203,7 @@ public final class Drill {
         throw new UncheckedIOException(failure);
       } finally {
         if (temporary) {
+          BootFiles.ofThisMachine().forget(root);
           Linux.deleteTree(root);
         }
       }

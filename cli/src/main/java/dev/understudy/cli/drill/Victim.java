@@ -6,6 +6,7 @@ import dev.understudy.cli.cluster.LocalProcess;
 import dev.understudy.cli.server.FaultFile;
 import dev.understudy.cli.support.Json;
 import dev.understudy.cli.support.Waiting;
+import dev.understudy.runtime.BootFiles;
 import dev.understudy.runtime.faults.Conditions;
 import dev.understudy.workload.scenario.Fault;
 import java.io.IOException;
@@ -67,9 +68,13 @@ final class Victim {
   /** The process stays, frozen, so that its connections go silent instead of being reset. */
   synchronized void losePower() {
     hold();
-    if (powerIsOff || !process.isRunning()) {
-      return;
+    if (!powerIsOff && process.isRunning()) {
+      freezeWithoutPower();
     }
+    BootFiles.ofThisMachine().forget(process.directory());
+  }
+
+  private void freezeWithoutPower() {
     Runnable undo = sufferer.suffer(POWER_OFF);
     if (pauses > 0) {
       LocalProcess.signal("CONT", alone);

@@ -1,5 +1,6 @@
 package dev.understudy.runtime.faults;
 
+import dev.understudy.env.BootMemory;
 import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Network;
@@ -80,6 +81,7 @@ public final class FaultyEnvironment implements Environment {
     frozen.join();
     try {
       if (storage != null) {
+        real.bootMemory().store(new byte[0], 0);
         storage.losePower(real.random());
       }
     } catch (IOException failure) {
@@ -132,6 +134,11 @@ public final class FaultyEnvironment implements Environment {
   @Override
   public Disk disk() {
     return real.disk();
+  }
+
+  @Override
+  public BootMemory bootMemory() {
+    return real.bootMemory();
   }
 
   @Override
