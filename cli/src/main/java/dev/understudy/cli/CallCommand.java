@@ -68,7 +68,8 @@ final class CallCommand implements Callable<Integer> {
     }
     RequestId given = id == null ? null : RequestId.parse(id.strip());
     ClientSettings settings =
-        ClientSettings.DEFAULTS
+        options
+            .clientSettings()
             .withLoadAllRoutes(false)
             .withTimeoutNanos((long) (timeoutSeconds * 1e9));
     try (Cluster cluster =

@@ -4,7 +4,6 @@ import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.options.ServiceOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Ranges;
-import dev.understudy.client.ClientSettings;
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
 import dev.understudy.gateway.Gateway;
@@ -61,7 +60,7 @@ final class GatewayCommand implements Callable<Integer> {
     List<Cluster> clients = new ArrayList<>();
     try {
       while (clients.size() < loops) {
-        clients.add(Cluster.connect(options.managers(), security, ClientSettings.DEFAULTS));
+        clients.add(Cluster.connect(options.managers(), security, options.clientSettings()));
       }
       return serve(clients, address, security);
     } catch (CallFailedException failed) {

@@ -59,7 +59,7 @@ public final class Client {
     whenReady = ready;
     identity = env.random().nextLong();
     explicitIdentity = env.random().nextLong();
-    Switchboard switchboard = new Switchboard(env, 0, Member.NOBODY);
+    Switchboard switchboard = new Switchboard(env, settings.cluster(), Member.NOBODY);
     directory = new Directory(env, switchboard, managers, routes, new News());
     dispatcher = new Dispatcher(env, switchboard, settings, routes, directory, clock);
   }

@@ -5,6 +5,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.routes.ClusterFinder;
 import dev.understudy.protocol.routes.RouteMessage;
 import dev.understudy.protocol.routes.RoutePage;
 import dev.understudy.protocol.wire.Channel;
@@ -53,7 +54,7 @@ final class Directory implements Channel.Handler<RouteMessage> {
   private int manager;
   private int failures;
   private int fruitless;
-  private long cluster;
+  private @Nullable ClusterFinder finder;
   private String problem = "no manager has answered";
   private boolean closed;
 
@@ -69,6 +70,16 @@ final class Directory implements Channel.Handler<RouteMessage> {
     this.routes = routes;
     this.listener = listener;
     manager = (env.random().nextInt() >>> 1) % managers.size();
+    if (switchboard.cluster() == 0) {
+      finder = new ClusterFinder(env, switchboard, managers, this::onCluster);
+    }
+  }
+
+  /** From here on, the switchboard turns away every other cluster's managers and nodes. */
+  private void onCluster(long cluster) {
+    finder = null;
+    switchboard.identify(cluster, Member.NOBODY);
+    askSoon();
   }
 
   void wantOverview() {
@@ -88,16 +99,19 @@ final class Directory implements Channel.Handler<RouteMessage> {
 
   /** What last went wrong. */
   String problem() {
-    return problem;
+    return finder == null ? problem : finder.problem();
   }
 
   void close() {
     closed = true;
+    if (finder != null) {
+      finder.close();
+    }
     hangUp();
   }
 
   private void askSoon() {
-    if (timer == null && !closed) {
+    if (timer == null && finder == null && !closed) {
       timer = env.schedule(0, this::ask);
     }
   }
@@ -132,7 +146,9 @@ final class Directory implements Channel.Handler<RouteMessage> {
 
   @Override
   public void onOpen(Channel<RouteMessage> from, Hello hello) {
-    cluster = hello.cluster();
+    if (hello.cluster() == 0) {
+      fail("it is in no cluster yet");
+    }
   }
 
   @Override
@@ -144,7 +160,6 @@ final class Directory implements Channel.Handler<RouteMessage> {
         return;
       }
       wantsOverview = false;
-      switchboard.identify(cluster, Member.NOBODY);
       listener.onOverview(overview);
     } else if (message instanceof RouteMessage.Page page) {
       try {

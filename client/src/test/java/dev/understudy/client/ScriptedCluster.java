@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * answers a test sets. Node 0 starts as the primary of everything.
  */
 final class ScriptedCluster {
+  static final long CLUSTER = 7;
+
   final World world = new World(1);
   final List<Node> nodes = new ArrayList<>();
   final List<Machine> managers = List.of(world.add("m0"), world.add("m1"));
@@ -35,6 +37,7 @@ final class ScriptedCluster {
   final List<Write> applied = new ArrayList<>();
   IntFunction<Route> routes = partition -> new Route(1, 0, List.of(1, 2));
   int lookups;
+  int foreignQuestions;
   long managerClockErrorMillis;
 
   /** What a relay answers when the primary is down; null is nothing. */
@@ -47,11 +50,14 @@ final class ScriptedCluster {
     for (int id = 0; id < 3; id++) {
       nodes.add(new Node(id));
     }
-    for (Machine manager : managers) {
-      Environment env = manager.start();
-      new Switchboard(env, 7, Member.NOBODY)
-          .accept(Hello.Purpose.ROUTES, RouteMessage.CODEC, () -> new Manager(env));
-    }
+    managers.forEach(manager -> startManager(manager, CLUSTER, managers));
+  }
+
+  /** Starts a manager that counts those machines as its group. */
+  void startManager(Machine machine, long cluster, List<Machine> group) {
+    Environment env = machine.start();
+    new Switchboard(env, cluster, Member.NOBODY)
+        .accept(Hello.Purpose.ROUTES, RouteMessage.CODEC, () -> new Manager(env, cluster, group));
   }
 
   Client connect(ClientSettings settings) {
@@ -75,14 +81,22 @@ final class ScriptedCluster {
 
   private final class Manager implements Channel.Handler<RouteMessage> {
     private final Environment env;
+    private final long cluster;
+    private final List<Machine> group;
 
-    Manager(Environment env) {
+    Manager(Environment env, long cluster, List<Machine> group) {
       this.env = env;
+      this.cluster = cluster;
+      this.group = group;
     }
 
     @Override
     public void onMessage(Channel<RouteMessage> channel, RouteMessage message) {
-      if (message instanceof RouteMessage.AskPage ask) {
+      if (message instanceof RouteMessage.AskManagers) {
+        channel.send(new RouteMessage.Managers(group.stream().map(Machine::address).toList()));
+      } else if (cluster != CLUSTER) {
+        foreignQuestions++;
+      } else if (message instanceof RouteMessage.AskPage ask) {
         IntFunction<Address> addresses = node -> nodes.get(node).machine.address();
         channel.send(
             new RouteMessage.Page(
@@ -130,7 +144,7 @@ final class ScriptedCluster {
       this.id = id;
       machine = world.add("n" + id);
       env = machine.start();
-      new Switchboard(env, 7, Member.NOBODY)
+      new Switchboard(env, CLUSTER, new Member(id, 1, 1))
           .accept(Hello.Purpose.CALLS, CallMessage.CODEC, () -> this);
     }
 

@@ -9,6 +9,7 @@ import dev.understudy.protocol.operations.OperatorMessage.NotLeader;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.operations.OperatorMessage.Request;
+import dev.understudy.protocol.routes.ClusterFinder;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
@@ -28,13 +29,19 @@ public final class Operator {
   private final List<Address> managers;
   private Address target;
   private int turn;
+  private @Nullable ClusterFinder finder;
 
   public Operator(Environment env, List<Address> managers) {
+    this(env, managers, 0);
+  }
+
+  /** Talks only to the cluster with that id or, given 0, to the one that the list stands for. */
+  public Operator(Environment env, List<Address> managers, long cluster) {
     if (managers.isEmpty()) {
       throw new IllegalArgumentException("no manager's address was given");
     }
     this.env = env;
-    this.switchboard = new Switchboard(env, 0, Member.NOBODY);
+    this.switchboard = new Switchboard(env, cluster, Member.NOBODY);
     this.managers = List.copyOf(managers);
     this.target = managers.get(0);
   }
@@ -71,8 +78,32 @@ public final class Operator {
     /** The manager's time for a request began before this, so it ends before the attempt does. */
     @Override
     public void onOpen(Channel<OperatorMessage> channel, Hello hello) {
-      channel.send(request);
-      giveUpAfter(ATTEMPT_NANOS, channel);
+      if (switchboard.cluster() == 0 && managers.equals(List.of(asked))) {
+        switchboard.identify(hello.cluster(), Member.NOBODY);
+      }
+      // A manager that is in no cluster yet has nothing of another's to show or to change.
+      if (hello.cluster() == 0 || hello.cluster() == switchboard.cluster()) {
+        channel.send(request);
+        giveUpAfter(ATTEMPT_NANOS, channel);
+        return;
+      }
+      endAttempt.run();
+      if (finder == null) {
+        finder =
+            new ClusterFinder(
+                env, switchboard, managers, found -> switchboard.identify(found, Member.NOBODY));
+      }
+      awaitCluster(finder);
+    }
+
+    private void awaitCluster(ClusterFinder asking) {
+      if (switchboard.cluster() != 0) {
+        attempt();
+      } else if (env.nanos() >= deadlineNanos) {
+        finish(new Refused(asking.problem()));
+      } else {
+        env.schedule(PAUSE_NANOS / 10, () -> awaitCluster(asking));
+      }
     }
 
     private void giveUpAfter(long patience, Channel<OperatorMessage> channel) {
@@ -97,7 +128,8 @@ public final class Operator {
 
     @Override
     public void onClosed(Channel<OperatorMessage> channel, Channel.Ending ending, String reason) {
-      if (ending == Channel.Ending.REJECTED) {
+      // Once the cluster is known, a rejection may only mean that the address has changed hands.
+      if (ending == Channel.Ending.REJECTED && switchboard.cluster() == 0) {
         finish(new Refused(asked + ": " + reason));
       } else {
         retry(null, reason);

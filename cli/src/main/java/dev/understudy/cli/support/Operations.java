@@ -30,8 +30,13 @@ public final class Operations implements AutoCloseable {
   private final Operator operator;
 
   public Operations(List<Address> managers, Security security) {
+    this(managers, 0, security);
+  }
+
+  /** The cluster's id is 0 if the list of managers is to decide. */
+  public Operations(List<Address> managers, long cluster, Security security) {
     env = RealEnvironment.start(RuntimeOptions.client("operator", security, Halt::process));
-    operator = env.call(() -> new Operator(env, managers)).join();
+    operator = env.call(() -> new Operator(env, managers, cluster)).join();
   }
 
   /** The leader's reply, or {@link Refused} if none comes in time. */

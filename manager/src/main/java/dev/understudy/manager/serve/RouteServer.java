@@ -4,6 +4,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.routes.RouteMessage;
 import dev.understudy.protocol.routes.RoutePage;
@@ -23,19 +24,31 @@ public final class RouteServer implements Channel.Handler<RouteMessage> {
 
   private final Environment env;
   private final Supplier<ClusterState> states;
+  private final Supplier<List<NodeAddress>> managers;
   private final BooleanSupplier busy;
   private final Observer observer;
   private final Map<Integer, byte[]> pages = new HashMap<>();
 
-  /** While it is busy with what no other manager can do, it hangs up and clients ask the next. */
   public RouteServer(
       Environment env,
       Switchboard switchboard,
       Supplier<ClusterState> states,
       BooleanSupplier busy,
       Observer observer) {
+    this(env, switchboard, states, List::of, busy, observer);
+  }
+
+  /** While it is busy with what no other manager can do, it hangs up and clients ask the next. */
+  public RouteServer(
+      Environment env,
+      Switchboard switchboard,
+      Supplier<ClusterState> states,
+      Supplier<List<NodeAddress>> managers,
+      BooleanSupplier busy,
+      Observer observer) {
     this.env = env;
     this.states = states;
+    this.managers = managers;
     this.busy = busy;
     this.observer = observer;
     switchboard.accept(Hello.Purpose.ROUTES, RouteMessage.CODEC, () -> this);
@@ -74,6 +87,8 @@ public final class RouteServer implements Channel.Handler<RouteMessage> {
               .limit(RouteMessage.MAX_LOOKUPS)
               .map(partition -> locate(state, partition))
               .toList());
+    } else if (message instanceof RouteMessage.AskManagers) {
+      return new RouteMessage.Managers(managers.get().stream().map(NodeAddress::address).toList());
     }
     byte[] schema = partitions == 0 ? new byte[0] : state.enabledSchema();
     return new RouteMessage.Overview(partitions, env.wallMillis(), schema);

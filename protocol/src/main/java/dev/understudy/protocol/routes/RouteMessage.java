@@ -1,5 +1,6 @@
 package dev.understudy.protocol.routes;
 
+import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Family;
@@ -40,6 +41,11 @@ public sealed interface RouteMessage {
   /** One answer for each partition, with the addresses of its nodes. */
   record Found(List<CallMessage.Located> routes) implements RouteMessage {}
 
+  record AskManagers() implements RouteMessage {}
+
+  /** Where the cluster's managers listen, by their own account. */
+  record Managers(List<Address> addresses) implements RouteMessage {}
+
   Codec<RouteMessage> CODEC =
       new Family<RouteMessage>()
           .with(AskOverview.class)
@@ -47,5 +53,7 @@ public sealed interface RouteMessage {
           .with(AskPage.class)
           .with(Page.class)
           .with(Lookup.class)
-          .with(Found.class);
+          .with(Found.class)
+          .with(AskManagers.class)
+          .with(Managers.class);
 }
