@@ -43,6 +43,15 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
   /** A {@link Damage.Known}. It follows each manifest, unless there is none. */
   static final int KNOWN_DAMAGE = 6;
 
+  /** A partition's number and its note. It follows each of its shapes, unless it has none. */
+  static final int NOTE = 7;
+
+  /** The managers' epoch. It follows each manifest, unless it is 0. */
+  static final int EPOCH = 8;
+
+  /** A {@link Proof}, in the last batch of a boot that stopped cleanly. */
+  static final int STOPPED = 9;
+
   private static final int SEGMENT_AT = 8;
   private static final int LENGTH_AT = 12;
   private static final int CHECKSUM_AT = 16;
@@ -198,6 +207,10 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
         case SHAPE -> {
           in.getVarInt();
           new FoundPartition().onShape(in);
+        }
+        case NOTE -> {
+          in.getVarInt();
+          in.getBytes();
         }
         default -> in.skip(in.remaining());
       }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,14 @@ final class BatchWriter {
   private boolean sealDue;
   private long sequence;
   private long position;
+
+  /** The highest position in any batch. A failed batch may lie on the disk, so none is reused. */
+  private long issuedPosition;
+
+  /** Null until the log is told to stop. */
+  private @Nullable List<Runnable> whenStopped;
+
+  private boolean stopped;
   private long address;
   private long manifestBytes;
   private long bytesSinceManifest;
@@ -54,6 +63,8 @@ final class BatchWriter {
     final List<Runnable> whenDurable = new ArrayList<>();
     boolean manifest;
     boolean witnessed;
+    boolean movesPosition;
+    boolean endsLog;
     long bytes;
 
     /** When the first change came, or 0 if there is none. */
@@ -69,6 +80,7 @@ final class BatchWriter {
     this.salt = salt;
     this.sequence = sequence;
     this.position = position;
+    issuedPosition = position;
     commitPoints = new CommitPoints(env, this::wake);
   }
 
@@ -94,6 +106,7 @@ final class BatchWriter {
     if (!partition.queued) {
       partition.queued = true;
       waiting.partitions.add(partition);
+      waiting.movesPosition = true;
       wake();
     }
   }
@@ -102,6 +115,24 @@ final class BatchWriter {
   void saveManifest(Runnable done) {
     waiting.manifest = true;
     waiting.whenDurable.add(done);
+    wake();
+  }
+
+  /** Makes the next batch count as a change, which an image of the disk must not lack. */
+  void movePosition() {
+    waiting.movesPosition = true;
+  }
+
+  /** Makes the next batch the last, with a clean-stop record. */
+  void stop(Runnable done) {
+    if (stopped) {
+      env.schedule(0, done);
+      return;
+    }
+    if (whenStopped == null) {
+      whenStopped = new ArrayList<>();
+    }
+    whenStopped.add(done);
     wake();
   }
 
@@ -119,7 +150,7 @@ final class BatchWriter {
 
   /** Starts a batch if there is something to write and nothing in the way. */
   void flush() {
-    if (writing != null || backingOff || waiting.sinceNanos == 0) {
+    if (writing != null || backingOff || stopped || waiting.sinceNanos == 0) {
       return;
     }
     Changes changes = waiting;
@@ -177,8 +208,8 @@ final class BatchWriter {
             || previous.everything()
             || bytesSinceManifest > MANIFEST_SPACING * manifestBytes;
     out.clear();
-    long nextPosition = position + (changes.partitions.isEmpty() ? 0 : 1);
-    Batch.begin(out, salt, segment.number, ++sequence, nextPosition, previous);
+    issuedPosition += changes.movesPosition ? 1 : 0;
+    Batch.begin(out, salt, segment.number, ++sequence, issuedPosition, previous);
     for (Carry carry : changes.carries) {
       if (carry.cuts == carry.partition.cuts) {
         for (Entries run : Entries.of(carry.entries)) {
@@ -201,6 +232,10 @@ final class BatchWriter {
       Manifest.Witnessed.CODEC.encode(marks, out.putByte(Batch.WITNESSED));
     }
     commitPoints.putDue(out);
+    changes.endsLog = whenStopped != null;
+    if (changes.endsLog) {
+      Proof.CODEC.encode(log.proofs.through(position), out.putByte(Batch.STOPPED));
+    }
     Batch.finish(out);
     bytesSinceManifest += out.length();
     previous = new Batch.Footprint(changes.manifest, changed);
@@ -209,6 +244,9 @@ final class BatchWriter {
   private void putManifest(Segment segment) {
     int start = out.length();
     Manifest.CODEC.encode(log.manifest(segment.fileBytes), out.putByte(Batch.MANIFEST));
+    if (log.epoch() > 0) {
+      out.putByte(Batch.EPOCH).putVar(log.epoch());
+    }
     for (Partition partition : log.all()) {
       if (partition.exists()) {
         putShape(partition);
@@ -231,16 +269,24 @@ final class BatchWriter {
       retryLater(changes);
       return;
     }
+    if (changes.endsLog) {
+      stopped = true;
+      Objects.requireNonNull(whenStopped).forEach(Runnable::run);
+      return;
+    }
     long took = env.nanos() - lastStartNanos;
     syncNanos += syncNanos == 0 ? took : (took - syncNanos) / 8;
-    position += changes.partitions.isEmpty() ? 0 : 1;
+    position = issuedPosition;
+    log.proofs.onSynced(position);
     changes.partitions.forEach(Partition::onWritten);
     for (Carry carry : changes.carries) {
       carry.partition.onCarried(carry.moved, carry.cuts);
     }
     // The disk works on the next batch while the listeners work on this one.
     flush();
-    reportDurable(changes.partitions);
+    if (whenStopped == null) {
+      reportDurable(changes.partitions);
+    }
     changes.whenDurable.forEach(Runnable::run);
     log.limitCache();
     sealLater(SEAL_NANOS);
@@ -268,6 +314,7 @@ final class BatchWriter {
           new Carry(carry.partition, carry.cuts, carry.entries, new SectionIndex()));
     }
     waiting.whenDurable.addAll(0, failed.whenDurable);
+    waiting.movesPosition |= failed.movesPosition;
     waiting.bytes += failed.bytes;
     waiting.sinceNanos = failed.sinceNanos;
     backingOff = true;

@@ -13,6 +13,7 @@ final class FoundPartition {
   Shape shape = new Shape();
   long checkpointedIndex;
   boolean damaged;
+  byte[] note = Partition.NO_NOTE;
 
   /** Whether a batch that changed it was lost, and no whole shape has been seen since. */
   boolean missedChange;
@@ -29,10 +30,12 @@ final class FoundPartition {
     shape = new Shape();
     checkpointedIndex = 0;
     damaged = false;
+    note = Partition.NO_NOTE;
     missedChange = false;
   }
 
   void onShape(Decoder in) {
+    note = Partition.NO_NOTE;
     damaged = in.getBoolean();
     long checkpointed = in.getVar();
     shape = Shape.decode(in);

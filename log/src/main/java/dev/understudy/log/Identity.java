@@ -20,19 +20,28 @@ import org.jspecify.annotations.Nullable;
  * @param newestSegment a segment known to hold a synced batch, which exposes the loss of the log's
  *     end
  */
-record Identity(int node, long cluster, long salt, int newestSegment) {
+record Identity(int node, long cluster, long salt, int newestSegment, long epoch) {
   static final String FILE = "identity";
   static final int MAX_BYTES = 4096;
 
   /**
-   * The version of this file and of the segments. Version 2 only lacks known damage and end marks,
-   * and version 1 commit points too.
+   * The version of this file and of the segments. Version 3 only lacks notes, epochs and clean
+   * stops, version 2 known damage and end marks too, and version 1 also commit points.
    */
-  static final int FORMAT = 3;
+  static final int FORMAT = 4;
 
   private static final String KIND = "Understudy node";
   private static final String DRAFT = FILE + ".new";
   private static final Codec<Identity> BODY = Records.codec(Identity.class);
+
+  /** The body of formats 1 to 3. */
+  private record WithoutEpoch(int node, long cluster, long salt, int newestSegment) {
+    static final Codec<WithoutEpoch> BODY = Records.codec(WithoutEpoch.class);
+
+    Identity inFirstEpoch() {
+      return new Identity(node, cluster, salt, newestSegment, 0);
+    }
+  }
 
   /** An intact file that this build must leave alone. */
   static final class Foreign extends Exception {
@@ -65,7 +74,7 @@ record Identity(int node, long cluster, long salt, int newestSegment) {
       if (format < 1 || format > FORMAT) {
         throw new Foreign("it has log format " + format + ", and this build reads 1 to " + FORMAT);
       }
-      return BODY.decode(in);
+      return format < 4 ? WithoutEpoch.BODY.decode(in).inFirstEpoch() : BODY.decode(in);
     } catch (MalformedException damaged) {
       return null;
     }

@@ -13,16 +13,23 @@ public interface NodeLog {
   /** The cluster that the directory belongs to, or 0 if it has joined none yet. */
   long cluster();
 
-  /** Ties the directory to a cluster, durably. */
-  void join(long cluster, Runnable done);
+  /** The epoch of the managers that this node last joined. It starts at 0. */
+  long epoch();
 
-  /** The partitions that have a log here, in ascending order. */
+  /** Ties the directory to a cluster and to an epoch, which never falls, durably. */
+  void join(long cluster, long epoch, Runnable done);
+
+  default void join(long cluster, Runnable done) {
+    join(cluster, epoch(), done);
+  }
+
+  /** The partitions that have a log or a note here, in ascending order. */
   List<Integer> partitions();
 
   /** A partition's log: empty, with the base (0, 0), if there was none. It costs no disk write. */
   PartitionLog partition(int partition);
 
-  /** Forgets a partition's log, and any that is shelved. */
+  /** Forgets a partition's log, its note, and any log that is shelved. */
   void remove(int partition);
 
   /**
@@ -45,6 +52,25 @@ public interface NodeLog {
 
   /** Where each of the latest earlier boots ended, as this disk has it, oldest first. */
   List<Mark> earlierBoots();
+
+  /**
+   * The latest earlier boots of this disk that each left a proof which the log reaches, oldest
+   * first: the log holds all that they reported as durable, but for partitions flagged as damaged.
+   *
+   * <p>A boot that left no proof can be missing from between them, because an image of the disk
+   * takes back every trace of it. So a restart is proven only if the last boot that the managers
+   * registered is listed, and they must keep the chain of registered boots themselves.
+   */
+  List<Long> provenBoots();
+
+  /** Whether a proof shows that this disk once held more than it does now. */
+  boolean isBehindProof();
+
+  /**
+   * Ends the log with a clean-stop record, which proves it to the next boot. Nothing becomes
+   * durable afterwards. It also calls back if the disk has not taken the record within 2 s.
+   */
+  void stop(Runnable done);
 
   /**
    * Whether recovery lost data that it could not trace to partitions, so that any may lack some.

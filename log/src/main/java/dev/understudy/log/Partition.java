@@ -4,6 +4,7 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.wire.Encoder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -15,12 +16,15 @@ final class Partition implements PartitionLog {
   /** A shelved log is stored under its partition's number with this bit set. */
   static final int SHELF = 1 << 30;
 
+  static final byte[] NO_NOTE = {};
+
   final int number;
   private final SharedLog log;
   private final Shape shape;
   private @Nullable SectionIndex sections;
   private @Nullable EntryCache cache;
   private boolean damaged;
+  private byte[] note;
 
   /** The entries through this index are durable. */
   private long storedIndex;
@@ -44,6 +48,8 @@ final class Partition implements PartitionLog {
 
   private boolean resetWaiting;
   private boolean resetWriting;
+  private boolean noteWaiting;
+  private boolean noteWriting;
 
   /** Whether it is on the writer's list for the next batch. */
   boolean queued;
@@ -59,7 +65,7 @@ final class Partition implements PartitionLog {
   int unansweredAsks;
 
   Partition(SharedLog log, int number) {
-    this(log, number, new Shape(), null, false, 0);
+    this(log, number, new Shape(), null, false, 0, NO_NOTE);
   }
 
   Partition(
@@ -68,7 +74,9 @@ final class Partition implements PartitionLog {
       Shape shape,
       @Nullable SectionIndex sections,
       boolean damaged,
-      long committedIndex) {
+      long committedIndex,
+      byte[] note) {
+    this.note = note;
     this.committedIndex = committedIndex;
     this.log = log;
     this.number = number;
@@ -216,11 +224,31 @@ final class Partition implements PartitionLog {
     }
   }
 
+  @Override
+  public byte[] note() {
+    return note;
+  }
+
+  @Override
+  public void setNote(byte[] value) {
+    if (!Arrays.equals(note, value)) {
+      note = value.clone();
+      noteWaiting = true;
+      reshape();
+    }
+  }
+
+  @Override
+  public boolean isNoteDurable() {
+    return !noteWaiting && !noteWriting;
+  }
+
   /** Makes it like a log that never existed. */
   void clear() {
     if (exists()) {
       reset(0, 0);
       damaged = false;
+      setNote(NO_NOTE);
     }
     checkpointedIndex = 0;
     retainedAfter = Long.MAX_VALUE;
@@ -247,7 +275,7 @@ final class Partition implements PartitionLog {
   }
 
   boolean exists() {
-    return damaged || !shape.isUntouched();
+    return damaged || note.length > 0 || !shape.isUntouched();
   }
 
   boolean holds(Entry entry) {
@@ -333,15 +361,21 @@ final class Partition implements PartitionLog {
     reshaped = false;
     resetWriting = resetWaiting;
     resetWaiting = false;
+    noteWriting = noteWaiting;
+    noteWaiting = false;
   }
 
   void encodeShape(Encoder out) {
     shape.encode(out.putVar(number).putBoolean(damaged).putVar(checkpointedIndex()));
+    if (note.length > 0) {
+      out.putByte(Batch.NOTE).putVar(number).putBytes(note);
+    }
   }
 
   void onWritten() {
     storedIndex = writtenIndex;
     resetWriting = false;
+    noteWriting = false;
     evictThrough(uncachedIndex);
   }
 
@@ -351,6 +385,8 @@ final class Partition implements PartitionLog {
     sections().truncateAfter(storedIndex);
     resetWaiting |= resetWriting;
     resetWriting = false;
+    noteWaiting |= noteWriting;
+    noteWriting = false;
   }
 
   private void cutAfter(long index) {

@@ -89,4 +89,16 @@ public interface PartitionLog {
 
   /** Sets or clears the flag, durably with the next sync. */
   void setDamaged(boolean damaged);
+
+  /** The bytes last given to {@link #setNote}, or none. They must not be changed. */
+  byte[] note();
+
+  /**
+   * Keeps a few bytes with the log, until the partition is removed. They become durable in order
+   * with its other changes. Setting the same bytes again does nothing.
+   */
+  void setNote(byte[] note);
+
+  /** Whether a crash now would leave this very note. */
+  boolean isNoteDurable();
 }

@@ -29,7 +29,7 @@ final class Recovery {
    * @param lostUnknown whether synced changes may be lost that cannot be traced to partitions
    * @param lastNumber no segment has had a higher number
    */
-  record Outcome(Scan scan, long cluster, boolean lostUnknown, int lastNumber) {}
+  record Outcome(Scan scan, long cluster, long epoch, boolean lostUnknown, int lastNumber) {}
 
   Recovery(Environment env, int node, Consumer<Outcome> then) {
     this.env = env;
@@ -118,7 +118,8 @@ final class Recovery {
       cluster = identity.cluster();
     }
     int lastFile = scan.segments.stream().mapToInt(segment -> segment.number).max().orElse(0);
-    then.accept(new Outcome(scan, cluster, lostUnknown, Math.max(promised, lastFile)));
+    long epoch = Math.max(scan.epoch, identity == null ? 0 : identity.epoch());
+    then.accept(new Outcome(scan, cluster, epoch, lostUnknown, Math.max(promised, lastFile)));
   }
 
   private boolean isOurs(int owner) {

@@ -25,6 +25,11 @@ final class Scan {
   long sequence;
   long position;
   @Nullable Manifest manifest;
+  long epoch;
+
+  /** The clean-stop record, if the last intact batch has one. */
+  @Nullable Proof cleanStop;
+
   List<Mark> witnessed = List.of();
 
   /** The segment of the last intact batch, or 0. */
@@ -137,6 +142,7 @@ final class Scan {
     lastSegment = segment.number;
     sequence = batch.sequence();
     position = batch.position();
+    cleanStop = null;
     try {
       Decoder in = new Decoder(bytes, batch.recordsAt(), batch.end() - batch.recordsAt());
       while (in.remaining() > 0) {
@@ -169,6 +175,9 @@ final class Scan {
       case Batch.WITNESSED -> witnessed = Manifest.Witnessed.CODEC.decode(in).marks();
       case Batch.COMMITTED -> partition(in.getVarInt()).onCommitted(in);
       case Batch.KNOWN_DAMAGE -> newDamage.removeIf(Damage.Known.CODEC.decode(in)::explains);
+      case Batch.NOTE -> partition(in.getVarInt()).note = in.getBytes();
+      case Batch.EPOCH -> epoch = in.getVar();
+      case Batch.STOPPED -> cleanStop = Proof.CODEC.decode(in);
       default -> throw new MalformedException("unknown kind of record");
     }
   }

@@ -23,6 +23,7 @@ public final class SharedLog implements NodeLog {
   /** How long to wait before trying a failed disk operation again. */
   static final long RETRY_NANOS = 200_000_000;
 
+  private static final long STOP_PATIENCE_NANOS = 2_000_000_000;
   private static final int KEPT_BOOTS = 32;
 
   final Environment env;
@@ -31,6 +32,7 @@ public final class SharedLog implements NodeLog {
   final BatchWriter writer;
   final EntryReader reader;
   final Trimmer trimmer;
+  final Proofs proofs;
   final RunTable cachedRuns = new RunTable();
   Listener listener = new Deaf();
   Damage.Known knownDamage;
@@ -43,6 +45,7 @@ public final class SharedLog implements NodeLog {
   private final long salt;
   private List<Mark> witnessed;
   private long cluster;
+  private long epoch;
   private @Nullable Runnable whenOpen;
   private boolean savingIdentity;
   private boolean identityStale;
@@ -68,6 +71,7 @@ public final class SharedLog implements NodeLog {
     this.observer = observer;
     Scan scan = found.scan();
     cluster = found.cluster();
+    epoch = found.epoch();
     lostUnknown = found.lostUnknown();
     witnessed = scan.witnessed;
     knownDamage = new Damage.Known(scan.damage);
@@ -82,6 +86,7 @@ public final class SharedLog implements NodeLog {
       boots.add(new Mark(last.self(), scan.position));
     }
     earlierBoots = List.copyOf(boots.subList(Math.max(0, boots.size() - KEPT_BOOTS), boots.size()));
+    proofs = new Proofs(env, self, earlierBoots, scan.cleanStop);
     writer = new BatchWriter(this, salt, scan.sequence, scan.position);
     segments =
         new Segments(
@@ -101,13 +106,23 @@ public final class SharedLog implements NodeLog {
   }
 
   @Override
-  public void join(long joined, Runnable done) {
+  public long epoch() {
+    return epoch;
+  }
+
+  @Override
+  public void join(long joined, long joinedEpoch, Runnable done) {
+    if (joinedEpoch < epoch) {
+      throw new IllegalArgumentException("epoch " + joinedEpoch + " cannot follow " + epoch);
+    }
     if (cluster != 0 && cluster != joined) {
       env.halt(
           "this data directory belongs to cluster %016x, not to %016x".formatted(cluster, joined));
       return;
     }
     cluster = joined;
+    epoch = joinedEpoch;
+    writer.movePosition();
     writer.saveManifest(
         () -> {
           saveIdentity();
@@ -184,6 +199,29 @@ public final class SharedLog implements NodeLog {
   @Override
   public List<Mark> earlierBoots() {
     return earlierBoots;
+  }
+
+  @Override
+  public List<Long> provenBoots() {
+    return proofs.provenBoots;
+  }
+
+  @Override
+  public boolean isBehindProof() {
+    return proofs.behind;
+  }
+
+  @Override
+  public void stop(Runnable done) {
+    List<Runnable> waiting = new ArrayList<>(List.of(done));
+    Runnable once =
+        () -> {
+          if (waiting.remove(done)) {
+            done.run();
+          }
+        };
+    env.schedule(STOP_PATIENCE_NANOS, once);
+    writer.stop(once);
   }
 
   @Override
@@ -297,6 +335,11 @@ public final class SharedLog implements NodeLog {
           }
         });
     reportDamage(scan.sawNewDamage());
+    if (proofs.behind) {
+      env.log(
+          Environment.Level.ALARM,
+          "this disk holds less than it has synced, as an old image would; its copies count as lost");
+    }
     if (scan.mendedTail) {
       env.reached("log: mended a last batch");
       env.log(Environment.Level.WARN, "a bit of the log was wrong on the disk, and was put right");
@@ -311,12 +354,13 @@ public final class SharedLog implements NodeLog {
 
   private void adopt(int number, FoundPartition found) {
     SectionIndex sections = found.settle();
-    if (found.damaged || !found.shape.isUntouched()) {
+    if (found.damaged || found.note.length > 0 || !found.shape.isUntouched()) {
       // Nobody counts on a shelved log to be complete.
       boolean damaged = (found.damaged || lostUnknown) && number < Partition.SHELF;
       partitions.put(
           number,
-          new Partition(this, number, found.shape, sections, damaged, found.committedIndex()));
+          new Partition(
+              this, number, found.shape, sections, damaged, found.committedIndex(), found.note));
     }
   }
 
@@ -346,7 +390,7 @@ public final class SharedLog implements NodeLog {
     identityStale = savingIdentity;
     if (!savingIdentity) {
       savingIdentity = true;
-      new Identity(self.node(), cluster, salt, newestSynced)
+      new Identity(self.node(), cluster, salt, newestSynced, epoch)
           .save(env.disk(), this::onIdentitySaved);
     }
   }

@@ -28,6 +28,7 @@ final class Host implements NodeLog.Listener, Observer {
   final Machine machine;
   final Drive drive;
   final List<Integer> checkpointsWanted = new ArrayList<>();
+  final List<Integer> durable = new ArrayList<>();
   final List<Integer> damaged = new ArrayList<>();
   final Map<Integer, Long> logged = new TreeMap<>();
   private final LogSettings settings;
@@ -161,7 +162,9 @@ final class Host implements NodeLog.Listener, Observer {
   }
 
   @Override
-  public void onDurable(int partition) {}
+  public void onDurable(int partition) {
+    durable.add(partition);
+  }
 
   @Override
   public void onCheckpointWanted(int partition) {

@@ -215,8 +215,8 @@ class RecoveryTest {
   @Test
   void anotherFormatIsRefused() {
     host.machine.kill();
-    host.drive.write(Identity.FILE, new Identity(Host.NODE, 0, 1, 1).toBytes(4));
-    assertRefused(Host.NODE, "log format 4");
+    host.drive.write(Identity.FILE, new Identity(Host.NODE, 0, 1, 1, 0).toBytes(5));
+    assertRefused(Host.NODE, "log format 5");
   }
 
   @Test
