@@ -64,7 +64,13 @@ public final class Manager {
     switchboard = new Switchboard(env, 0, self());
     links = new NodeLinks(env, switchboard, this::addresses, this::fleetSize, counter);
     routes =
-        new RouteServer(env, switchboard, () -> state, this::shouldLeaveRoutesToFollowers, counter);
+        new RouteServer(
+            env,
+            switchboard,
+            () -> state,
+            this::addresses,
+            this::shouldLeaveRoutesToFollowers,
+            counter);
     switchboard.accept(Hello.Purpose.OPERATIONS, OperatorMessage.CODEC, Operators::new);
     raft = Raft.start(env, switchboard, options.raft(), new Log());
   }
