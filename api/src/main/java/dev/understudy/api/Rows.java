@@ -1,6 +1,8 @@
 package dev.understudy.api;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,16 @@ public interface Rows {
 
   /** Removes a row, if it is there. */
   void delete(byte[] key);
+
+  /**
+   * Removes the rows with {@code from <= key <= to}. The framework's stores do that quickly,
+   * however many there are.
+   */
+  default void deleteRange(byte[] from, byte[] to) {
+    List<byte[]> keys = new ArrayList<>();
+    ascend(from, to, (key, value) -> keys.add(key));
+    keys.forEach(this::delete);
+  }
 
   /** Visits the rows with {@code from <= key <= to}, lowest first. */
   void ascend(byte[] from, byte[] to, Visitor visitor);

@@ -2,6 +2,9 @@ package dev.understudy.api;
 
 /** What a service's method threw, as its caller sees it. The call did run. */
 public final class ServiceException extends RuntimeException {
+  /** The {@link #type} of a call that the framework ended. */
+  public static final String DROPPED = "CallDropped";
+
   private static final long serialVersionUID = 1;
 
   private final String type;
@@ -16,6 +19,14 @@ public final class ServiceException extends RuntimeException {
   /** The name of the exception's class. */
   public String type() {
     return type;
+  }
+
+  /**
+   * Whether the call broke a limit or threw an {@link Error}, so that none of its changes were
+   * kept. The {@link #detail} says which. After any other exception, they were.
+   */
+  public boolean wasDropped() {
+    return type.equals(DROPPED);
   }
 
   /** The exception's message, or empty. */

@@ -5,7 +5,7 @@ import java.util.function.Function;
 /** Ordered connections that carry whole frames and can break or go silent, as TCP does. */
 public interface Network {
   /** No frame may be longer. A connection that brings a longer one is closed. */
-  int MAX_FRAME_BYTES = 8 << 20;
+  int MAX_FRAME_BYTES = 32 << 20;
 
   /** Accepts connections at this loop's address, asking for a receiver for each. */
   void listen(Function<Connection, Receiver> acceptor);

@@ -2,6 +2,7 @@ package dev.understudy.protocol;
 
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +12,34 @@ import org.jspecify.annotations.Nullable;
  * @param elapsedMillis monotonic time since that primary's previous entry. No time has passed at
  *     its first, which holds the term's id window here, negated.
  * @param write null in the entry that opens a term
+ * @param effect null unless the primary ran the write for all replicas, as it does on a store
+ * @param note what the primary adds for a heap service's replicas, or empty
  */
+@SuppressWarnings("ArrayRecordComponent")
 public record Entry(
-    long term, long index, long wallMillis, long elapsedMillis, @Nullable Write write) {
+    long term,
+    long index,
+    long wallMillis,
+    long elapsedMillis,
+    @Nullable Write write,
+    @Nullable Effect effect,
+    byte[] note) {
+  private static final int HAS_WRITE = 1;
+  private static final int HAS_EFFECT = 2;
+  private static final int HAS_NOTE = 4;
+  private static final byte[] NO_NOTE = {};
+
+  public Entry(long term, long index, long wallMillis, long elapsedMillis, @Nullable Write write) {
+    this(term, index, wallMillis, elapsedMillis, write, null, NO_NOTE);
+  }
+
+  public Entry withEffect(Effect found) {
+    return new Entry(term, index, wallMillis, elapsedMillis, write, found, note);
+  }
+
+  public Entry withNote(byte[] added) {
+    return new Entry(term, index, wallMillis, elapsedMillis, write, effect, added);
+  }
 
   /** A term's first entry, which tells every replica for how long to remember request ids. */
   public static Entry opening(long term, long index, long wallMillis, int idWindowMillis) {
@@ -27,20 +53,38 @@ public record Entry(
 
   public void encode(Encoder out) {
     out.putLong(term).putVar(index).putLong(wallMillis).putVar(elapsedMillis);
-    out.putBoolean(write != null);
+    out.putByte(
+        (write == null ? 0 : HAS_WRITE)
+            | (effect == null ? 0 : HAS_EFFECT)
+            | (note.length == 0 ? 0 : HAS_NOTE));
     if (write != null) {
       write.encode(out);
     }
+    if (effect != null) {
+      effect.encode(out);
+    }
+    if (note.length > 0) {
+      out.putBytes(note);
+    }
   }
 
-  /** Decodes an entry whose command stays in the decoder's array, which must not change. */
+  /**
+   * Decodes an entry whose command and changes stay in the decoder's array, which must not change.
+   */
   public static Entry view(Decoder in) {
+    long term = in.getLong();
+    long index = in.getVar();
+    long wallMillis = in.getLong();
+    long elapsedMillis = in.getVar();
+    int parts = readParts(in);
     return new Entry(
-        in.getLong(),
-        in.getVar(),
-        in.getLong(),
-        in.getVar(),
-        in.getBoolean() ? Write.view(in) : null);
+        term,
+        index,
+        wallMillis,
+        elapsedMillis,
+        (parts & HAS_WRITE) == 0 ? null : Write.view(in),
+        (parts & HAS_EFFECT) == 0 ? null : Effect.view(in),
+        (parts & HAS_NOTE) == 0 ? NO_NOTE : in.getBytes());
   }
 
   /** Passes over an entry, refusing whatever {@link #view} would, and returns its length. */
@@ -49,14 +93,38 @@ public record Entry(
     in.getVar();
     in.skip(Long.BYTES);
     in.getVar();
-    if (in.getBoolean()) {
+    int parts = readParts(in);
+    if ((parts & HAS_WRITE) != 0) {
       Write.skip(in);
+    }
+    if ((parts & HAS_EFFECT) != 0) {
+      Effect.skip(in);
+    }
+    if ((parts & HAS_NOTE) != 0) {
+      in.skip(in.getCount());
     }
     return in.position() - start;
   }
 
+  private static int readParts(Decoder in) {
+    int parts = in.getByte();
+    if (parts >= 2 * HAS_NOTE || (parts & (HAS_WRITE | HAS_EFFECT)) == HAS_EFFECT) {
+      throw new MalformedException("an entry has unknown parts");
+    }
+    return parts;
+  }
+
   /** About what the entry takes on the wire, for limits. */
   public int weightBytes() {
-    return 48 + (write == null ? 0 : write.length());
+    int effectBytes = effect == null ? 0 : effect.result().length + effect.length();
+    return 48 + (write == null ? 0 : write.length()) + effectBytes + note.length;
+  }
+
+  /** Traces hold this, so it must not show an array's identity. */
+  @Override
+  public String toString() {
+    return "Entry[term=%d, index=%d, wallMillis=%d, elapsedMillis=%d, write=%s%s]"
+        .formatted(
+            term, index, wallMillis, elapsedMillis, write, effect == null ? "" : ", " + effect);
   }
 }

@@ -72,6 +72,15 @@ public final class BoundService implements Service {
   }
 
   @Override
+  public String methodOf(byte[] bytes, int offset, int length) {
+    try {
+      return readMethod(new Decoder(bytes, offset, length)).signature().name();
+    } catch (MalformedException unknown) {
+      return "an unknown method";
+    }
+  }
+
+  @Override
   public byte[] schema() {
     return description.encode();
   }

@@ -1,6 +1,7 @@
 package dev.understudy.service;
 
 import dev.understudy.api.ServiceException;
+import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.Objects;
@@ -15,14 +16,18 @@ final class Results {
 
   /** Starts a result, which the returned value should follow. */
   static Encoder returned() {
-    return new Encoder(16).putByte(RETURNED);
+    return new Encoder(16, Write.MAX_COMMAND_BYTES).putByte(RETURNED);
   }
 
   static byte[] threw(Throwable thrown) {
     String detail = hasStableMessage(thrown) ? Objects.toString(thrown.getMessage(), "") : "";
+    return threw(thrown.getClass().getName(), detail);
+  }
+
+  static byte[] threw(String type, String detail) {
     return new Encoder(64)
         .putByte(THREW)
-        .putString(thrown.getClass().getName())
+        .putString(type)
         .putString(detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARS)))
         .toBytes();
   }

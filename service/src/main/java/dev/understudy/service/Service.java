@@ -17,6 +17,11 @@ public interface Service {
     return new byte[0];
   }
 
+  /** The name of the method that a command calls, for messages. */
+  default String methodOf(byte[] bytes, int offset, int length) {
+    return "the call";
+  }
+
   /** The encoded description of the methods that this build can run. */
   byte[] schema();
 

@@ -8,6 +8,7 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
+import java.nio.BufferOverflowException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -141,18 +142,23 @@ public final class TypedMethod {
     try {
       int end = in.position() + in.remaining();
       Object value = invoker.invoke(instance, JavaType.readFields(parameters, in, end));
-      Encoder out = Results.returned();
-      result.writer().write(value, out);
-      if (out.length() > dev.understudy.protocol.Write.MAX_COMMAND_BYTES) {
-        throw new IllegalStateException(
-            "the result takes %s bytes, and the limit is %s"
-                .formatted(out.length(), dev.understudy.protocol.Write.MAX_COMMAND_BYTES));
-      }
-      return out.toBytes();
+      return encodeResult(value);
     } catch (Error fatal) {
       throw fatal;
     } catch (Throwable thrown) {
       return Results.threw(thrown);
     }
+  }
+
+  private byte[] encodeResult(@Nullable Object value) {
+    Encoder out = Results.returned();
+    try {
+      result.writer().write(value, out);
+    } catch (BufferOverflowException overlong) {
+      return Dropped.OVERLONG;
+    }
+    return out.length() > dev.understudy.protocol.Write.MAX_COMMAND_BYTES
+        ? Dropped.OVERLONG
+        : out.toBytes();
   }
 }

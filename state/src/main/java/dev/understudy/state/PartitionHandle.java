@@ -67,6 +67,11 @@ final class PartitionHandle implements PartitionState {
   }
 
   @Override
+  public @Nullable Rerun rerun() {
+    return exists() ? live().rerun() : null;
+  }
+
+  @Override
   public void checkpoint() {
     if (live != null) {
       live.checkpoint();

@@ -40,6 +40,9 @@ public interface PartitionState {
   /** Runs a read after everything given so far. */
   void read(byte[] command, Answer answer);
 
+  /** Null unless this is a heap service's state, and it exists. */
+  @Nullable Rerun rerun();
+
   /** Makes the state durable soon, and then tells the log. */
   void checkpoint();
 

@@ -4,10 +4,10 @@ import dev.understudy.node.link.PeerMessage.Fetched;
 import dev.understudy.node.link.PeerMessage.Prepare;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The wire forms of the messages that carry entries. */
@@ -69,16 +69,7 @@ final class EntryCodecs {
 
   static void encodeFetched(Fetched fetched, Encoder out) {
     out.putSigned(fetched.partition()).putSigned(fetched.ticket()).putVar(fetched.entries().size());
-    for (Entry entry : fetched.entries()) {
-      out.putSigned(entry.term()).putSigned(entry.index());
-      out.putSigned(entry.wallMillis()).putSigned(entry.elapsedMillis());
-      Write write = entry.write();
-      out.putBoolean(write != null);
-      if (write != null) {
-        out.putSigned(write.client()).putSigned(write.sequence()).putSigned(write.issuedMillis());
-        out.putSigned(write.confirmedBelow()).putBytes(write.command());
-      }
-    }
+    fetched.entries().forEach(entry -> entry.encode(out));
   }
 
   static Fetched decodeFetched(Decoder in) {
@@ -86,18 +77,10 @@ final class EntryCodecs {
     long ticket = in.getSigned();
     List<Entry> entries = new ArrayList<>();
     for (int left = in.getCount(); left > 0; left--) {
-      entries.add(
-          new Entry(
-              in.getSigned(),
-              in.getSigned(),
-              in.getSigned(),
-              in.getSigned(),
-              in.getBoolean() ? decodeFetchedWrite(in) : null));
+      // The frame's array is only lent.
+      byte[] own = Arrays.copyOfRange(in.array(), in.position(), in.position() + Entry.skip(in));
+      entries.add(Entry.view(new Decoder(own)));
     }
     return new Fetched(partition, ticket, entries);
-  }
-
-  private static Write decodeFetchedWrite(Decoder in) {
-    return new Write(in.getSigned(), in.getSigned(), in.getSigned(), in.getSigned(), in.getBytes());
   }
 }

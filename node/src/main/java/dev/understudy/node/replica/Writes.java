@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The writes that a primary has taken and not yet answered. */
 final class Writes {
-  /** A partition that has been stuck for longer takes no more, since it could not let them go. */
-  private static final long STUCK_NANOS = 2_000_000_000L;
+  /**
+   * A partition that has been stuck for longer takes no more, since it could not let them go. A
+   * patience is the suspicion time, and grows where syncs are slow.
+   */
+  private static final int STUCK_PATIENCES = 3;
 
   private final Primary primary;
   private final Replica replica;
@@ -33,7 +36,8 @@ final class Writes {
   void take(Caller caller, WriteRequest request) {
     long now = replica.node.parts.clock().turnNanos();
     int weight = Admission.weightOf(request.write().command());
-    if ((oldest != null && now - oldest.takenNanos > STUCK_NANOS)
+    if ((oldest != null
+            && now - oldest.takenNanos > STUCK_PATIENCES * replica.node.links.patienceNanos())
         || !primary.canTakeWrites()
         || !primary.share.tryTake(weight)) {
       replica.node.refused++;

@@ -5,26 +5,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.node.link.PeerMessage.Fetched;
 import dev.understudy.node.link.PeerMessage.Prepare;
+import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
-import dev.understudy.protocol.wire.Records;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class EntryCodecsTest {
-  @SuppressWarnings("ArrayRecordComponent")
-  private record WireWrite(long client, long sequence, long issued, long floor, byte[] command) {}
-
-  private record WireEntry(
-      long term, long index, long wall, long elapsed, @Nullable WireWrite write) {}
-
-  private record WireFetched(int partition, long ticket, List<WireEntry> entries) {}
-
   @Test
   void aRunTravelsAsOnePrepareForEachEntry() {
     List<Entry> entries = List.of(Entry.opening(3, 127, 9, 5000), entry(3, 128), entry(3, 129));
@@ -57,17 +49,21 @@ class EntryCodecsTest {
   }
 
   @Test
-  void fetchedEntriesKeepTheirWireForm() {
-    WireWrite write = new WireWrite(-7, 2, 11, 1, new byte[] {2, 2});
-    List<WireEntry> wire =
-        List.of(new WireEntry(3, 1, 9, -5000, null), new WireEntry(3, 2, 12, 1, write));
-    Encoder expected = new Encoder(16).putByte(9);
-    Records.codec(WireFetched.class).encode(new WireFetched(4, 8, wire), expected);
-    Fetched fetched = new Fetched(4, 8, List.of(Entry.opening(3, 1, 9, 5000), entry(3, 2)));
+  void fetchedEntriesArriveWithAllTheirPartsAndOutliveTheirFrame() {
+    Effect effect = new Effect(Effect.Kind.RAN, new byte[] {5}, new byte[] {0, 6, 7, 0}, 1, 2);
+    List<Entry> sent =
+        List.of(
+            Entry.opening(3, 1, 9, 5000).withNote(new byte[] {4}),
+            entry(3, 2),
+            entry(3, 3).withEffect(effect));
+    byte[] frame = PeerMessage.CODEC.toBytes(new Fetched(4, 8, sent));
 
-    assertArrayEquals(expected.toBytes(), PeerMessage.CODEC.toBytes(fetched));
-    PeerMessage decoded = PeerMessage.CODEC.decode(new Decoder(expected.toBytes()));
-    assertArrayEquals(expected.toBytes(), PeerMessage.CODEC.toBytes(decoded));
+    Fetched decoded = (Fetched) PeerMessage.CODEC.decode(new Decoder(frame));
+    Arrays.fill(frame, (byte) 0);
+
+    assertEquals(List.of(4L, 8L), List.of((long) decoded.partition(), decoded.ticket()));
+    assertArrayEquals(
+        Entries.of(sent).get(0).bytes(), Entries.of(decoded.entries()).get(0).bytes());
   }
 
   private static void put(Encoder out, int partition, long commitIndex, Entry entry) {

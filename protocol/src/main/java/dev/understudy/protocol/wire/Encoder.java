@@ -2,6 +2,7 @@ package dev.understudy.protocol.wire;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.BufferOverflowException;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -13,10 +14,17 @@ public final class Encoder {
   static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private final int limit;
   private byte[] bytes;
   private int length;
 
   public Encoder(int capacity) {
+    this(capacity, Integer.MAX_VALUE);
+  }
+
+  /** An encoder that throws {@link BufferOverflowException} rather than grow far past a limit. */
+  public Encoder(int capacity, int limit) {
+    this.limit = limit;
     bytes = new byte[capacity];
   }
 
@@ -103,6 +111,9 @@ public final class Encoder {
 
   private void reserve(int count) {
     if (bytes.length - length < count) {
+      if (length > limit || count > limit) {
+        throw new BufferOverflowException();
+      }
       bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, Math.addExact(length, count)));
     }
   }

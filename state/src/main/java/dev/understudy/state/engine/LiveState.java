@@ -2,6 +2,7 @@ package dev.understudy.state.engine;
 
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.Rerun;
 import dev.understudy.state.copy.Snapshots;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,10 @@ public interface LiveState {
   void apply(Entry entry, @Nullable Answer answer);
 
   void read(byte[] command, Answer answer);
+
+  default @Nullable Rerun rerun() {
+    return null;
+  }
 
   void checkpoint();
 

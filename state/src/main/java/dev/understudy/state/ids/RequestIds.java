@@ -41,7 +41,7 @@ public final class RequestIds {
 
   private int sweptAtMillis;
 
-  /** The slot of the client that {@link #check} last saw. */
+  /** The slot of the client that was judged last. */
   private int slot;
 
   /** What to do with a write. */
@@ -88,6 +88,18 @@ public final class RequestIds {
     byte[] record = table[slot];
     if (record != null) {
       weight -= ClientRecord.confirm(record, confirmedBelow(write));
+    }
+    return judge(record, write, wallMillis);
+  }
+
+  /** Judges the id of a write that is not yet committed, which must leave no mark here. */
+  public Verdict preview(Write write, long wallMillis) {
+    slot = slotOf(write.client());
+    return judge(table[slot], write, wallMillis);
+  }
+
+  private Verdict judge(byte @Nullable [] record, Write write, long wallMillis) {
+    if (record != null) {
       if (ClientRecord.result(record, write.sequence()) != null) {
         return Verdict.REPEATED;
       }

@@ -1,11 +1,13 @@
 package dev.understudy.state.machine;
 
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.state.ids.RequestIds;
+import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.GuardedStore;
 import java.nio.ByteBuffer;
@@ -98,7 +100,21 @@ public final class Machine {
     if (write == null) {
       return NOTHING;
     }
-    return switch (ids.check(write, entry.wallMillis())) {
+    RequestIds.Verdict verdict = ids.check(write, entry.wallMillis());
+    Effect effect = entry.effect();
+    if (effect != null) {
+      if (effect.kind() == Effect.Kind.RAN) {
+        if (verdict == RequestIds.Verdict.REPEATED) {
+          throw new IllegalStateException("the write of entry " + index + " ran twice: " + write);
+        }
+        Changes.apply(entry, groups.get());
+        ids.remember(write, effect.result());
+      } else {
+        status = effect.status();
+      }
+      return effect.result();
+    }
+    return switch (verdict) {
       case NEW -> {
         byte[] result = write(entry, write);
         ids.remember(write, result);
@@ -107,18 +123,39 @@ public final class Machine {
       case REPEATED -> ids.result(write);
       case EXPIRED -> {
         status = Status.EXPIRED;
-        yield ByteBuffer.allocate(Long.BYTES).putLong(ids.horizonMillis()).array();
+        yield horizonOf(ids);
       }
       case NO_ROOM -> refuse(Status.OVERLOADED);
     };
   }
 
+  /**
+   * What the ids applied so far make of a write that is yet to be logged, or null if it may run.
+   */
+  public @Nullable Effect preview(Write write, long wallMillis) {
+    if (ids == null) {
+      return null;
+    }
+    return switch (ids.preview(write, wallMillis)) {
+      case NEW -> null;
+      case REPEATED -> new Effect(Effect.Kind.REPEATED, ids.result(write));
+      case EXPIRED -> new Effect(Effect.Kind.EXPIRED, horizonOf(ids));
+      case NO_ROOM -> new Effect(Effect.Kind.REFUSED, NOTHING);
+    };
+  }
+
+  private static byte[] horizonOf(RequestIds ids) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(ids.horizonMillis()).array();
+  }
+
+  /** The rows as of the entry applied last. */
+  public Groups rows() {
+    return groups.get();
+  }
+
   /** Reads what a client's write needs into the processor's cache. The caller must keep the sum. */
   public int warm(long client) {
-    if (ids == null || instance == null || store == null) {
-      return 0;
-    }
-    return ids.warm(client) + instance.warm() + (store.isWritable() ? 1 : 0);
+    return ids == null ? 0 : ids.warm(client);
   }
 
   /** The next step: the results that are remembered for the client. */

@@ -1,0 +1,25 @@
+package dev.understudy.service;
+
+import dev.understudy.api.ServiceException;
+import dev.understudy.protocol.Write;
+
+/** The results of calls that the framework ended. */
+public final class Dropped {
+  /** What a {@link StateMachine} returns, as this very array, in place of too long a result. */
+  static final byte[] OVERLONG =
+      Results.threw(
+          new IllegalStateException(
+              "the result is too long: the limit is " + Write.MAX_COMMAND_BYTES + " bytes"));
+
+  private Dropped() {}
+
+  /** The result of a call whose changes were not kept. */
+  public static byte[] result(String detail) {
+    return Results.threw(ServiceException.DROPPED, detail);
+  }
+
+  /** Whether what a {@link StateMachine} has just returned stands for too long a result. */
+  public static boolean isOverlong(byte[] result) {
+    return result == OVERLONG;
+  }
+}
