@@ -4,6 +4,7 @@ import dev.understudy.cli.support.Json;
 import dev.understudy.simulation.Result;
 import dev.understudy.simulation.explore.Explorer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,7 +78,7 @@ final class SimExploration {
   }
 
   /** The arguments are those that a replay needs too. */
-  int run(Explorer explorer, List<String> arguments, boolean json) throws IOException {
+  int run(Explorer explorer, List<String> arguments, boolean json) {
     Matcher range = RANGE.matcher(seeds == null ? "1..100" : seeds);
     long first = range.matches() ? Long.parseLong(range.group(1)) : -1;
     long last = first >= 0 && range.group(2) != null ? Long.parseLong(range.group(2)) : first;
@@ -91,27 +92,9 @@ final class SimExploration {
             .shrink(shrink)
             .stopAfter(maxFailures)
             .progress(System.err::println)
+            .onFailure(failure -> save(failure, arguments))
             .explore(first, last);
-    List<Saved> failures = new ArrayList<>();
-    for (Explorer.Failure failure : findings.failures()) {
-      Path file = failure.save(directory);
-      List<String> words =
-          new ArrayList<>(
-              List.of(
-                  "bin/understudy", "sim", file.toString(), "--seed", "" + failure.replaySeed()));
-      words.addAll(arguments);
-      String replay = String.join(" ", words.stream().map(SimExploration::quoted).toList());
-      Files.writeString(file, "# " + replay.replace('\n', ' ') + "\n" + Files.readString(file));
-      failures.add(
-          new Saved(
-              failure.seed(),
-              failure.rule(),
-              failure.violation(),
-              failure.shrunk(),
-              failure.scenario().faults().size(),
-              file.toString(),
-              replay));
-    }
+    List<Saved> failures = findings.failures().stream().map(each -> save(each, arguments)).toList();
     Map<String, Long> coverage = findings.coverage().counts();
     List<String> never =
         coverage.keySet().stream()
@@ -129,6 +112,30 @@ final class SimExploration {
             Duration.ofNanos(System.nanoTime() - start).toMillis() / 1000.0);
     System.out.println(json ? Json.line(summary) : text(summary));
     return summary.ok() ? 0 : 1;
+  }
+
+  /** A shrunk scenario takes the place of the one that was drawn. */
+  private Saved save(Explorer.Failure failure, List<String> arguments) {
+    try {
+      Path file = failure.save(directory);
+      List<String> words =
+          new ArrayList<>(
+              List.of(
+                  "bin/understudy", "sim", file.toString(), "--seed", "" + failure.replaySeed()));
+      words.addAll(arguments);
+      String replay = String.join(" ", words.stream().map(SimExploration::quoted).toList());
+      Files.writeString(file, "# " + replay.replace('\n', ' ') + "\n" + Files.readString(file));
+      return new Saved(
+          failure.seed(),
+          failure.rule(),
+          failure.violation(),
+          failure.shrunk(),
+          failure.scenario().faults().size(),
+          file.toString(),
+          replay);
+    } catch (IOException unsaved) {
+      throw new UncheckedIOException(unsaved);
+    }
   }
 
   private static String text(Summary summary) {

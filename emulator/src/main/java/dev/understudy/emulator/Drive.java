@@ -25,6 +25,9 @@ public final class Drive {
   private int syncsToFail;
   private boolean stalled;
 
+  /** Tells the monitor. */
+  Runnable onDamage = () -> {};
+
   /** The disk as a power loss at one moment would have left it. */
   public static final class Snapshot {
     final FileSystem files;
@@ -90,6 +93,7 @@ public final class Drive {
   }
 
   public void flipBit(String name, long position) {
+    onDamage.run();
     file(name).flipBit(position, random.nextInt(Byte.SIZE));
     if (file(name) == lastLogFile && position >= lastLogStart && position < lastLogEnd) {
       lastLogWriteFlips++;
@@ -136,6 +140,7 @@ public final class Drive {
 
   /** Deletes a file, durably. */
   public void delete(String name) {
+    onDamage.run();
     files.move(name, null);
     files.sync();
   }

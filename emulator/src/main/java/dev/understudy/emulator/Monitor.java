@@ -8,6 +8,18 @@ import java.util.function.Consumer;
  * an order that depends on the seed alone.
  */
 public interface Monitor {
+  /** What has been done to a disk behind its process's back. */
+  enum Harm {
+    EMPTIED,
+    RESTORED,
+    DAMAGED
+  }
+
+  default void onHarm(Machine machine, Harm harm) {}
+
+  /** The machine has lost what it keeps only until it boots. Its process may have just ended. */
+  default void onBootMemoryLost(Machine machine) {}
+
   default void onLog(long nanos, Machine machine, Environment.Level level, String message) {}
 
   /** Whether processes should call {@link #onTrace}. Asked once. */

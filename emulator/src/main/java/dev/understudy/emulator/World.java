@@ -75,6 +75,7 @@ public final class World implements AutoCloseable {
     boolean sharesUplink = rack != Machine.NO_RACK && hardware.uplinkMbit() > 0;
     Shard shard = shards[(sharesUplink ? rack : index) % shards.length];
     Machine machine = new Machine(this, shard, index, name, rack);
+    machine.drive().onDamage = () -> monitor.onHarm(machine, Monitor.Harm.DAMAGED);
     fabric.plugIn(machine);
     machines.add(machine);
     return machine;
@@ -135,9 +136,19 @@ public final class World implements AutoCloseable {
   /** Runs until the condition holds, and says whether it did within the limit. */
   public boolean runUntil(BooleanSupplier condition, Duration limit) {
     boolean held = runWindows(condition, now + limit.toNanos());
+    deliverKeyed();
+    return held;
+  }
+
+  /** Between windows: runs now what machines have left under keys for the next window. */
+  public void deliverKeyed() {
     mailroom.collect();
     crew.run(mailroom.lanes(), mailroom::deliver);
-    return held;
+  }
+
+  /** Whether no cut, isolation or loss of power parts the two, either way. */
+  public boolean areLinked(Machine one, Machine other) {
+    return fabric.carries(one, other) && fabric.carries(other, one);
   }
 
   private boolean runWindows(BooleanSupplier condition, long deadline) {

@@ -7,6 +7,18 @@ public interface Observer {
   /** A manager applied a committed configuration. Each manager tells of it, also on replay. */
   default void onConfigured(Config config) {}
 
+  /** The node has opened its disk, and runs as this life. */
+  default void onOpened(Member life) {}
+
+  /** The node has stopped cleanly, and said so on its disk. */
+  default void onStopped() {}
+
+  /** The log gave up its entries, and goes on after this position. */
+  default void onReset(int partition, long baseIndex, long baseTerm) {}
+
+  /** The node deleted its copy. */
+  default void onRemoved(int partition) {}
+
   /** The log is durable through this position, whose entry or base has that term. */
   default void onLogged(int partition, long index, long term) {}
 

@@ -54,7 +54,7 @@ final class AcceptedLosses {
   }
 
   /** Without the time of issue, which a client may set anew for an id that was never applied. */
-  private static String undated(String id) {
+  static String undated(String id) {
     return id.substring(0, id.lastIndexOf('-'));
   }
 
@@ -165,6 +165,10 @@ final class AcceptedLosses {
     List<Applied> kept = history.stream().filter(each -> each.id() != null).toList();
     kept.forEach(each -> lostIds.remove(undated(Objects.requireNonNull(each.id()))));
     return kept;
+  }
+
+  boolean hasLostUndated(String id) {
+    return lostIds.contains(id);
   }
 
   boolean hasLost(String id) {

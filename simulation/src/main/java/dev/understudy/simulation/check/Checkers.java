@@ -174,7 +174,7 @@ public final class Checkers {
     losses.forgetFrom(partition, first.index());
     once.forget(partition);
     recovery.fork(first).forEach(kept -> once.remember(partition, kept.idDigest(), kept.result()));
-    order.forget(recovery::hasLost);
+    order.forget(recovery::hasLostUndated);
   }
 
   private final class Feed implements Observer {

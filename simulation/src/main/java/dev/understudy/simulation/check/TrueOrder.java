@@ -29,17 +29,18 @@ final class TrueOrder implements Hints {
       counts[partition]++;
       // Writes that are applied at one instant still have an order.
       latestNanos[partition] = Math.max(latestNanos[partition] + 1, nanos);
-      appliedNanos.putIfAbsent(AcceptedLosses.idOf(write), latestNanos[partition]);
+      appliedNanos.putIfAbsent(
+          AcceptedLosses.undated(AcceptedLosses.idOf(write)), latestNanos[partition]);
     }
   }
 
-  void forget(Predicate<String> ids) {
-    appliedNanos.keySet().removeIf(ids);
+  void forget(Predicate<String> undatedIds) {
+    appliedNanos.keySet().removeIf(undatedIds);
   }
 
   @Override
   public OptionalLong tookEffectNanos(Request request) {
-    Long nanos = appliedNanos.get(request.id());
+    Long nanos = appliedNanos.get(AcceptedLosses.undated(request.id()));
     return nanos == null ? OptionalLong.empty() : OptionalLong.of(nanos);
   }
 }

@@ -6,6 +6,7 @@ import dev.understudy.simulation.Simulation;
 import dev.understudy.simulation.Subject;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -22,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a range of seeds, each with a scenario of its own, and shrinks the first failures. */
 public final class Explorer {
-  private static final int SHRINK_RUNS = 600;
   private static final long PROGRESS_NANOS = 5_000_000_000L;
 
   private final Subject subject;
@@ -32,6 +32,7 @@ public final class Explorer {
   private int maxShrunk = 5;
   private UnaryOperator<Scenario> adjustment = scenario -> scenario;
   private Consumer<String> progress = text -> {};
+  private Consumer<Failure> onFailure = failure -> {};
 
   /**
    * A seed that failed, and the scenario and seed with which to replay it.
@@ -45,6 +46,10 @@ public final class Explorer {
       Scenario scenario,
       long replaySeed,
       boolean shrunk) {
+    public static Failure asDrawn(Scenario scenario, long seed, Result result) {
+      return new Failure(seed, result.firstRule(), result.firstViolation(), scenario, seed, false);
+    }
+
     /** Writes the scenario into a directory, and gives the file. */
     public Path save(Path directory) throws IOException {
       Files.createDirectories(directory);
@@ -82,6 +87,12 @@ public final class Explorer {
 
   public Explorer progress(Consumer<String> listener) {
     progress = listener;
+    return this;
+  }
+
+  /** Tells of each failure as soon as it is found, as it was drawn, from the thread that ran it. */
+  public Explorer onFailure(Consumer<Failure> listener) {
+    onFailure = listener;
     return this;
   }
 
@@ -136,8 +147,7 @@ public final class Explorer {
 
   private Failure failure(long seed, Result result, Set<Long> toShrink) {
     if (!toShrink.contains(seed)) {
-      return new Failure(
-          seed, result.firstRule(), result.firstViolation(), scenario(seed), seed, false);
+      return Failure.asDrawn(scenario(seed), seed, result);
     }
     progress.accept("shrinking seed " + seed);
     return shrunk(scenario(seed), seed, result);
@@ -145,8 +155,7 @@ public final class Explorer {
 
   /** Shrinks a scenario that failed with that seed and result. */
   public Failure shrunk(Scenario scenario, long seed, Result result) {
-    Shrinker shrinker =
-        new Shrinker(this::run, new Shrinker.Attempt(scenario, seed), result, SHRINK_RUNS);
+    Shrinker shrinker = new Shrinker(this::run, new Shrinker.Attempt(scenario, seed), result);
     shrinker.shrink();
     Shrinker.Attempt best = shrinker.best();
     return new Failure(
@@ -179,7 +188,7 @@ public final class Explorer {
       for (Long seed = take(); seed != null; seed = take()) {
         try {
           onResult(seed, run(new Shrinker.Attempt(scenario(seed), seed)));
-        } catch (IllegalArgumentException badInput) {
+        } catch (IllegalArgumentException | UncheckedIOException badInput) {
           throw badInput;
         } catch (RuntimeException | Error broken) {
           throw new IllegalStateException("seed " + seed + " could not be run", broken);
@@ -196,6 +205,7 @@ public final class Explorer {
       coverage.addAll(result.coverage());
       if (!result.report().ok()) {
         failed.put(seed, result);
+        onFailure.accept(Failure.asDrawn(scenario(seed), seed, result));
       }
       if (System.nanoTime() - reportedAt > PROGRESS_NANOS) {
         reportedAt = System.nanoTime();

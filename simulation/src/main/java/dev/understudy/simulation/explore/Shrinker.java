@@ -22,22 +22,26 @@ import org.jspecify.annotations.Nullable;
 final class Shrinker {
   private static final long SECOND = 1_000_000_000;
   private static final int SEEDS_PER_CANDIDATE = 4;
+  private static final int MOST_RUNS = 600;
+
+  /** No candidate is begun after this. */
+  private static final long LONGEST_NANOS = 120 * SECOND;
 
   private final Function<Attempt, Result> run;
   private final String rule;
-  private int runsLeft;
+  private final long startedAt = System.nanoTime();
+  private int runsLeft = MOST_RUNS;
   private Attempt best;
   private Result result;
 
   /** A scenario with the seed to run it with. */
   record Attempt(Scenario scenario, long seed) {}
 
-  Shrinker(Function<Attempt, Result> run, Attempt failing, Result result, int maxRuns) {
+  Shrinker(Function<Attempt, Result> run, Attempt failing, Result result) {
     this.run = run;
     this.result = result;
     best = failing;
     rule = result.firstRule();
-    runsLeft = maxRuns;
   }
 
   Attempt best() {
@@ -56,7 +60,11 @@ final class Shrinker {
       dropFaults();
       simplify();
       simplifyFaults();
-    } while (!best.scenario().equals(before.scenario()) && runsLeft > 0);
+    } while (!best.scenario().equals(before.scenario()) && !isSpent());
+  }
+
+  private boolean isSpent() {
+    return runsLeft <= 0 || System.nanoTime() - startedAt > LONGEST_NANOS;
   }
 
   private void cutAfterFailure() {
@@ -150,7 +158,7 @@ final class Shrinker {
   }
 
   private void accept(Scenario candidate) {
-    if (candidate.equals(best.scenario()) || runsLeft <= 0) {
+    if (candidate.equals(best.scenario()) || isSpent()) {
       return;
     }
     runsLeft -= SEEDS_PER_CANDIDATE;

@@ -10,6 +10,7 @@ import java.util.Locale;
  * @param from the other side of a cut
  * @param toNanos the scenario time to which a disk is rolled back
  * @param byNanos how far a wall clock jumps
+ * @param reboot whether the machine boots again with a restart or a rollback
  */
 public record Fault(
     long atNanos,
@@ -23,12 +24,14 @@ public record Fault(
     long delayNanos,
     long syncNanos,
     long ppm,
-    long byNanos) {
+    long byNanos,
+    boolean reboot) {
   public static final long NEVER = -1;
 
   /** A fault with no values of its own. The {@code with} methods add them. */
   public static Fault of(long atNanos, Kind kind, List<Target> target, long forNanos) {
-    return new Fault(atNanos, kind, target, forNanos, List.of(), false, 0, 0, 0, 0, 0, 0);
+    return new Fault(
+        atNanos, kind, target, forNanos, List.of(), false, 0, 0, 0, 0, 0, 0, kind == Kind.ROLLBACK);
   }
 
   public Fault withTimes(long at, long lasting) {
@@ -44,7 +47,8 @@ public record Fault(
         delayNanos,
         syncNanos,
         ppm,
-        byNanos);
+        byNanos,
+        reboot);
   }
 
   public Fault withTarget(List<Target> others) {
@@ -60,23 +64,26 @@ public record Fault(
         delayNanos,
         syncNanos,
         ppm,
-        byNanos);
+        byNanos,
+        reboot);
   }
 
   public Fault withCut(List<Target> otherSide, boolean onlyOneWay) {
-    return new Fault(atNanos, kind, target, forNanos, otherSide, onlyOneWay, 0, 0, 0, 0, 0, 0);
+    return new Fault(
+        atNanos, kind, target, forNanos, otherSide, onlyOneWay, 0, 0, 0, 0, 0, 0, reboot);
   }
 
   public Fault withRollback(long to) {
-    return new Fault(atNanos, kind, target, forNanos, from, false, to, 0, 0, 0, 0, 0);
+    return new Fault(atNanos, kind, target, forNanos, from, false, to, 0, 0, 0, 0, 0, reboot);
   }
 
   public Fault withNetwork(double lossShare, long delay) {
-    return new Fault(atNanos, kind, target, forNanos, from, false, 0, lossShare, delay, 0, 0, 0);
+    return new Fault(
+        atNanos, kind, target, forNanos, from, false, 0, lossShare, delay, 0, 0, 0, reboot);
   }
 
   public Fault withSync(long sync) {
-    return new Fault(atNanos, kind, target, forNanos, from, false, 0, 0, 0, sync, 0, 0);
+    return new Fault(atNanos, kind, target, forNanos, from, false, 0, 0, 0, sync, 0, 0, reboot);
   }
 
   public Fault withDelay(long delay) {
@@ -84,11 +91,16 @@ public record Fault(
   }
 
   public Fault withDrift(long partsPerMillion) {
-    return new Fault(atNanos, kind, target, forNanos, from, false, 0, 0, 0, 0, partsPerMillion, 0);
+    return new Fault(
+        atNanos, kind, target, forNanos, from, false, 0, 0, 0, 0, partsPerMillion, 0, reboot);
   }
 
   public Fault withJump(long by) {
-    return new Fault(atNanos, kind, target, forNanos, from, false, 0, 0, 0, 0, 0, by);
+    return new Fault(atNanos, kind, target, forNanos, from, false, 0, 0, 0, 0, 0, by, reboot);
+  }
+
+  public Fault withReboot(boolean boots) {
+    return new Fault(atNanos, kind, target, forNanos, from, false, toNanos, 0, 0, 0, 0, 0, boots);
   }
 
   /** The values of {@code do}. */

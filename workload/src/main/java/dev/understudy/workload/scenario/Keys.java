@@ -84,6 +84,8 @@ final class Keys {
   static final Key<List<Target>> FROM = new Key<>("from", TARGETS, List.of(Target.parse("all")));
   static final Key<Boolean> ONE_WAY = new Key<>("one_way", FLAG, false);
   static final Key<Long> TO = new Key<>("to", TIME, 0L);
+  static final Key<Boolean> RESTART_REBOOTS = new Key<>("reboot", FLAG, false);
+  static final Key<Boolean> ROLLBACK_REBOOTS = new Key<>("reboot", FLAG, true);
   static final Key<Double> LOSS = new Key<>("loss", real(0, 1), 0.0);
   static final Key<Long> EACH = new Key<>("each", TIME, 50_000_000L);
   static final Key<Long> DELAY = new Key<>("delay", TIME, 0L);
@@ -91,7 +93,21 @@ final class Keys {
   static final Key<Long> PPM = new Key<>("ppm", whole(-900_000, 900_000), 500L);
   static final Key<Long> BY = new Key<>("by", time(-LONGEST_NANOS), -3600 * SECOND);
   static final List<Key<?>> FAULT =
-      List.of(AT, DO, TARGET, FOR, FROM, ONE_WAY, TO, LOSS, DELAY, SYNC, EACH, PPM, BY);
+      List.of(
+          AT,
+          DO,
+          TARGET,
+          FOR,
+          FROM,
+          ONE_WAY,
+          TO,
+          RESTART_REBOOTS,
+          LOSS,
+          DELAY,
+          SYNC,
+          EACH,
+          PPM,
+          BY);
 
   /** The keys of {@code [settings]}. Their defaults stay with the code that they configure. */
   static final Map<String, Form<?>> SETTINGS =
@@ -114,6 +130,8 @@ final class Keys {
               Map.entry("pacing", FLAG),
               Map.entry("mixed_settings", FLAG),
               Map.entry("recover", FLAG),
+              Map.entry(
+                  "disk_faults", choice("rule", new String[] {"any", "spare_one", "noticeable"})),
               Map.entry("rare_branches", real(0, 1)),
               Map.entry("cpu_percent", whole(0, 100_000)),
               Map.entry("message_cpu", TIME)));
@@ -144,7 +162,8 @@ final class Keys {
     keys.addAll(
         switch (kind) {
           case CUT -> List.of(FROM, ONE_WAY);
-          case ROLLBACK -> List.of(TO);
+          case RESTART -> List.of(RESTART_REBOOTS);
+          case ROLLBACK -> List.of(TO, ROLLBACK_REBOOTS);
           case BAD_NETWORK -> List.of(LOSS, DELAY);
           case SLOW_DISK -> List.of(SYNC);
           case SLOW_STORE -> List.of(EACH);

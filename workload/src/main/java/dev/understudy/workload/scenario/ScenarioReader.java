@@ -215,7 +215,9 @@ final class ScenarioReader {
         "a disk can go back only to a time before the fault's 'at'");
     return switch (kind) {
       case CUT -> fault.withCut(targets(table, Keys.FROM, fleet, traffic), table.get(Keys.ONE_WAY));
-      case ROLLBACK -> fault.withRollback(table.get(Keys.TO));
+      case RESTART -> fault.withReboot(table.get(Keys.RESTART_REBOOTS));
+      case ROLLBACK ->
+          fault.withRollback(table.get(Keys.TO)).withReboot(table.get(Keys.ROLLBACK_REBOOTS));
       case BAD_NETWORK -> fault.withNetwork(table.get(Keys.LOSS), table.get(Keys.DELAY));
       case SLOW_DISK -> fault.withSync(table.get(Keys.SYNC));
       case SLOW_STORE -> fault.withDelay(table.get(Keys.EACH));

@@ -76,7 +76,11 @@ final class ScenarioWriter {
         always(Keys.FROM, fault.from());
         put(Keys.ONE_WAY, fault.oneWay());
       }
-      case ROLLBACK -> always(Keys.TO, fault.toNanos());
+      case RESTART -> put(Keys.RESTART_REBOOTS, fault.reboot());
+      case ROLLBACK -> {
+        always(Keys.TO, fault.toNanos());
+        put(Keys.ROLLBACK_REBOOTS, fault.reboot());
+      }
       case BAD_NETWORK -> {
         put(Keys.LOSS, fault.loss());
         put(Keys.DELAY, fault.delayNanos());
