@@ -11,6 +11,8 @@ import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.Request;
 import dev.understudy.workload.scenario.Machine;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -99,6 +101,39 @@ final class OperatorCommands {
     @Override
     Request request() {
       return new OperatorMessage.RemoveManager(id());
+    }
+  }
+
+  @Command(
+      name = "write-off",
+      description =
+          "Declares absent nodes or managers gone for good, so that whatever waits for them goes on.")
+  static final class WriteOff extends Order {
+    @Parameters(paramLabel = "NAME", description = "Such as node:3 or manager:1.")
+    private List<String> names = new ArrayList<>();
+
+    @Option(names = "--absent", description = "All that anything waits for.")
+    private boolean absent;
+
+    @Option(names = "--yes", description = "Go ahead. Without it, only say what is at stake.")
+    private boolean confirmed;
+
+    @Override
+    Request request() {
+      if (names.isEmpty() && !absent) {
+        throw new IllegalArgumentException("name the nodes or managers, or give --absent");
+      }
+      return new OperatorMessage.WriteOff(
+          named(Machine.Role.NODE), named(Machine.Role.MANAGER), absent, confirmed);
+    }
+
+    private List<Integer> named(Machine.Role role) {
+      return names.stream()
+          .map(Names::machine)
+          .filter(machine -> machine.role() == role)
+          .map(Machine::index)
+          .distinct()
+          .toList();
     }
   }
 

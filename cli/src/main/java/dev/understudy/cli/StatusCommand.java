@@ -2,21 +2,28 @@ package dev.understudy.cli;
 
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.options.OutputOptions;
+import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Json;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage.AskKey;
+import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.CopyStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
 import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Refused;
+import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,7 +48,14 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (Operations operations = cluster.operations()) {
-      Status status = operations.status();
+      Reply reply = operations.send(new AskStatus(), Duration.ofSeconds(10)).join();
+      if (reply instanceof Refused refused) {
+        throw new Failure(refused.reason());
+      } else if (reply instanceof Leaderless waiting) {
+        System.out.println(output.json() ? Json.line(fields(waiting)) : waiting.explanation());
+        return 1;
+      }
+      Status status = (Status) reply;
       PartitionStatus partition =
           key == null ? null : operations.ask(new AskKey(key), PartitionStatus.class);
       List<NodeStatus> nodes = listNodes ? operations.nodes() : List.of();
@@ -57,6 +71,19 @@ final class StatusCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private static Map<String, @Nullable Object> fields(Leaderless waiting) {
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    fields.put("manager_leader", null);
+    fields.put(
+        "awaited",
+        Stream.concat(
+                waiting.awaitedManagers().stream().map(id -> "manager:" + id),
+                waiting.awaitedMachines().stream().map(machine -> "node:" + machine))
+            .toList());
+    fields.put("warnings", List.of(waiting.explanation()));
+    return fields;
   }
 
   private static Map<String, @Nullable Object> fields(

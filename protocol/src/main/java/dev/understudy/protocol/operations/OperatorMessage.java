@@ -64,10 +64,31 @@ public sealed interface OperatorMessage {
    */
   record Recover(int partition, long acceptLossAt) implements Request {}
 
+  /**
+   * Declares absent machines and managers gone for good. Answered with {@link Progress}.
+   *
+   * @param absent whether it is also for all that anything waits for
+   * @param confirmed false for a dry run, whose text says what is at stake
+   */
+  record WriteOff(List<Integer> machines, List<Integer> managers, boolean absent, boolean confirmed)
+      implements Request {}
+
+  /** Makes a new group of managers from what the nodes store. Answered with {@link Progress}. */
+  record RebuildManagers(List<Address> managers, boolean confirmed) implements Request {}
+
   record Refused(String reason) implements Reply {}
 
   /** The manager does not lead. Operators never see this: their client follows it. */
   record NotLeader(@Nullable Address leader) implements Reply {}
+
+  /**
+   * In place of the {@link Status}, while the managers have no leader.
+   *
+   * @param explanation what they wait for, and the command that ends the wait
+   */
+  record Leaderless(
+      String explanation, List<Integer> awaitedManagers, List<Integer> awaitedMachines)
+      implements Reply {}
 
   /** How far a command has come. */
   record Progress(boolean done, long remaining, String text) implements Reply {}
@@ -184,5 +205,8 @@ public sealed interface OperatorMessage {
           .with(PartitionStatus.class)
           .with(Nodes.class)
           .with(History.class)
-          .with(Recovery.class);
+          .with(Recovery.class)
+          .with(WriteOff.class)
+          .with(RebuildManagers.class)
+          .with(Leaderless.class);
 }
