@@ -4,7 +4,6 @@ import dev.understudy.protocol.wire.AboutPartition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,16 +11,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version grows with each change, across all partitions: the Raft term, then the Raft index
  * @param term the version that appointed the primary
- * @param primary the life that was appointed, or {@link Member#NOBODY}. One that is not among the
- *     members is an heir, which takes over from the stand-in or is the stand-in: it serves only
- *     once it has been admitted.
- * @param members those that hold every committed write, the primary included. Never empty.
- * @param standIn named exactly when one member is left and another node is alive
+ * @param primary the life that was appointed, or {@link Member#NOBODY}. It serves only as a member.
+ * @param members those whose acks every commit needs, in order of node. None is lost, so there may
+ *     be none.
  * @param learners those that the primary should bring up to date and propose
- * @param formers dropped members, which keep their data until the partition is whole again
+ * @param formers those that have left the members. They keep their data until the partition is
+ *     whole again, and supply it to whoever lacks it.
+ * @param filling the members and formers whose logs start at a base, and that lack the state before
+ * @param dismissed the members that the managers advise the primary to do without
  * @param released whether the previous primary gave up its leases, so that no grace is owed
  * @param successor a member to which the primary should hand over, or {@link NodeIds#NONE}
- * @param alone whether one member may commit and read with no stand-in
  * @param forcedAt the version at which an operator last accepted a loss of writes, or 0
  */
 public record Config(
@@ -30,50 +29,107 @@ public record Config(
     long term,
     Member primary,
     List<Member> members,
-    @Nullable StandIn standIn,
     List<Learner> learners,
     List<Member> formers,
+    List<Integer> filling,
+    List<Integer> dismissed,
+    Evidence evidence,
     boolean released,
     int successor,
-    boolean alone,
+    Solo solo,
     long forcedAt)
     implements AboutPartition {
 
-  /** A node that logs every new write beside the last member, while it copies the older state. */
-  public record StandIn(Member member, Cover cover) {}
-
   /**
-   * What a stand-in's log is good for if the last member is lost. A primary neither commits nor
-   * reads beside one that is not ready, so the managers know who else holds every write.
+   * Where a takeover must look for committed writes.
+   *
+   * @param floor every member has synced the log through it, so every later term contains it
+   * @param vouchers formers that may have acknowledged writes above the floor. A takeover that no
+   *     sure member answers must hear them all, but their answers alone never suffice.
+   * @param doubtedOpenings the first entries of the latest terms that began on doubted logs
    */
-  public enum Cover {
-    /** Named as the last backups were dropped: enough together with one of those. */
-    FRESH,
-    /** Named later: it counts for nothing yet. */
-    PENDING,
-    /** It holds everything after its base: enough with any former member that has the base. */
-    READY
+  public record Evidence(EntryId floor, List<Integer> vouchers, List<EntryId> doubtedOpenings) {
+    public static final Evidence NONE = new Evidence(EntryId.START, List.of(), List.of());
+  }
+
+  /** Whether members that are all on one machine may commit. */
+  public enum Solo {
+    FORBIDDEN,
+    /** No other machine can be used, so the primary may propose it once a write has waited. */
+    OFFERED,
+    /** They may, until a second machine has joined. */
+    TAKEN,
+    /** The cluster has one replica of each partition. */
+    PLANNED
   }
 
   /** A member to be. It takes any full copy from the source if it can, or else from any member. */
   public record Learner(int node, long disk, int source) {}
 
+  /** A partition with nothing under way, and nobody but its members. */
+  public static Config settled(
+      int partition, long version, Member primary, List<Member> members, Solo solo) {
+    return new Config(
+        partition,
+        version,
+        version,
+        primary,
+        members,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        Evidence.NONE,
+        false,
+        NodeIds.NONE,
+        solo,
+        0);
+  }
+
   /** The member on that node, if there is one. */
   public @Nullable Member member(int node) {
-    for (Member member : members) {
-      if (member.node() == node) {
-        return member;
-      }
+    return Member.on(node, members);
+  }
+
+  /** The former on that node, if there is one. */
+  public @Nullable Member former(int node) {
+    return Member.on(node, formers);
+  }
+
+  /** Whether members on one machine may commit. */
+  public boolean alone() {
+    return solo == Solo.TAKEN || solo == Solo.PLANNED;
+  }
+
+  /** Whether the primary and the members are such that writes can commit (rule 1). */
+  public boolean allowsCommits() {
+    return member(primary.node()) != null && (alone() || Member.spanTwoMachines(members));
+  }
+
+  /** Whether the node is a member that holds the whole state. */
+  public boolean isComplete(int node) {
+    return member(node) != null && !filling.contains(node);
+  }
+
+  /** How many members hold the whole state. */
+  public int completeMembers() {
+    int count = members.size();
+    for (int i = 0; i < filling.size(); i++) {
+      count -= member(filling.get(i)) == null ? 0 : 1;
     }
-    return null;
+    return count;
   }
 
   /**
-   * Whether the last member has neither a ready stand-in nor leave to do without. It then neither
-   * commits nor reads, so the managers may hand the partition to an heir without telling it.
+   * Whether a log has committed entries that this history has lost, unasked. Every entry from a
+   * term's opening on is of that term or a later one.
    */
-  public boolean awaitsStandIn() {
-    return standIn == null ? members.size() == 1 && !alone : standIn.cover() != Cover.READY;
+  public boolean hasLostWritesOf(LogSummary log, long commitIndex) {
+    long index = Math.max(log.baseIndex(), Math.min(commitIndex, log.lastIndex()));
+    long committedTerm = log.termAt(index);
+    return committedTerm >= forcedAt
+        && evidence.doubtedOpenings().stream()
+            .anyMatch(opening -> opening.index() <= index && opening.term() > committedTerm);
   }
 
   /** Every node that the configuration names in any role, each once. */
@@ -99,20 +155,16 @@ public record Config(
     return count == nodes.length ? nodes : Arrays.copyOf(nodes, count);
   }
 
-  /** The members, the stand-in and the learners, each once. */
+  /** The members and the learners. */
   public int[] holderIds() {
-    int[] nodes = new int[members.size() + (standIn == null ? 0 : 1) + learners.size()];
-    int count = 0;
+    int[] nodes = new int[members.size() + learners.size()];
     for (int i = 0; i < members.size(); i++) {
-      count = addOnce(members.get(i).node(), nodes, count);
-    }
-    if (standIn != null) {
-      count = addOnce(standIn.member().node(), nodes, count);
+      nodes[i] = members.get(i).node();
     }
     for (int i = 0; i < learners.size(); i++) {
-      count = addOnce(learners.get(i).node(), nodes, count);
+      nodes[members.size() + i] = learners.get(i).node();
     }
-    return count == nodes.length ? nodes : Arrays.copyOf(nodes, count);
+    return nodes;
   }
 
   /** Returns the new count. */
@@ -133,17 +185,13 @@ public record Config(
   public boolean hasNodesOf(Config other) {
     return members.equals(other.members)
         && formers.equals(other.formers)
-        && learners.equals(other.learners)
-        && Objects.equals(standIn, other.standIn);
+        && learners.equals(other.learners);
   }
 
   /** What a client needs of this configuration. */
   public Route route() {
     List<Integer> replicas = new ArrayList<>();
     members.forEach(member -> replicas.add(member.node()));
-    if (standIn != null) {
-      replicas.add(standIn.member().node());
-    }
     replicas.remove((Integer) primary.node());
     return new Route(version, primary.node(), replicas);
   }

@@ -1,5 +1,6 @@
 package dev.understudy.protocol;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -24,6 +25,29 @@ public record LogSummary(List<Run> runs, long lastIndex) {
 
   public long lastTerm() {
     return runs.get(runs.size() - 1).term();
+  }
+
+  /** The term at an index from the base through the last. */
+  public long termAt(long index) {
+    int run = runs.size() - 1;
+    while (runs.get(run).firstIndex() > index) {
+      run--;
+    }
+    return runs.get(run).term();
+  }
+
+  /** Whether the log has that entry, or has gone beyond it: all before its base is committed. */
+  public boolean contains(EntryId entry) {
+    return entry.index() < baseIndex()
+        || (entry.index() <= lastIndex && termAt(entry.index()) == entry.term());
+  }
+
+  /** This log as far back as another reaches, which must have a position in common with it. */
+  public LogSummary extendedBackBy(LogSummary earlier) {
+    List<Run> joined = new ArrayList<>();
+    earlier.runs.stream().filter(run -> run.firstIndex() <= baseIndex()).forEach(joined::add);
+    joined.addAll(runs.subList(1, runs.size()));
+    return new LogSummary(joined, lastIndex);
   }
 
   /** Whether this log ends in a later term, or later in the same term. */

@@ -2,8 +2,8 @@ package dev.understudy.protocol;
 
 import org.jspecify.annotations.Nullable;
 
-/** One node's complaint about another, with the last mark that it heard from it, if any. */
-public record Suspicion(int suspect, Reason reason, @Nullable Mark mark) {
+/** One node's complaint about another, with the life that it last heard, if any. */
+public record Suspicion(int suspect, Reason reason, @Nullable Member life) {
   /** What the complaining node saw. */
   public enum Reason {
     /** Nothing listens at its address. */

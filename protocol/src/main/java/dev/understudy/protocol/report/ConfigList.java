@@ -1,6 +1,7 @@
 package dev.understudy.protocol.report;
 
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.wire.Codec;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +26,43 @@ public final class ConfigList {
   public static final Codec<List<Config>> CODEC = Codec.of(ConfigList::encode, ConfigList::decode);
 
   private static final int RELEASED = 1;
-  private static final int ALONE = 2;
-  private static final int UNUSUAL = 4;
-  private static final Config.Cover[] COVERS = Config.Cover.values();
+  private static final int UNUSUAL = 2;
+  private static final Codec<Rarities> RARITIES = Records.codec(Rarities.class);
+
+  /** What most configurations have none of. */
+  private record Rarities(
+      List<Config.Learner> learners,
+      List<Integer> filling,
+      List<Integer> dismissed,
+      List<EntryId> doubtedOpenings,
+      int successor,
+      Config.Solo solo,
+      long forcedAt) {
+    static final Rarities NONE =
+        new Rarities(
+            List.of(), List.of(), List.of(), List.of(), NodeIds.NONE, Config.Solo.FORBIDDEN, 0);
+
+    static Rarities of(Config config) {
+      return new Rarities(
+          config.learners(),
+          config.filling(),
+          config.dismissed(),
+          config.evidence().doubtedOpenings(),
+          config.successor(),
+          config.solo(),
+          config.forcedAt());
+    }
+
+    boolean isNone() {
+      return learners.isEmpty()
+          && filling.isEmpty()
+          && dismissed.isEmpty()
+          && doubtedOpenings.isEmpty()
+          && successor == NodeIds.NONE
+          && solo == Config.Solo.FORBIDDEN
+          && forcedAt == 0;
+    }
+  }
 
   private ConfigList() {}
 
@@ -50,32 +86,37 @@ public final class ConfigList {
       lives.put(config.primary(), out);
       members.put(config.members(), out);
       formers.put(config.formers(), out);
-      Config.StandIn standIn = config.standIn();
-      boolean unusual =
-          standIn != null
-              || !config.learners().isEmpty()
-              || config.successor() != NodeIds.NONE
-              || config.forcedAt() != 0;
-      out.putByte(
-          (config.released() ? RELEASED : 0)
-              | (config.alone() ? ALONE : 0)
-              | (unusual ? UNUSUAL : 0));
-      if (unusual) {
-        out.putBoolean(standIn != null);
-        if (standIn != null) {
-          lives.put(standIn.member(), out);
-          out.putByte(standIn.cover().ordinal());
-        }
-        out.putVar(config.learners().size());
-        for (Config.Learner learner : config.learners()) {
-          out.putSigned(learner.node()).putLong(learner.disk()).putSigned(learner.source());
-        }
-        out.putSigned(config.successor()).putSigned(config.forcedAt());
+      EntryId floor = config.evidence().floor();
+      out.putVar(floor.index());
+      if (floor.index() != 0) {
+        out.putSigned(config.term() - floor.term());
+      }
+      out.putVar(config.evidence().vouchers().size());
+      config.evidence().vouchers().forEach(out::putSigned);
+      Rarities rarities = Rarities.of(config);
+      out.putByte((config.released() ? RELEASED : 0) | (rarities.isNone() ? 0 : UNUSUAL));
+      if (!rarities.isNone()) {
+        RARITIES.encode(rarities, out);
       }
     }
   }
 
   private static List<Config> decode(Decoder in) {
+    return decode(in, head -> decodeRest(head, in));
+  }
+
+  /** The fields with which a configuration starts in every format. */
+  public record Head(
+      int partition,
+      long version,
+      long term,
+      Member primary,
+      List<Member> members,
+      List<Member> formers,
+      Supplier<Member> nextLife) {}
+
+  /** Reads a list, leaving what follows each head to the caller. */
+  public static List<Config> decode(Decoder in, Function<Head, Config> rest) {
     Supplier<Member> lives =
         table(in, () -> new Member((int) in.getSigned(), in.getLong(), in.getLong()));
     Supplier<List<Member>> lists = table(in, () -> list(in, lives));
@@ -85,33 +126,35 @@ public final class ConfigList {
       int partition = in.getVarInt();
       version += in.getSigned();
       long term = version - in.getSigned();
-      Member primary = lives.get();
-      List<Member> members = lists.get();
-      List<Member> formers = lists.get();
-      int flags = in.getByte();
-      boolean unusual = (flags & UNUSUAL) != 0;
       configs.add(
-          new Config(
-              partition,
-              version,
-              term,
-              primary,
-              members,
-              unusual && in.getBoolean()
-                  ? new Config.StandIn(lives.get(), Records.choose(COVERS, in.getByte()))
-                  : null,
-              unusual ? list(in, () -> learner(in)) : List.of(),
-              formers,
-              (flags & RELEASED) != 0,
-              unusual ? (int) in.getSigned() : NodeIds.NONE,
-              (flags & ALONE) != 0,
-              unusual ? in.getSigned() : 0));
+          rest.apply(
+              new Head(partition, version, term, lives.get(), lists.get(), lists.get(), lives)));
     }
     return configs;
   }
 
-  private static Config.Learner learner(Decoder in) {
-    return new Config.Learner((int) in.getSigned(), in.getLong(), (int) in.getSigned());
+  private static Config decodeRest(Head head, Decoder in) {
+    long floorIndex = in.getVar();
+    EntryId floor =
+        floorIndex == 0 ? EntryId.START : new EntryId(head.term - in.getSigned(), floorIndex);
+    List<Integer> vouchers = list(in, () -> (int) in.getSigned());
+    int flags = in.getByte();
+    Rarities rare = (flags & UNUSUAL) == 0 ? Rarities.NONE : RARITIES.decode(in);
+    return new Config(
+        head.partition,
+        head.version,
+        head.term,
+        head.primary,
+        head.members,
+        rare.learners,
+        head.formers,
+        rare.filling,
+        rare.dismissed,
+        new Config.Evidence(floor, vouchers, rare.doubtedOpenings),
+        (flags & RELEASED) != 0,
+        rare.successor,
+        rare.solo,
+        rare.forcedAt);
   }
 
   private static <T> List<T> list(Decoder in, Supplier<T> item) {
