@@ -174,6 +174,11 @@ final class Leadership implements NodeLinks.Listener {
       pusher.introduce(link);
     } else if (message instanceof ReportMessage.Complaints complaints) {
       onComplaints(view, complaints.suspicions(), agenda.now());
+    } else if (message instanceof ReportMessage.Confirm confirm) {
+      planner.afterFreshCommit(
+          () ->
+              link.send(
+                  new ReportMessage.Confirmed(confirm.askedNanos(), view.entry().lastChange())));
     } else if (message instanceof ReportMessage.Resync resync) {
       pusher.resync(view, resync.syncedVersion(), resync.held());
     } else if (message instanceof ReportMessage.Newer newer) {
@@ -184,11 +189,6 @@ final class Leadership implements NodeLinks.Listener {
   }
 
   private void onComplaints(NodeView view, List<Suspicion> suspicions, long sentNanos) {
-    for (Suspicion suspicion : suspicions) {
-      if (suspicion.mark() != null) {
-        planner.witness(suspicion.mark());
-      }
-    }
     judges.suspicions().onComplaints(view, suspicions, sentNanos);
   }
 
@@ -198,9 +198,8 @@ final class Leadership implements NodeLinks.Listener {
     if (report.leaving()) {
       departures.onLeaving(view);
     }
-    planner.testify(
+    planner.onDamage(
         view,
-        report.testimony(),
         report.damaged(),
         () ->
             link.send(

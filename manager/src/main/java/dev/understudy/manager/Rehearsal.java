@@ -14,7 +14,6 @@ import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.Suspicion;
@@ -69,7 +68,7 @@ final class Rehearsal implements ClusterState.Listener {
     List<Suspicion> lost =
         fleet.views().stream()
             .filter(fails)
-            .map(view -> new Suspicion(view.node(), Suspicion.Reason.SILENT, markOf(view)))
+            .map(view -> new Suspicion(view.node(), Suspicion.Reason.SILENT, view.life()))
             .toList();
     List<NodeView> survivors = fleet.views().stream().filter(fails.negate()).toList();
     for (NodeView view : survivors.subList(0, survivors.size() * 3 / 4)) {
@@ -99,7 +98,8 @@ final class Rehearsal implements ClusterState.Listener {
             new ReportMessage.Complaints(lost.subList(0, 1)),
             new ReportMessage.Probe(1),
             new ReportMessage.Configs(configs),
-            new ReportMessage.Synced(1, 1, index, false, PARTITIONS, addresses, new byte[0]),
+            new ReportMessage.Synced(
+                1, 1, index, false, PARTITIONS, addresses, new byte[0], List.of()),
             new ReportMessage.Ack(index),
             new ReportMessage.Reported(1, 1, 1, NODES, addresses));
     for (int node = 0; node < EXCHANGES; node++) {
@@ -125,10 +125,6 @@ final class Rehearsal implements ClusterState.Listener {
     }
   }
 
-  private static Mark markOf(NodeView view) {
-    return new Mark(view.life(), 0);
-  }
-
   private void layOut(byte[] schema) {
     Batch founding = new Batch();
     founding.plan = new ClusterPlan(PARTITIONS, 3, NODES);
@@ -138,7 +134,14 @@ final class Rehearsal implements ClusterState.Listener {
       Address address = new Address("rehearsal", 1 + node);
       founding.nodes.add(
           new NodeRecord(
-              new Member(node, 1, 1), node % RACKS, address, List.of(), 0, Health.UP, false));
+              new Member(node, 1, 1),
+              node % RACKS,
+              address,
+              List.of(),
+              List.of(),
+              0,
+              Health.UP,
+              false));
     }
     state.apply(1, ++index, founding);
     Batch layout = new Batch();

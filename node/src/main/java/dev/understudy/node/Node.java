@@ -149,10 +149,11 @@ public final class Node {
     }
 
     @Override
-    public void onRegistered(long version, int partitionCount, List<Config> configs) {
+    public void onRegistered(
+        long version, int partitionCount, List<Long> provenBoots, List<Config> configs) {
       partitions = partitionCount;
       parts.clock().onTick(options.timing().tickNanos());
-      replicas = new Replicas(parts, bootNanos, version, this::onRouteChanged);
+      replicas = new Replicas(parts, bootNanos, version, provenBoots, this::onRouteChanged);
       calls = new Calls(parts, replicas, service.gate(schema, partitions));
       replicas.assign(configs);
       // Nodes that start together should not all beat together.

@@ -20,6 +20,13 @@ public record Proposal(
     }
   }
 
+  /**
+   * Whether it keeps every member of a configuration that commits, so that no write waits for it.
+   */
+  public boolean isRoutineFor(Config config) {
+    return kind == Kind.MEMBERS && config.allowsCommits() && config.dismissed().isEmpty();
+  }
+
   /** What is asked. */
   public enum Kind {
     /** The subjects are to be the members. Each has synced through the floor, in that boot. */

@@ -3,6 +3,7 @@ package dev.understudy.manager.decide;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.placement.Move;
+import dev.understudy.protocol.Member;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,25 +15,25 @@ final class Balancer {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long BUSY_PERIOD_NANOS = SECOND_NANOS / 5;
 
-  private final Standing standing;
+  private final Facts facts;
   private final Fleet fleet;
   private final Handovers handovers;
   private final Repairs repairs;
   private final Loads loads;
   private long dueNanos;
 
-  Balancer(Standing standing, Handovers handovers, Repairs repairs) {
-    this.standing = standing;
-    this.fleet = standing.fleet;
+  Balancer(Facts facts, Handovers handovers, Repairs repairs) {
+    this.facts = facts;
+    this.fleet = facts.fleet;
     this.handovers = handovers;
     this.repairs = repairs;
-    loads = new Loads(standing);
-    standing.agenda.every(BUSY_PERIOD_NANOS, standing.agenda::wake);
+    loads = new Loads(facts);
+    facts.agenda.every(BUSY_PERIOD_NANOS, facts.agenda::wake);
   }
 
   /** Starts some moves if it is time. Each started draft goes to the callback at once. */
   void act(Round round, Consumer<Draft> started) {
-    long now = standing.agenda.now();
+    long now = facts.agenda.now();
     if (now < dueNanos) {
       return;
     }
@@ -41,15 +42,15 @@ final class Balancer {
     IntPredicate isCalm = node -> calm.computeIfAbsent(node, this::isCalm);
     int limit = Math.max(64, fleet.views().size() / 4);
     List<Move> moves =
-        standing.state.placement().moves(limit, partition -> isMovable(partition, round, isCalm));
+        facts.state.placement().moves(limit, partition -> isMovable(partition, round, isCalm));
     for (Move move : moves) {
       if (isCalm.test(move.to())) {
         Draft draft = round.draft(move.partition());
-        if (standing.cuts.isDoubted(move.to(), draft.members)) {
+        if (facts.cuts.isDoubted(move.to(), draft.members())) {
           continue;
         } else if (move.copy()) {
           repairs.tryMove(draft, move.from(), fleet.view(move.to()));
-        } else if (standing.mayLead(draft, move.to())) {
+        } else if (facts.mayLead(draft, move.to())) {
           handovers.start(draft, move.to());
         }
         started.accept(draft);
@@ -60,9 +61,9 @@ final class Balancer {
   }
 
   private boolean isMovable(int partition, Round round, IntPredicate isCalm) {
-    return standing.state.isSettled(partition)
+    return facts.state.isSettled(partition)
         && !round.drafts.containsKey(partition)
-        && standing.state.config(partition).members().stream()
+        && facts.state.config(partition).members().stream()
             .allMatch(member -> isCalm.test(member.node()));
   }
 
@@ -73,7 +74,7 @@ final class Balancer {
       return false;
     }
     for (int partition : view.entry().partitions()) {
-      if (Draft.on(node, standing.state.config(partition).formers()) != null) {
+      if (Member.on(node, facts.state.config(partition).formers()) != null) {
         return false;
       }
     }

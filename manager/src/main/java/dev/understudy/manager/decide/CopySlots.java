@@ -5,6 +5,7 @@ import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -73,9 +74,10 @@ public final class CopySlots {
         copies.add(new Copy(draft.partition, learner.source(), learner.node()));
       }
     }
-    if (draft.standIn != null && !draft.isIntactFormer(draft.standIn.member().node())) {
-      int from = draft.members.get(0).node();
-      copies.add(new Copy(draft.partition, from, draft.standIn.member().node()));
+    for (Member member : draft.members()) {
+      if (draft.isFilling(member.node()) && draft.primary().node() != NodeIds.NONE) {
+        copies.add(new Copy(draft.partition, draft.primary().node(), member.node()));
+      }
     }
     if (copies.equals(running.getOrDefault(draft.partition, List.of()))) {
       return;

@@ -18,16 +18,16 @@ final class Crowd {
   /** Twice the pace at which nodes are let in, so that only nodes in a crash loop take longer. */
   private static final long LONGEST_NANOS_PER_NODE = 1_000_000L;
 
-  private final Standing standing;
+  private final Facts facts;
   private final Agenda agenda;
   private long firstNanos;
   private long lastNanos;
   private int nodes;
   private boolean present;
 
-  Crowd(Standing standing) {
-    this.standing = standing;
-    this.agenda = standing.agenda;
+  Crowd(Facts facts) {
+    this.facts = facts;
+    this.agenda = facts.agenda;
   }
 
   /** A node that has restarted is being registered in this round. */
@@ -47,7 +47,7 @@ final class Crowd {
   }
 
   private void endIfDue() {
-    long limitNanos = firstNanos + standing.fleet.views().size() * LONGEST_NANOS_PER_NODE;
+    long limitNanos = firstNanos + facts.fleet.views().size() * LONGEST_NANOS_PER_NODE;
     long leftNanos = Math.min(lastNanos + GAP_NANOS, limitNanos) - agenda.now();
     if (leftNanos > 0) {
       agenda.after(leftNanos, this::endIfDue);
@@ -64,12 +64,12 @@ final class Crowd {
     }
     boolean restarted = false;
     boolean missing = false;
-    for (Member member : standing.state.config(partition).members()) {
-      boolean heard = standing.fleet.wasHeardSince(standing.view(member), firstNanos);
-      if (heard && standing.isVerified(member)) {
+    for (Member member : facts.state.config(partition).members()) {
+      boolean heard = facts.fleet.wasHeardSince(facts.view(member), firstNanos);
+      if (heard && facts.isRunning(member)) {
         return false;
       }
-      restarted |= !standing.isVerified(member);
+      restarted |= !facts.isRunning(member);
       missing |= !heard;
     }
     return restarted && missing;

@@ -3,17 +3,21 @@ package dev.understudy.manager.decide;
 import dev.understudy.manager.state.Batch;
 import dev.understudy.manager.state.Notes;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.EntryId;
+import dev.understudy.protocol.Invariant;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Proposal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
-/** One partition's next configuration, while a batch is being decided. */
+/**
+ * One partition's next configuration, while a batch is being decided. A node changes its role only
+ * by {@link #admit}, {@link #drop}, {@link #lose} and {@link #forgetFormers}.
+ */
 final class Draft {
   /**
    * Formers beyond this many are forgotten, oldest first. The oldest may be the only ones with the
@@ -21,32 +25,31 @@ final class Draft {
    */
   private static final int MAX_FORMERS = 32;
 
+  private static final int MAX_DOUBTED_OPENINGS = 8;
+
   final int partition;
   final Config base;
-  final List<Member> members;
   final List<Config.Learner> learners;
-  final List<Member> formers;
-  final List<Integer> heirs;
-
-  /** Those that the primary gave up on in this batch because their logs are old images. */
-  final List<Integer> disinherited = new ArrayList<>(0);
-
-  /** Whether no primary can have committed or read since the heirs left. */
-  boolean heirsAreCurrent;
-
-  Config.@Nullable StandIn standIn;
+  final List<Integer> dismissed;
   int successor;
   int outgoing;
-  boolean alone;
-  boolean forced;
+  Config.Solo solo;
 
   /** Whether it gets a new version even if nothing else changes. */
   boolean touched;
 
   private final Notes baseNotes;
+  private final List<Member> members;
+  private final List<Member> formers;
+  private final List<Integer> filling;
+  private final List<Integer> vouchers;
+  private final List<Integer> lost = new ArrayList<>(0);
+  private List<EntryId> doubtedOpenings;
+  private EntryId floor;
   private Member primary;
   private boolean released;
   private boolean newTerm;
+  private boolean forced;
 
   Draft(Config base, Notes notes) {
     this.base = base;
@@ -54,36 +57,76 @@ final class Draft {
     partition = base.partition();
     primary = base.primary();
     members = new ArrayList<>(base.members());
-    standIn = base.standIn();
     learners = new ArrayList<>(base.learners());
     formers = new ArrayList<>(base.formers());
+    filling = new ArrayList<>(base.filling());
+    dismissed = new ArrayList<>(base.dismissed());
+    vouchers = new ArrayList<>(base.evidence().vouchers());
+    doubtedOpenings = base.evidence().doubtedOpenings();
+    floor = base.evidence().floor();
     released = base.released();
     successor = base.successor();
-    alone = base.alone();
-    heirs = new ArrayList<>(notes.heirs());
-    heirsAreCurrent = members.size() == 1 && heirs.remove((Integer) members.get(0).node());
+    solo = base.solo();
     outgoing = notes.outgoing();
-  }
-
-  static @Nullable Member on(int node, List<Member> lives) {
-    for (Member life : lives) {
-      if (life.node() == node) {
-        return life;
-      }
-    }
-    return null;
-  }
-
-  static boolean isLost(Member member) {
-    return member.boot() == Member.LOST;
   }
 
   Member primary() {
     return primary;
   }
 
+  List<Member> members() {
+    return Collections.unmodifiableList(members);
+  }
+
+  List<Member> formers() {
+    return Collections.unmodifiableList(formers);
+  }
+
+  /** The members that hold the whole state. */
+  List<Member> completeMembers() {
+    return filling.isEmpty() ? members() : Facts.those(members, each -> !isFilling(each.node()));
+  }
+
+  /** The members that the primary is not advised to do without. */
+  List<Member> staying() {
+    return dismissed.isEmpty()
+        ? members()
+        : Facts.those(members, each -> !dismissed.contains(each.node()));
+  }
+
+  List<Member> vouchers() {
+    return Facts.those(formers, each -> vouchers.contains(each.node()));
+  }
+
   boolean hasNewTerm() {
     return newTerm;
+  }
+
+  boolean isMember(int node) {
+    return Member.on(node, members) != null;
+  }
+
+  boolean isLearner(int node) {
+    return !learners.isEmpty() && learners.stream().anyMatch(learner -> learner.node() == node);
+  }
+
+  boolean isFilling(int node) {
+    return filling.contains(node);
+  }
+
+  /** Whether the node holds the partition, or is on its way to. */
+  boolean isHolder(int node) {
+    return isMember(node) || isLearner(node);
+  }
+
+  boolean names(int node) {
+    return isHolder(node) || Member.on(node, formers) != null;
+  }
+
+  /** Whether the node kept its data when it was dropped, so that it needs only the log's tail. */
+  boolean isIntactFormer(int node) {
+    Member former = Member.on(node, formers);
+    return former != null && !former.isLost() && !isFilling(node);
   }
 
   /** Starts a new term. */
@@ -92,6 +135,7 @@ final class Draft {
     released = afterRelease;
     successor = NodeIds.NONE;
     newTerm = true;
+    dismissed.remove((Integer) life.node());
   }
 
   /** Ends the term with nobody to follow yet. */
@@ -101,121 +145,115 @@ final class Draft {
     }
   }
 
-  boolean isMember(int node) {
-    return on(node, members) != null;
-  }
-
-  boolean isStandIn(int node) {
-    return standIn != null && standIn.member().node() == node;
-  }
-
-  boolean isLearner(int node) {
-    return !learners.isEmpty() && learners.stream().anyMatch(learner -> learner.node() == node);
-  }
-
-  /** Whether the node holds the partition, or is on its way to. */
-  boolean isHolder(int node) {
-    return isMember(node) || isStandIn(node) || isLearner(node);
-  }
-
-  /** Whether the node kept its data when it was dropped, so that it needs only the log's tail. */
-  boolean isIntactFormer(int node) {
-    Member former = on(node, formers);
-    return former != null && !isLost(former);
-  }
-
-  /** Whether the node has a log that could make it the only member, with the stand-in's help. */
-  boolean mayInherit(int node) {
-    return isIntactFormer(node)
-        || (standIn != null && isStandIn(node) && !isLost(standIn.member()));
-  }
-
-  /** Whether the primary is a former member, or the stand-in, that has yet to be admitted. */
-  boolean hasHeir() {
-    return primary.node() != NodeIds.NONE && !isMember(primary.node());
-  }
-
-  /** See {@link Config#awaitsStandIn}. */
-  boolean awaitsStandIn() {
-    return members.size() == 1 && config().awaitsStandIn();
-  }
-
-  /** Makes a member a former. */
-  void drop(Member member) {
-    members.remove(member);
-    keepAsFormer(member);
-    outgoing = NodeIds.NONE;
-  }
-
-  /** A stand-in that was ready keeps its log, which may be the only other copy of recent writes. */
-  void dismissStandIn() {
-    if (standIn != null && standIn.cover() == Config.Cover.READY && !isLost(standIn.member())) {
-      keepAsFormer(standIn.member());
-    }
-    standIn = null;
-  }
-
-  private void keepAsFormer(Member life) {
-    formers.removeIf(former -> former.node() == life.node());
-    formers.add(life);
-    if (formers.size() > MAX_FORMERS) {
-      formers.remove(0);
-    }
-  }
-
-  /** Makes a life a verified member, whatever its node was before. */
-  void admit(Member life) {
-    members.removeIf(member -> member.node() == life.node());
-    members.add(life);
+  /**
+   * Takes a primary's proposal (rule 6). Its floor covers all that earlier leavers acknowledged.
+   */
+  void admit(List<Member> lives, Proposal.Basis basis) {
+    vouchers.clear();
+    Facts.those(members, each -> Member.on(each.node(), lives) == null).forEach(this::drop);
+    members.clear();
+    members.addAll(lives);
     members.sort(Comparator.comparingInt(Member::node));
-    formers.removeIf(former -> former.node() == life.node());
-    removeLearner(life.node());
-    if (isStandIn(life.node())) {
-      standIn = null;
+    for (Member life : lives) {
+      forget(life.node());
+      removeLearner(life.node());
+      if (basis.filling().contains(life.node())) {
+        filling.add(life.node());
+      }
     }
+    floor = basis.floor();
+    if (!basis.doubtedOpenings().isEmpty()) {
+      List<EntryId> all =
+          Stream.concat(doubtedOpenings.stream(), basis.doubtedOpenings().stream())
+              .distinct()
+              .toList();
+      doubtedOpenings =
+          List.copyOf(all.subList(Math.max(0, all.size() - MAX_DOUBTED_OPENINGS), all.size()));
+    }
+    if (solo != Config.Solo.PLANNED) {
+      solo = Member.spanTwoMachines(members) ? Config.Solo.FORBIDDEN : Config.Solo.TAKEN;
+    }
+  }
+
+  /** Makes a member a former, which vouches for what it acknowledged until the floor has risen. */
+  void drop(Member member) {
+    retire(member);
+    vouchers.add(member.node());
+  }
+
+  /** Takes a node's vote, and any role that rests on its disk (rule 2). */
+  void lose(int node) {
+    Member member = Member.on(node, members);
+    if (member != null) {
+      retire(member);
+    }
+    lost.add(node);
+    formers.replaceAll(life -> life.node() == node ? life.asLost() : life);
+    vouchers.remove((Integer) node);
+    filling.remove((Integer) node);
+    if (primary.node() == node) {
+      vacate();
+    }
+    // The new version makes a proposal that is on its way to admit this copy fail.
+    touched = true;
+  }
+
+  /** Starts again from one node's copy. The others may hold writes that are given up. */
+  void restartFrom(Member source) {
+    base.nodes().forEach(this::lose);
+    learners.clear();
+    forget(source.node());
+    members.add(source);
+    floor = EntryId.START;
+    forced = true;
+    appoint(source, false);
+  }
+
+  /** Lets the formers delete their copies (rule 7). */
+  void forgetFormers() {
+    List.copyOf(formers).forEach(former -> forget(former.node()));
+  }
+
+  private void retire(Member member) {
+    members.remove(member);
+    dismissed.remove((Integer) member.node());
+    outgoing = NodeIds.NONE;
+    formers.add(member);
+    if (formers.size() > MAX_FORMERS) {
+      formers.stream()
+          .filter(
+              each ->
+                  !vouchers.contains(each.node())
+                      && each.node() != primary.node()
+                      && !each.equals(member))
+          .findFirst()
+          .ifPresent(oldest -> forget(oldest.node()));
+    }
+  }
+
+  private void forget(int node) {
+    formers.removeIf(former -> former.node() == node);
+    filling.remove((Integer) node);
   }
 
   void removeLearner(int node) {
     learners.removeIf(learner -> learner.node() == node);
   }
 
-  /**
-   * Writes down that the node's copy lacks entries, if it was last complete in such a life. Returns
-   * whether that is news.
-   */
-  boolean lose(int node, Predicate<Member> affected) {
-    Config before = config();
-    UnaryOperator<Member> mark =
-        life ->
-            life.node() == node && affected.test(life)
-                ? new Member(node, life.disk(), Member.LOST)
-                : life;
-    members.replaceAll(mark);
-    formers.replaceAll(mark);
-    if (standIn != null) {
-      standIn = new Config.StandIn(mark.apply(standIn.member()), standIn.cover());
-    }
-    return !before.equals(config());
-  }
-
   boolean isChanged() {
     return touched
         || newTerm
         || !members.equals(base.members())
-        || !Objects.equals(standIn, base.standIn())
         || !learners.equals(base.learners())
         || !formers.equals(base.formers())
+        || !dismissed.equals(base.dismissed())
         || successor != base.successor()
-        || alone != base.alone()
-        || !notes().equals(baseNotes);
+        || solo != base.solo()
+        || outgoing != baseNotes.outgoing();
   }
 
   Notes notes() {
-    List<Integer> listed = new ArrayList<>(heirs);
-    if (heirsAreCurrent) {
-      listed.add(members.get(0).node());
-    }
-    return new Notes(partition, List.copyOf(listed), outgoing);
+    return new Notes(partition, outgoing);
   }
 
   Config config() {
@@ -225,12 +263,40 @@ final class Draft {
         newTerm ? Batch.THIS_VERSION : base.term(),
         primary,
         List.copyOf(members),
-        standIn,
         List.copyOf(learners),
         List.copyOf(formers),
+        List.copyOf(filling),
+        List.copyOf(dismissed),
+        new Config.Evidence(floor, List.copyOf(vouchers), doubtedOpenings),
         released,
         successor,
-        alone,
+        solo,
         forced ? Batch.THIS_VERSION : base.forcedAt());
+  }
+
+  /** The configuration to commit, once it is known to follow from the last by the rules. */
+  Config checkedConfig() {
+    Config next = config();
+    for (Member member : members) {
+      Invariant.LOST_DISK_HAS_NO_VOTE.require(!member.isLost(), next);
+      Invariant.ROLES_ARE_CONSISTENT.require(
+          !isLearner(member.node()) && next.former(member.node()) == null, next);
+    }
+    for (int voucher : vouchers) {
+      Member former = next.former(voucher);
+      Invariant.LOST_DISK_HAS_NO_VOTE.require(former != null && !former.isLost(), next);
+    }
+    for (Member before : base.members()) {
+      Invariant.LEAVING_MEMBER_VOUCHES.require(
+          isMember(before.node())
+              || vouchers.contains(before.node())
+              || lost.contains(before.node()),
+          next);
+    }
+    Invariant.ROLES_ARE_CONSISTENT.require(
+        primary.equals(Member.NOBODY) || names(primary.node()), next);
+    Invariant.FLOOR_NEVER_FALLS.require(
+        forced || floor.index() >= base.evidence().floor().index(), next);
+    return next;
   }
 }

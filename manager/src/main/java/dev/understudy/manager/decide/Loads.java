@@ -19,7 +19,7 @@ final class Loads {
   /** A lighter partition is never worth moving for its load, so it is not remembered. */
   private static final long LEAST_REQUESTS = 30;
 
-  private final Standing standing;
+  private final Facts facts;
   private final Map<Integer, Long> hotSinceNanos = new HashMap<>();
   private final Map<Integer, Long> listedNanos = new HashMap<>();
   private final Map<Integer, Weighed> weighed = new HashMap<>();
@@ -28,14 +28,14 @@ final class Loads {
   /** The last report of a node that was counted. */
   private record Weighed(long sequence, long nanos) {}
 
-  Loads(Standing standing) {
-    this.standing = standing;
+  Loads(Facts facts) {
+    this.facts = facts;
   }
 
   /** Takes the reports that are new. */
   void weigh(long now) {
-    Placement placement = standing.state.placement();
-    for (NodeView view : standing.fleet.views()) {
+    Placement placement = facts.state.placement();
+    for (NodeView view : facts.fleet.views()) {
       ReportMessage.Report report = view.report();
       Weighed last = weighed.get(view.node());
       if (report != null && (last == null || last.sequence() != report.sequence())) {
@@ -53,9 +53,8 @@ final class Loads {
   }
 
   private void blend(PartitionLoad load, double weight, long now) {
-    if (load.requestsPerSecond() >= LEAST_REQUESTS
-        && standing.state.hasPartition(load.partition())) {
-      standing
+    if (load.requestsPerSecond() >= LEAST_REQUESTS && facts.state.hasPartition(load.partition())) {
+      facts
           .state
           .placement()
           .blendPartitionLoad(load.partition(), load.requestsPerSecond(), weight);
@@ -64,13 +63,13 @@ final class Loads {
   }
 
   private void forgetUnlisted(long now) {
-    if (now - sweptNanos < Math.max(SMOOTHING_NANOS, 2 * standing.fleet.reportIntervalNanos())) {
+    if (now - sweptNanos < Math.max(SMOOTHING_NANOS, 2 * facts.fleet.reportIntervalNanos())) {
       return;
     }
     for (var listed = listedNanos.entrySet().iterator(); listed.hasNext(); ) {
       Map.Entry<Integer, Long> partition = listed.next();
       if (partition.getValue() < sweptNanos) {
-        standing.state.placement().blendPartitionLoad(partition.getKey(), 0, 1);
+        facts.state.placement().blendPartitionLoad(partition.getKey(), 0, 1);
         listed.remove();
       }
     }

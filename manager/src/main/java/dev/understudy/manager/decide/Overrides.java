@@ -11,7 +11,6 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
-import java.util.List;
 
 /** Changes that come from outside the rules: from an operator, or from a forgotten past. */
 final class Overrides {
@@ -32,10 +31,14 @@ final class Overrides {
         Event.Kind.ALARM,
         NodeIds.NONE,
         "adopted a version of partition " + partition + " that the managers had forgotten");
-    Draft draft = new Draft(held, new Notes(partition, List.of(), NodeIds.NONE));
+    Draft draft = new Draft(held, Notes.none(partition));
     draft.touched = true;
     for (int node : held.nodes()) {
-      draft.lose(node, life -> !life.sameDisk(fleet.view(node).life()));
+      Member life = fleet.view(node).life();
+      if (!Facts.any(held.members(), life::sameDisk)
+          && !Facts.any(held.formers(), life::sameDisk)) {
+        draft.lose(node);
+      }
     }
     round.drafts.put(partition, draft);
     round.raiseVersionFloor(held.version());
@@ -49,19 +52,20 @@ final class Overrides {
         || !view.life().equals(source)) {
       return false;
     }
-    List.copyOf(draft.members).forEach(draft::drop);
-    // The other copies may hold writes that were given up, so none of them may ever lead.
-    draft.base.nodes().forEach(node -> draft.lose(node, life -> true));
-    draft.learners.clear();
-    draft.heirs.clear();
-    draft.heirsAreCurrent = false;
-    draft.standIn = null;
-    draft.admit(source);
-    draft.appoint(source, false);
-    draft.forced = true;
+    draft.restartFrom(source);
     String reason = "an operator restarted partition " + draft.partition + " on " + view.name();
     agenda.note(Event.Kind.PARTITION_FORCED, draft.partition, reason);
     return true;
+  }
+
+  /** Declares an absent node's disk lost, so that nothing waits for its answer (rule 2). */
+  static void writeOff(NodeView view, Round round, Agenda agenda) {
+    for (int partition : view.entry().partitions()) {
+      Draft draft = round.draft(partition);
+      draft.lose(view.node());
+      draft.removeLearner(view.node());
+    }
+    agenda.note(Event.Kind.NODE_OPERATED, view.node(), "an operator wrote off " + view.name());
   }
 
   static void remove(NodeView view, Round round, Fleet fleet, Agenda agenda) {

@@ -13,7 +13,6 @@ import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal;
@@ -53,11 +52,12 @@ public final class Planner {
   private final Fleet fleet;
   private final ToLongFunction<byte[]> log;
   private final Policy policy;
-  private final Standing standing;
+  private final Facts facts;
   private final Crowd crowd;
   private final Registrar registrar;
   private final Proposals proposals;
   private final Succession succession;
+  private final Dismissals dismissals;
   private final Handovers handovers;
   private final StandIns standIns;
   private final Repairs repairs;
@@ -97,16 +97,17 @@ public final class Planner {
     this.fleet = judges.fleet();
     this.log = log;
     this.policy = policy;
-    standing = new Standing(state, agenda, fleet, judges.cuts(), judges.silence());
-    crowd = new Crowd(standing);
-    registrar = new Registrar(standing, crowd, replies);
-    proposals = new Proposals(standing);
-    succession = new Succession(standing);
-    handovers = new Handovers(standing);
-    standIns = new StandIns(standing, judges.suspicions());
+    facts = new Facts(state, agenda, fleet, judges.cuts(), judges.silence());
+    crowd = new Crowd(facts);
+    registrar = new Registrar(facts, crowd, replies);
+    proposals = new Proposals(facts);
+    succession = new Succession(facts);
+    dismissals = new Dismissals(facts);
+    handovers = new Handovers(facts);
+    standIns = new StandIns(facts, judges.suspicions());
     slots = new CopySlots(fleet, policy);
-    repairs = new Repairs(standing, slots, policy);
-    balancer = new Balancer(standing, handovers, repairs);
+    repairs = new Repairs(facts, slots, policy);
+    balancer = new Balancer(facts, handovers, repairs);
     tally = new Tally(agenda);
     for (int partition : state.isLaidOut() ? state.unsettled() : new int[0]) {
       slots.track(new Draft(state.config(partition), state.notes(partition)));
@@ -130,38 +131,42 @@ public final class Planner {
 
   public void propose(Member proposer, Proposal proposal) {
     if (proposals.isCurrent(proposer, proposal)) {
-      boolean routine =
-          proposal.kind() == Proposal.Kind.ADMIT
-              && state.config(proposal.partition()).standIn() == null;
+      boolean routine = proposal.isRoutineFor(state.config(proposal.partition()));
       (routine ? proposed : admissions).remove(proposal.partition());
       (routine ? admissions : proposed).put(proposal.partition(), proposal);
       agenda.wake();
     }
   }
 
-  /** Takes marks from a witness, and damage that a node found, and calls back once committed. */
-  public void testify(NodeView view, List<Mark> marks, List<Integer> damaged, Runnable then) {
-    if (marks.isEmpty() && damaged.isEmpty()) {
+  /** Takes the damage that a node found, and calls back once that is committed. */
+  public void onDamage(NodeView view, List<Integer> damaged, Runnable then) {
+    if (damaged.isEmpty()) {
       then.run();
       return;
     }
     submit(
         round -> {
-          registrar.onTestimony(view, marks, round);
-          registrar.onUnusableCopies(view, damaged, round);
-          marksDue = true;
+          registrar.onDamage(view, damaged, round);
           round.afterCommit.add(then);
         });
   }
 
-  /** Takes the mark in a complaint. */
-  public void witness(Mark mark) {
-    NodeView view = fleet.find(mark.member().node());
-    if (view != null && BootHistory.contradicts(mark, view.record())) {
-      submit(round -> registrar.weigh(mark, round));
-    } else {
-      fleet.witness(mark);
-    }
+  /** Declares these nodes' disks lost, and calls back once that is committed. */
+  public void writeOff(List<NodeView> views, Runnable then) {
+    submit(
+        round -> {
+          views.forEach(view -> Overrides.writeOff(view, round, agenda));
+          round.afterCommit.add(then);
+        });
+  }
+
+  /** Calls back after a commit that starts from now on, which only a true leader can make. */
+  public void afterFreshCommit(Runnable then) {
+    submit(
+        round -> {
+          round.mustCommit = true;
+          round.afterCommit.add(then);
+        });
   }
 
   /** Goes on from a configuration that a node holds, if the managers have forgotten it. */
@@ -321,14 +326,14 @@ public final class Planner {
     List<Member> members = state.config(partition).members();
     boolean news = !members.equals(askedAhead);
     askedAhead = members;
-    if (news && !crowd.isAwaitedBy(partition) && !standing.areAllBack(members)) {
-      members.forEach(member -> fleet.refresh(standing.view(member)));
+    if (news && !crowd.isAwaitedBy(partition) && !facts.areAllBack(members)) {
+      members.forEach(member -> fleet.refresh(facts.view(member)));
     }
   }
 
   private void review(Draft draft) {
     agenda.did(Work.DECISION);
-    for (Member member : draft.members) {
+    for (Member member : draft.members()) {
       if (fleet.isAhead(fleet.view(member.node())) && !draft.isChanged()) {
         return;
       }
@@ -336,6 +341,7 @@ public final class Planner {
     handovers.reviewPending(draft);
     succession.review(draft);
     handovers.review(draft);
+    dismissals.review(draft);
     standIns.review(draft);
     repairs.review(draft);
     track(draft);
@@ -352,7 +358,7 @@ public final class Planner {
     Batch batch = round.batch;
     round.drafts.values().removeIf(draft -> !draft.isChanged());
     for (Draft draft : round.drafts.values()) {
-      batch.configs.add(draft.config());
+      batch.configs.add(draft.checkedConfig());
       if (!draft.notes().isEmpty()) {
         batch.notes.add(draft.notes());
       }
@@ -361,7 +367,7 @@ public final class Planner {
     batch.events.addAll(agenda.takeEvents());
     fleet.drainInto(batch, marksDue);
     marksDue = false;
-    if (batch.isEmpty()) {
+    if (batch.isEmpty() && !round.mustCommit) {
       round.afterCommit.forEach(Runnable::run);
       if (agenda.hasDue() || !proposed.isEmpty() || !admissions.isEmpty()) {
         agenda.after(0, agenda::wake);

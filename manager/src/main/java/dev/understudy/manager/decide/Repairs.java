@@ -16,48 +16,53 @@ import java.util.List;
 final class Repairs {
   private static final long RETRY_NANOS = 2_000_000_000L;
 
-  private final Standing standing;
+  private final Facts facts;
   private final Fleet fleet;
   private final CopySlots slots;
   private final Policy policy;
 
-  Repairs(Standing standing, CopySlots slots, Policy policy) {
-    this.standing = standing;
-    this.fleet = standing.fleet;
+  Repairs(Facts facts, CopySlots slots, Policy policy) {
+    this.facts = facts;
+    this.fleet = facts.fleet;
     this.slots = slots;
     this.policy = policy;
   }
 
   void review(Draft draft) {
     slots.stopWaiting(draft.partition);
-    draft.learners.removeIf(learner -> !isUsable(learner, draft));
-    if (draft.learners.isEmpty() && draft.members.size() <= standing.replicas()) {
-      draft.outgoing = NodeIds.NONE;
-    }
-    if (!standing.isLed(draft)) {
+    boolean led = facts.isLed(draft);
+    if (led && StandIns.isNeeded(draft)) {
+      recallFormers(draft);
       return;
     }
-    if (draft.members.size() < standing.replicas()) {
+    draft.learners.removeIf(
+        learner -> learner.node() != draft.primary().node() && !isUsable(learner, draft));
+    if (draft.learners.isEmpty() && draft.members().size() <= facts.replicas()) {
+      draft.outgoing = NodeIds.NONE;
+    }
+    if (!led || !draft.isMember(draft.primary().node())) {
+      return;
+    }
+    if (draft.completeMembers().size() < facts.replicas()) {
       recallFormers(draft);
       trimLearners(draft);
       replaceMissing(draft);
       return;
     }
     trimLearners(draft);
-    if (!draft.formers.isEmpty()
-        && draft.members.stream()
-            .allMatch(
-                each -> standing.isVerified(each) && standing.view(each).health().isAlive())) {
-      draft.formers.clear();
+    if (!draft.formers().isEmpty()
+        && draft.vouchers().isEmpty()
+        && !Facts.any(draft.members(), each -> !facts.isSound(draft, each))) {
+      draft.forgetFormers();
     }
-    if (draft.learners.isEmpty() && draft.members.size() == standing.replicas()) {
+    if (draft.learners.isEmpty() && draft.members().size() == facts.replicas()) {
       drain(draft);
     }
   }
 
   /** Starts moving a whole partition's replica, if a copy can be admitted now. */
   void tryMove(Draft draft, int from, NodeView to) {
-    if (standing.agenda.now() >= standing.mayLearnAtNanos(draft, to) && startCopy(draft, to)) {
+    if (facts.agenda.now() >= facts.mayLearnAtNanos(draft, to) && startCopy(draft, to)) {
       draft.outgoing = from;
     }
   }
@@ -67,17 +72,25 @@ final class Repairs {
     return view.health() == Health.UP
         && view.life().disk() == learner.disk()
         && (!view.record().draining() || draft.isIntactFormer(learner.node()))
-        && !standing.isCutFromPrimary(draft, learner.node());
+        && !facts.isCutFromPrimary(draft, learner.node());
   }
 
   private void recallFormers(Draft draft) {
-    int room = standing.replicas() - draft.members.size();
-    room -= Standing.those(draft.formers, f -> !Draft.isLost(f) && draft.isHolder(f.node())).size();
+    // A member that is still copying gives way to a former, which needs only the log's tail.
+    int room =
+        facts.replicas()
+            - Facts.those(draft.staying(), each -> !draft.isFilling(each.node())).size();
+    room -=
+        Facts.those(
+                draft.formers(), f -> draft.isIntactFormer(f.node()) && draft.isHolder(f.node()))
+            .size();
     // The last to be dropped has missed the least.
-    for (int i = draft.formers.size() - 1; i >= 0 && room > 0; i--) {
-      Member former = draft.formers.get(i);
-      NodeView view = standing.view(former);
-      if (!Draft.isLost(former) && !draft.isHolder(former.node()) && isReady(view, draft)) {
+    for (int i = draft.formers().size() - 1; i >= 0 && room > 0; i--) {
+      Member former = draft.formers().get(i);
+      NodeView view = facts.view(former);
+      if (draft.isIntactFormer(former.node())
+          && !draft.isHolder(former.node())
+          && isReady(view, draft)) {
         draft.learners.add(new Config.Learner(view.node(), former.disk(), sources(draft).get(0)));
         room--;
       }
@@ -86,14 +99,14 @@ final class Repairs {
 
   private boolean isReady(NodeView view, Draft draft) {
     return view.health() == Health.UP
-        && standing.hasPassed(standing.mayLearnAtNanos(draft, view), draft)
+        && facts.hasPassed(facts.mayLearnAtNanos(draft, view), draft)
         && (fleet.isInTouch(view) || fleet.confirm(view, draft.partition));
   }
 
   /** Gives up copies that are no longer needed. A former's log tail is the cheaper way. */
   private void trimLearners(Draft draft) {
-    boolean whole = draft.members.size() >= standing.replicas();
-    int wanted = standing.replicas() + (draft.outgoing == NodeIds.NONE ? 0 : 1);
+    boolean whole = draft.completeMembers().size() >= facts.replicas();
+    int wanted = facts.replicas() + (draft.outgoing == NodeIds.NONE ? 0 : 1);
     for (int i = draft.learners.size() - 1; i >= 0 && holders(draft).length > wanted; i--) {
       if (whole || !draft.isIntactFormer(draft.learners.get(i).node())) {
         draft.learners.remove(i);
@@ -102,18 +115,18 @@ final class Repairs {
   }
 
   private void replaceMissing(Draft draft) {
-    int missing = standing.replicas() - holders(draft).length;
+    int missing = facts.replicas() - holders(draft).length;
     if (missing <= 0) {
       return;
     }
-    long dueNanos = standing.state.shortSinceNanos(draft.partition) + policy.copyDelayNanos();
-    boolean patient = !standing.hasPassed(dueNanos, draft);
-    for (Member former : List.copyOf(draft.formers)) {
-      NodeView view = standing.view(former);
+    long dueNanos = facts.state.shortSinceNanos(draft.partition) + policy.copyDelayNanos();
+    boolean patient = !facts.hasPassed(dueNanos, draft);
+    for (Member former : List.copyOf(draft.formers())) {
+      NodeView view = facts.view(former);
       if (draft.isHolder(view.node()) || view.record().draining() || missing == 0) {
         continue;
       }
-      if (!Draft.isLost(former)) {
+      if (draft.isIntactFormer(former.node())) {
         missing -= patient || view.health() == Health.SLOW ? 1 : 0;
       } else if (isReady(view, draft)) {
         // Refilling the node that lost the data keeps the copyset, and so the number of peers.
@@ -129,8 +142,8 @@ final class Repairs {
   }
 
   private void drain(Draft draft) {
-    for (Member member : draft.members) {
-      if (standing.view(member).record().draining()) {
+    for (Member member : draft.members()) {
+      if (facts.view(member).record().draining()) {
         int[] staying = Arrays.stream(holders(draft)).filter(n -> n != member.node()).toArray();
         if (copyToAnyone(draft, staying)) {
           draft.outgoing = member.node();
@@ -141,9 +154,9 @@ final class Repairs {
   }
 
   private boolean copyToAnyone(Draft draft, int[] staying) {
-    long now = standing.agenda.now();
+    long now = facts.agenda.now();
     int chosen =
-        standing
+        facts
             .state
             .placement()
             .chooseHolder(
@@ -151,9 +164,9 @@ final class Repairs {
                 node ->
                     !draft.isHolder(node)
                         && !fleet.isMute(fleet.view(node))
-                        && now >= standing.mayLearnAtNanos(draft, fleet.view(node)));
+                        && now >= facts.mayLearnAtNanos(draft, fleet.view(node)));
     if (chosen == NodeIds.NONE) {
-      standing.agenda.reviewAt(draft.partition, now + RETRY_NANOS);
+      facts.agenda.reviewAt(draft.partition, now + RETRY_NANOS);
       return false;
     }
     return copyOrWait(draft, fleet.view(chosen));
@@ -162,7 +175,7 @@ final class Repairs {
   private boolean copyOrWait(Draft draft, NodeView target) {
     boolean started = startCopy(draft, target);
     if (!started) {
-      slots.await(draft.partition, draft.members.size(), sources(draft), target.node());
+      slots.await(draft.partition, draft.members().size(), sources(draft), target.node());
     }
     return started;
   }
@@ -177,10 +190,10 @@ final class Repairs {
 
   /** The backups where there are any, since the primary has more to do. */
   private List<Integer> sources(Draft draft) {
-    return Standing.prefer(
-            draft.members,
-            each ->
-                each.node() != draft.primary().node() && standing.view(each).health() == Health.UP)
+    List<Member> complete = draft.completeMembers();
+    return Facts.prefer(
+            complete.isEmpty() ? List.of(draft.primary()) : complete,
+            each -> each.node() != draft.primary().node() && facts.view(each).health() == Health.UP)
         .stream()
         .map(Member::node)
         .toList();

@@ -12,6 +12,10 @@ final class Round {
   final Batch batch = new Batch();
   final List<Runnable> afterCommit = new ArrayList<>();
   final Map<Integer, Draft> drafts = new LinkedHashMap<>();
+
+  /** Whether it goes into the log even if it changes nothing. */
+  boolean mustCommit;
+
   private final ClusterState state;
 
   Round(ClusterState state) {

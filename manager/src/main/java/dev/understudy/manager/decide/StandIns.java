@@ -5,182 +5,114 @@ import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.health.Suspicions;
 import dev.understudy.manager.state.Health;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sees to it that a partition with one member has a second disk for its writes, if there is one.
+ * Gives a partition whose members would all be on one machine a learner on another (rule 1). The
+ * primary proposes it as soon as it logs new writes, and it copies the older state behind them.
  */
 final class StandIns {
-  /** Long enough for a power loss that took the other nodes to have reached the last one too. */
-  private static final long ALONE_AFTER_NANOS = 4_000_000_000L;
-
-  private final Standing standing;
+  private final Facts facts;
   private final Suspicions suspicions;
   private final Fleet fleet;
 
-  /** When a partition whose heirs are current first found no node to stand in. */
-  private final Map<Integer, Long> starvedNanos = new HashMap<>();
-
-  StandIns(Standing standing, Suspicions suspicions) {
-    this.standing = standing;
+  StandIns(Facts facts, Suspicions suspicions) {
+    this.facts = facts;
     this.suspicions = suspicions;
-    this.fleet = standing.fleet;
+    this.fleet = facts.fleet;
+  }
+
+  /** Whether the partition lacks a second machine, so that any learner there is needed. */
+  static boolean isNeeded(Draft draft) {
+    int machine = NodeIds.machine(draft.primary().node());
+    return draft.solo != Config.Solo.PLANNED
+        && !Facts.any(draft.staying(), each -> NodeIds.machine(each.node()) != machine);
   }
 
   void review(Draft draft) {
-    Config.StandIn standIn = draft.standIn;
-    if (draft.members.size() > 1 || standing.replicas() == 1) {
-      if (standIn != null && !Draft.isLost(standIn.member())) {
-        Member life = standIn.member();
-        draft.learners.add(new Config.Learner(life.node(), life.disk(), draft.primary().node()));
-      }
-      draft.standIn = null;
-      draft.heirs.clear();
-      draft.alone = draft.members.size() == 1;
-    } else if (standIn == null && draft.base.members().size() > 1 && !draft.forced) {
-      name(draft, Config.Cover.FRESH);
-    } else if (standing.isLed(draft) && (standIn == null || mustGo(standIn.member(), draft))) {
-      name(draft, Config.Cover.PENDING);
+    if (facts.replicas() == 1) {
+      draft.solo = Config.Solo.PLANNED;
     }
-    noteHeirs(draft);
-    if (draft.standIn == null && draft.awaitsStandIn() && mayGoOnAlone(draft)) {
-      draft.alone = true;
-      draft.heirsAreCurrent = false;
+    boolean wanted = facts.isLed(draft) && isNeeded(draft);
+    if (wanted) {
+      draft.learners.removeIf(
+          learner -> learner.node() != draft.primary().node() && !isUsable(learner, draft));
     }
-    if (!draft.heirsAreCurrent && !starvedNanos.isEmpty()) {
-      starvedNanos.remove(draft.partition);
+    boolean found =
+        !wanted
+            || draft.learners.stream().anyMatch(learner -> isElsewhere(learner.node(), draft))
+            || name(draft);
+    if (found && draft.solo == Config.Solo.OFFERED) {
+      draft.solo = Config.Solo.FORBIDDEN;
+    } else if (!found
+        && draft.solo == Config.Solo.FORBIDDEN
+        && facts.state.plan().minCopies() == 1) {
+      draft.solo = Config.Solo.OFFERED;
     }
   }
 
-  /** This gives up the heirs, so the last member must first show that it has outlived them. */
-  private boolean mayGoOnAlone(Draft draft) {
-    if (!allowsOneCopy() || !standing.isLed(draft)) {
-      return false;
-    }
-    if (!draft.heirsAreCurrent
-        || draft.heirs.stream().anyMatch(heir -> isLeaving(fleet.find(heir)))) {
-      return true;
-    }
-    long since = starvedNanos.computeIfAbsent(draft.partition, unused -> standing.agenda.now());
-    return standing.hasPassed(since + ALONE_AFTER_NANOS, draft)
-        && standing.confirm(draft.primary(), draft);
+  private boolean isUsable(Config.Learner learner, Draft draft) {
+    NodeView view = fleet.view(learner.node());
+    return view.life().disk() == learner.disk()
+        && view.health().isAlive()
+        && !leavesFirst(view, draft)
+        && !facts.isCutFromPrimary(draft, learner.node());
   }
 
-  private boolean allowsOneCopy() {
-    return standing.state.plan().minCopies() == 1;
+  private static boolean isElsewhere(int node, Draft draft) {
+    return NodeIds.machine(node) != NodeIds.machine(draft.primary().node());
   }
 
-  private static boolean isLeaving(@Nullable NodeView view) {
-    return view != null && view.health() == Health.LEAVING;
-  }
-
-  /** Keeps track of who holds every committed write for as long as no stand-in is ready. */
-  private static void noteHeirs(Draft draft) {
-    Config before = draft.base;
-    draft.heirs.removeIf(draft::isMember);
-    if (!draft.awaitsStandIn()) {
-      // Only a member serves, so an heir's takeover alone changes nothing.
-      draft.heirsAreCurrent &= draft.standIn != null && !draft.isMember(draft.primary().node());
-    } else if (!draft.heirsAreCurrent && !before.awaitsStandIn()) {
-      List<Member> holders = new ArrayList<>(before.members());
-      if (before.standIn() != null) {
-        holders.add(before.standIn().member());
-      }
-      draft.heirs.clear();
-      holders.stream()
-          .map(Member::node)
-          .filter(node -> draft.isIntactFormer(node) && !draft.disinherited.contains(node))
-          .forEach(draft.heirs::add);
-      draft.heirsAreCurrent = !draft.heirs.isEmpty();
-    }
-  }
-
-  /** A stand-in may hold the only other copy of recent writes, so the member must be sound. */
-  private boolean mustGo(Member standIn, Draft draft) {
-    NodeView view = standing.view(standIn);
-    Member last = draft.members.get(0);
-    // An heir may be another loop of its stand-in's machine, which is then no second disk.
-    boolean unusable =
-        Draft.isLost(standIn)
-            || NodeIds.machine(standIn.node()) == NodeIds.machine(last.node())
-            || leavesFirst(view, draft)
-            || standing.silence.isGone(view, draft.partition, draft.members)
-            || standing.isCutFromPrimary(draft, view.node());
-    return unusable && standing.confirm(last, draft) && standing.isTrusted(last, draft);
-  }
-
-  /**
-   * When the last member is leaving too, as when a whole cluster stops, any second disk will do.
-   */
+  /** When the primary is leaving too, as when a whole cluster stops, any second disk will do. */
   private boolean leavesFirst(NodeView view, Draft draft) {
-    return isLeaving(view) && !isLeaving(standing.view(draft.members.get(0)));
+    return view.health() == Health.LEAVING
+        && facts.view(draft.primary()).health() != Health.LEAVING;
   }
 
-  private void name(Draft draft, Config.Cover cover) {
+  private boolean name(Draft draft) {
     NodeView chosen = choose(draft);
     if (chosen == null) {
-      standing.agenda.reached("manager: no node can stand in");
-      draft.dismissStandIn();
+      facts.agenda.reached("manager: no node can stand in");
       fleet.starve(draft.partition);
-    } else if (draft.standIn == null || !draft.standIn.member().equals(chosen.life())) {
-      // One that was a member a moment ago has no more to offer than its own old log.
-      boolean justDropped = draft.base.member(chosen.node()) != null;
-      standing.agenda.reached("manager: a stand-in is named " + cover);
-      draft.dismissStandIn();
-      draft.standIn = new Config.StandIn(chosen.life(), justDropped ? Config.Cover.PENDING : cover);
-      draft.alone = false;
-      draft.removeLearner(chosen.node());
+    } else {
+      facts.agenda.reached("manager: a stand-in is named");
+      draft.learners.add(
+          new Config.Learner(chosen.node(), chosen.life().disk(), draft.primary().node()));
     }
-  }
-
-  /** A former that has missed too much would have to discard its state in order to stand in. */
-  private static boolean mayHoldLastState(Draft draft, int node) {
-    return draft.base.members().size() == 1
-        && draft.isIntactFormer(node)
-        && !(draft.heirsAreCurrent && draft.heirs.contains(node));
-  }
-
-  private @Nullable NodeView nearest(Draft draft, Predicate<NodeView> sound) {
-    // A learner or former is already part of the way to being a member.
-    for (int node : draft.config().nodes()) {
-      if ((draft.isLearner(node) || draft.isIntactFormer(node)) && sound.test(fleet.view(node))) {
-        return fleet.view(node);
-      }
-    }
-    int[] last = {draft.members.get(0).node()};
-    int placed = standing.state.placement().chooseHolder(last, n -> sound.test(fleet.view(n)));
-    return placed == NodeIds.NONE ? null : fleet.view(placed);
+    return chosen != null;
   }
 
   private @Nullable NodeView choose(Draft draft) {
-    int last = draft.members.get(0).node();
     Predicate<NodeView> possible =
         view ->
-            NodeIds.machine(view.node()) != NodeIds.machine(last)
+            isElsewhere(view.node(), draft)
+                && !draft.isHolder(view.node())
                 && view.health().isAlive()
                 && !leavesFirst(view, draft)
-                && (!allowsOneCopy()
-                    || standing.hasPassed(standing.mayFollowAtNanos(draft, view.node()), draft));
+                && facts.hasPassed(facts.mayFollowAtNanos(draft, view.node()), draft);
     Predicate<NodeView> sound =
         possible.and(
             view ->
                 view.record().isAccepting()
-                    && draft.base.member(view.node()) == null
-                    && standing.agenda.now() >= standing.mayLearnAtNanos(draft, view)
+                    && facts.agenda.now() >= facts.mayLearnAtNanos(draft, view)
                     && !fleet.isMute(view)
                     && !suspicions.isAccused(view));
-    NodeView chosen = nearest(draft, sound.and(view -> !mayHoldLastState(draft, view.node())));
-    chosen = chosen == null ? nearest(draft, sound) : chosen;
-    if (chosen != null) {
-      return chosen;
+    // A former is already part of the way to being a member, and the last to leave has missed
+    // least.
+    for (int i = draft.formers().size() - 1; i >= 0; i--) {
+      NodeView former = facts.view(draft.formers().get(i));
+      if (draft.isIntactFormer(former.node()) && sound.test(former)) {
+        return former;
+      }
+    }
+    int[] staying = {draft.primary().node()};
+    int placed =
+        facts.state.placement().chooseHolder(staying, node -> sound.test(fleet.view(node)));
+    if (placed != NodeIds.NONE) {
+      return fleet.view(placed);
     }
     return fleet.views().stream()
         .filter(possible)

@@ -1,155 +1,175 @@
 package dev.understudy.manager.decide;
 
-import dev.understudy.manager.health.NodeView;
-import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** Drops the members that are down, lost or cut off, and appoints a primary where none can act. */
+/**
+ * Appoints a primary where none can act. Safety does not rest on the choice: whoever is appointed
+ * gathers the evidence itself (rule 4).
+ */
 final class Succession {
-  private final Standing standing;
-  private final Heirs heirs;
+  private final Facts facts;
 
-  Succession(Standing standing) {
-    this.standing = standing;
-    this.heirs = new Heirs(standing);
+  Succession(Facts facts) {
+    this.facts = facts;
   }
 
   void review(Draft draft) {
-    if (heirs.keepsHeir(draft)) {
+    if (draft.members().isEmpty() || !draft.names(draft.primary().node())) {
+      draft.vacate();
+    }
+    if (draft.members().isEmpty()) {
       return;
     }
-    List<Member> gone = Standing.those(draft.members, each -> isGone(each, draft));
-    int primary = draft.primary().node();
-    if (standing.holdsOffice(draft) && Draft.on(primary, gone) == null) {
-      gone.addAll(losersOfCuts(draft, gone));
-    }
-    boolean vacant = !standing.holdsOffice(draft) || Draft.on(primary, gone) != null;
-    List<Member> staying = Standing.those(draft.members, each -> !gone.contains(each));
-    if (staying.isEmpty()) {
-      heirs.appoint(draft);
-    } else if (vacant || !gone.isEmpty()) {
-      goOn(draft, staying, gone, vacant);
-    }
-    Member own = Draft.on(draft.primary().node(), draft.members);
-    if (own != null && Draft.isLost(own)) {
-      draft.vacate();
-    } else if (standing.holdsOffice(draft) && !draft.hasNewTerm()) {
-      replaceIfUninformed(draft);
+    if (!facts.holdsOffice(draft) || isGone(draft.primary(), draft)) {
+      fillVacancy(draft);
+    } else if (draft.hasNewTerm()) {
+      return;
+    } else if (isBlamedForCuts(draft)) {
+      replace(
+          draft,
+          each ->
+              !facts.cuts.isDoubted(each.node(), voters(draft, draft.primary()))
+                  || facts.isSure(each),
+          "manager: a primary that is cut off is replaced");
+    } else if (facts.silence.hasMissed(facts.view(draft.primary()), draft.base)) {
+      replace(draft, each -> true, "manager: a primary that cannot be told is replaced");
     }
   }
 
-  private boolean isGone(Member member, Draft draft) {
-    return Draft.isLost(member)
-        || standing.silence.isGone(standing.view(member), draft.partition, draft.members);
+  private boolean isGone(Member life, Draft draft) {
+    return facts.silence.isGone(facts.view(life), draft.partition, draft.members());
+  }
+
+  private void fillVacancy(Draft draft) {
+    if (!Awaited.by(draft.members(), draft.vouchers(), node -> facts.fleet.view(node).record())
+        .isNobody()) {
+      return;
+    }
+    List<Member> staying = Facts.those(draft.members(), each -> !isGone(each, draft));
+    // If all have merely restarted, nobody has to show that it outlived another.
+    boolean allBack =
+        staying.size() == draft.members().size()
+            && !draft.primary().equals(Member.NOBODY)
+            && facts.areAllBack(staying);
+    List<Member> present =
+        allBack ? staying : Facts.those(staying, each -> facts.confirm(each, draft));
+    List<Member> able =
+        Facts.those(
+            present, each -> !draft.isFilling(each.node()) && facts.mayLead(draft, each.node()));
+    if (!Facts.any(able, facts::isRunning)
+        && Facts.any(staying, each -> !present.contains(each) && mayYetAnswer(each, draft))) {
+      return;
+    }
+    if (able.isEmpty()) {
+      able = otherHolders(draft);
+    } else {
+      // The other way round is what a running member's back-off leads to.
+      boolean restartedFirst = facts.agenda.rarely("manager: a restarted member is preferred");
+      able = Facts.prefer(able, each -> facts.isRunning(each) != restartedFirst);
+      able = Facts.prefer(able, each -> facts.isSure(each) != restartedFirst);
+      // After a restart of everything, this keeps the primaries as evenly spread as they were.
+      able = Facts.prefer(able, each -> each.node() == draft.primary().node());
+    }
+    if (!able.isEmpty()) {
+      draft.appoint(facts.choosePrimary(draft, able), false);
+    }
+  }
+
+  private boolean mayYetAnswer(Member life, Draft draft) {
+    return !facts.hasPassed(facts.fleet.muteAtNanos(facts.view(life)), draft);
+  }
+
+  /**
+   * Those that may have a state from which the members' logs go on (rule 5), the likeliest only.
+   */
+  private List<Member> otherHolders(Draft draft) {
+    List<Member> lives =
+        draft.config().nodes().stream().map(node -> facts.fleet.view(node).life()).toList();
+    List<Member> able =
+        Facts.those(
+            lives,
+            life ->
+                keepsItsDisk(life, draft)
+                    && facts.isAlive(life)
+                    && life.node()
+                        != (facts.holdsOffice(draft) ? draft.primary().node() : NodeIds.NONE)
+                    && facts.mayLead(draft, life.node())
+                    && facts.confirm(life, draft));
+    for (Member former : draft.formers()) {
+      if (draft.isIntactFormer(former.node())
+          && facts.isAlive(former)
+          && Member.on(former.node(), able) == null
+          && facts.yields.untilNanos(draft, former.node()) == 0
+          && !facts.confirm(former, draft)
+          && mayYetAnswer(former, draft)) {
+        return List.of();
+      }
+    }
+    for (int i = draft.formers().size() - 1; i >= 0; i--) {
+      Member latest = Member.on(draft.formers().get(i).node(), able);
+      if (latest != null && draft.isIntactFormer(latest.node())) {
+        facts.agenda.reached("manager: a former is appointed");
+        return List.of(latest);
+      }
+    }
+    return able;
+  }
+
+  private static boolean keepsItsDisk(Member life, Draft draft) {
+    return draft.isHolder(life.node()) || Facts.any(draft.formers(), life::sameDisk);
   }
 
   /**
    * One end of each cut has to go. It is the backup, whose drop needs no wait for leases, unless
-   * the primary is the one that several cuts have in common.
+   * the primary is the one that several cuts have in common, or needs that answer to take over.
    */
-  private List<Member> losersOfCuts(Draft draft, List<Member> gone) {
+  private boolean isBlamedForCuts(Draft draft) {
     int primary = draft.primary().node();
-    List<Member> cutOff =
-        Standing.those(
-            draft.members,
-            each -> !gone.contains(each) && standing.isCutFromPrimary(draft, each.node()));
-    if (cutOff.isEmpty()) {
-      return cutOff;
-    }
-    boolean blamed =
-        cutOff.size() > 1
-            || standing.cuts.count(primary) > 2 * standing.cuts.count(cutOff.get(0).node());
-    boolean replaceable =
-        draft.members.stream()
-            .anyMatch(
-                each ->
-                    each.node() != primary
-                        && !gone.contains(each)
-                        && standing.isVerified(each)
-                        && !standing.fleet.isMute(standing.view(each)));
-    return blamed && replaceable
-        ? Standing.those(draft.members, each -> each.node() == primary)
-        : cutOff;
-  }
-
-  private void goOn(Draft draft, List<Member> staying, List<Member> gone, boolean vacant) {
-    // If all have merely restarted, nobody has to show that it outlived another.
-    boolean restart = gone.isEmpty() && !draft.primary().equals(Member.NOBODY);
-    List<Member> present =
-        restart && standing.areAllBack(staying)
-            ? staying
-            : Standing.those(staying, each -> standing.confirm(each, draft));
-    if (!Standing.any(present, standing::isVerified)
-        && !mayGoOnUnverified(draft, staying, present, gone)) {
-      return;
-    }
-    if (vacant) {
-      List<Member> able = Standing.those(present, each -> standing.mayLead(draft, each.node()));
-      if (able.isEmpty()) {
-        return;
-      }
-      // The other way round is what a verified member's back-off leads to.
-      boolean restartedFirst = standing.agenda.rarely("manager: a restarted member is preferred");
-      able = Standing.prefer(able, each -> standing.isVerified(each) != restartedFirst);
-      if (!standing.isVerified(able.get(0))) {
-        // After a restart of everything, this keeps the primaries as evenly spread as they were.
-        able = Standing.prefer(able, each -> each.node() == draft.primary().node());
-      }
-      gone.forEach(draft::drop);
-      draft.appoint(standing.choosePrimary(draft, able), false);
-    } else {
-      gone.forEach(draft::drop);
-    }
-  }
-
-  /** Whether the members that have all restarted can vouch for a complete log among them. */
-  private boolean mayGoOnUnverified(
-      Draft draft, List<Member> staying, List<Member> present, List<Member> gone) {
-    if (present.isEmpty()) {
+    if (facts.cuts.count(primary) == 0) {
       return false;
     }
-    for (Member member : staying) {
-      NodeView view = standing.view(member);
-      if (!present.contains(member)
-          && !standing.hasPassed(standing.fleet.muteAtNanos(view), draft)) {
-        return false;
-      }
-    }
-    // A new primary compares its log with that of every member, and stalls if one is missing.
-    boolean comparable = staying.size() > 1 && !Standing.any(gone, each -> !Draft.isLost(each));
-    Config.StandIn standIn = draft.standIn;
-    boolean covered =
-        standIn != null
-            && standIn.cover() == Config.Cover.READY
-            && standing.isVerified(standIn.member())
-            && standing.view(standIn.member()).health().isAlive();
-    if (comparable || covered) {
-      return true;
-    }
-    boolean trusted = present.stream().anyMatch(each -> standing.isTrusted(each, draft));
-    if (trusted) {
-      standing.agenda.reached("manager: a restarted log is trusted on its marks");
-    }
-    return trusted;
+    Member named = Member.on(primary, draft.members());
+    boolean sure = named != null && facts.isSure(named);
+    List<Member> cutOff =
+        Facts.those(
+            sure ? draft.members() : voters(draft, draft.primary()),
+            each -> !isGone(each, draft) && facts.isCutFromPrimary(draft, each.node()));
+    return !cutOff.isEmpty()
+        && (!sure
+            || cutOff.size() > 1
+            || facts.cuts.count(primary) > 2 * facts.cuts.count(cutOff.get(0).node()));
   }
 
-  private void replaceIfUninformed(Draft draft) {
-    if (!standing.silence.hasMissed(standing.view(draft.primary()), draft.base)) {
-      return;
-    }
+  private static List<Member> voters(Draft draft, Member except) {
+    return Stream.concat(draft.members().stream(), draft.vouchers().stream())
+        .filter(each -> each.node() != except.node())
+        .toList();
+  }
+
+  private void replace(Draft draft, Predicate<Member> better, String branch) {
     List<Member> able =
-        Standing.those(
-            draft.members,
+        Facts.those(
+            draft.completeMembers(),
             each ->
-                standing.isVerified(each)
-                    && standing.view(each).health().isAlive()
-                    && !standing.fleet.isMute(standing.view(each))
-                    && standing.mayLead(draft, each.node())
-                    && standing.confirm(each, draft));
+                each.node() != draft.primary().node()
+                    && facts.isAlive(each)
+                    && !facts.fleet.isMute(facts.view(each))
+                    && better.test(each)
+                    && facts.mayLead(draft, each.node())
+                    && facts.confirm(each, draft));
+    if (able.isEmpty()
+        && !draft.dismissed.isEmpty()
+        && facts.fleet.isMute(facts.view(draft.primary()))) {
+      // Writes wait for a proposal that this primary cannot make.
+      able = Facts.those(otherHolders(draft), each -> draft.isIntactFormer(each.node()));
+    }
     if (!able.isEmpty()) {
-      standing.agenda.reached("manager: a primary that cannot be told is replaced");
-      draft.appoint(standing.choosePrimary(draft, able), false);
+      facts.agenda.reached(branch);
+      draft.appoint(facts.choosePrimary(draft, Facts.prefer(able, facts::isSure)), false);
     }
   }
 }

@@ -28,10 +28,13 @@ final class Tally {
       Config before = draft.base;
       boolean vacant = draft.primary().equals(Member.NOBODY);
       appointed += draft.hasNewTerm() && !vacant && before.successor() == NodeIds.NONE ? 1 : 0;
-      dropped += draft.members.size() < before.members().size() && !draft.formers.isEmpty() ? 1 : 0;
-      standIns += draft.standIn != null && before.standIn() == null ? 1 : 0;
-      alone += draft.alone && !before.alone() && !draft.formers.isEmpty() ? 1 : 0;
-      if (!draft.members.stream().allMatch(Draft::isLost)) {
+      dropped += Facts.any(before.members(), member -> !draft.isMember(member.node())) ? 1 : 0;
+      standIns +=
+          draft.completeMembers().size() < draft.members().size() && before.filling().isEmpty()
+              ? 1
+              : 0;
+      alone += draft.solo == Config.Solo.TAKEN && !before.alone() ? 1 : 0;
+      if (!draft.members().isEmpty()) {
         reportedUnavailable.remove(draft.partition);
       } else if (vacant && reportedUnavailable.add(draft.partition)) {
         leaderless++;
@@ -44,7 +47,7 @@ final class Tally {
               + dropped
               + " drop a member and "
               + standIns
-              + " name a stand-in";
+              + " take a stand-in";
       agenda.note(Event.Kind.RECONFIGURED, NodeIds.NONE, reason);
     }
     if (alone > 0) {

@@ -3,7 +3,6 @@ package dev.understudy.manager.health;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
-import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.Event;
@@ -251,8 +250,7 @@ public final class Suspicions {
   }
 
   private long countsFrom(Complaint complaint, NodeView suspect, long filedNanos) {
-    Mark mark = complaint.suspicion.mark();
-    boolean aboutThisLife = mark != null && mark.member().equals(suspect.life());
+    boolean aboutThisLife = suspect.life().equals(complaint.suspicion.life());
     boolean afterReturn = filedNanos > suspect.changedNanos;
     return (aboutThisLife && afterReturn) || suspect.health() != Health.UP
         ? filedNanos

@@ -50,7 +50,7 @@ final class CopyView {
         .filter(learner -> learner.node() == node)
         .map(Config.Learner::source)
         .findFirst()
-        .orElse(config.members().get(0).node());
+        .orElse(config.primary().node());
   }
 
   private List<CopyProgress> copiesOf(int node) {

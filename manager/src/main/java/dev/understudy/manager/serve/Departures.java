@@ -57,7 +57,9 @@ public final class Departures {
       NodeView primary = fleet.find(config.primary().node());
       if (primary == view || config.route().backups().contains(view.node())) {
         // With nobody staying to take the role, as when a whole cluster stops, waiting is useless.
-        if (config.members().stream().anyMatch(m -> fleet.view(m.node()).health() == Health.UP)) {
+        if (config.solo() != Config.Solo.OFFERED
+            && config.members().stream()
+                .anyMatch(m -> fleet.view(m.node()).health() == Health.UP)) {
           return true;
         }
       } else if (primary != null

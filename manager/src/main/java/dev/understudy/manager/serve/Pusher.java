@@ -275,7 +275,8 @@ public final class Pusher implements Planner.Replies {
             fromVersion == 0,
             state.plan().partitions(),
             state.addresses(configs),
-            fromVersion < state.schemaVersion() ? state.enabledSchema() : new byte[0]));
+            fromVersion < state.schemaVersion() ? state.enabledSchema() : new byte[0],
+            fromVersion == 0 ? view.record().provenBoots() : List.of()));
   }
 
   private Outbox outbox(int node) {

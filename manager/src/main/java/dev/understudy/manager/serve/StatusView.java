@@ -93,7 +93,7 @@ public final class StatusView {
         nodes.stream().filter(node -> !node.state().equals("up")).limit(SAMPLE).toList(),
         unavailable.stream().limit(SAMPLE).map(this::partition).toList(),
         unsettled.stream()
-            .filter(config -> config.members().size() < replicas)
+            .filter(config -> config.completeMembers() < replicas)
             .sorted(Comparator.comparingInt(config -> config.members().size()))
             .limit(SAMPLE)
             .map(this::partition)
@@ -135,7 +135,10 @@ public final class StatusView {
         isServing(config),
         primary,
         config.members().stream().map(Member::node).filter(node -> node != primary).toList(),
-        config.standIn() == null ? NodeIds.NONE : config.standIn().member().node(),
+        config.filling().stream()
+            .filter(node -> config.member(node) != null)
+            .findFirst()
+            .orElse(NodeIds.NONE),
         config.learners().stream().map(Config.Learner::node).toList(),
         config.formers().stream().map(Member::node).toList(),
         note(config));
@@ -152,7 +155,7 @@ public final class StatusView {
 
   private String note(Config config) {
     if (isLed(config)) {
-      int missing = state.plan().replicas() - config.members().size();
+      int missing = state.plan().replicas() - config.completeMembers();
       return missing <= 0
           ? ""
           : config.alone() ? "writes are saved on one disk" : missing + " of its replicas missing";

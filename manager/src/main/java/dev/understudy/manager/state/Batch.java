@@ -22,7 +22,7 @@ public final class Batch {
   /** In a configuration's version, term or {@code forcedAt}: the version that this batch gets. */
   public static final long THIS_VERSION = -1;
 
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final Codec<Body> BODY = Records.codec(Body.class);
 
   public @Nullable ClusterPlan plan;
@@ -60,7 +60,7 @@ public final class Batch {
       int placed,
       List<Long> lastChanges) {}
 
-  private record Body(
+  record Body(
       @Nullable ClusterPlan plan,
       List<byte[]> newSchemas,
       byte[] enabledSchema,
@@ -108,11 +108,16 @@ public final class Batch {
   public static Batch decode(byte[] bytes) {
     Decoder in = new Decoder(bytes);
     int format = in.getByte();
-    if (format != FORMAT) {
+    if (format == FirstFormat.NUMBER) {
+      return FirstFormat.decode(in);
+    } else if (format != FORMAT) {
       throw new MalformedException(
-          "the managers' log has format " + format + ", and this build reads " + FORMAT);
+          "the managers' log has format " + format + ", and this build reads 1 to " + FORMAT);
     }
-    Body body = BODY.decode(in);
+    return of(BODY.decode(in), ConfigList.CODEC.decode(in));
+  }
+
+  static Batch of(Body body, List<Config> configs) {
     Batch batch = new Batch();
     batch.plan = body.plan();
     batch.newSchemas.addAll(body.newSchemas());
@@ -125,7 +130,7 @@ public final class Batch {
     batch.events.addAll(body.events());
     batch.versionFloor = body.versionFloor();
     batch.totals = body.totals();
-    batch.configs.addAll(ConfigList.CODEC.decode(in));
+    batch.configs.addAll(configs);
     return batch;
   }
 }

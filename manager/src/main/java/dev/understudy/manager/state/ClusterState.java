@@ -135,7 +135,6 @@ public final class ClusterState {
     entry.record = record;
     if (before == null || !before.life().equals(record.life())) {
       entry.markPosition = 0;
-      entry.registeredNanos = clock.getAsLong();
     }
     entry.lastChange = version;
     if (placement != null) {
@@ -211,12 +210,14 @@ public final class ClusterState {
         draft.term() == Batch.THIS_VERSION ? version : draft.term(),
         draft.primary(),
         draft.members(),
-        draft.standIn(),
         draft.learners(),
         draft.formers(),
+        draft.filling(),
+        draft.dismissed(),
+        draft.evidence(),
         draft.released(),
         draft.successor(),
-        draft.alone(),
+        draft.solo(),
         draft.forcedAt() == Batch.THIS_VERSION ? version : draft.forcedAt());
   }
 
@@ -276,7 +277,7 @@ public final class ClusterState {
 
   private void classify(Config config) {
     int partition = config.partition();
-    if (underReplicated.set(partition, config.members().size() < plan().replicas())) {
+    if (underReplicated.set(partition, config.completeMembers() < plan().replicas())) {
       shortSinceNanos[partition] = clock.getAsLong();
     }
     boolean settled =
@@ -284,6 +285,8 @@ public final class ClusterState {
             && config.members().contains(config.primary())
             && config.learners().isEmpty()
             && config.formers().isEmpty()
+            && config.filling().isEmpty()
+            && config.dismissed().isEmpty()
             && config.successor() == NodeIds.NONE;
     for (int i = 0; settled && i < config.members().size(); i++) {
       Member member = config.members().get(i);
@@ -370,7 +373,10 @@ public final class ClusterState {
     return addresses;
   }
 
-  /** The partitions that are not simply whole, on verified members that are up. Ascending. */
+  /**
+   * The partitions that are not simply whole, on members that are up in their named boots.
+   * Ascending.
+   */
   public int[] unsettled() {
     return unsettled.toArray();
   }

@@ -5,7 +5,6 @@ import dev.understudy.manager.placement.Layout;
 import dev.understudy.manager.placement.Site;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
-import dev.understudy.protocol.NodeIds;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -44,19 +43,18 @@ final class FirstLayout {
   Config config(int partition, long version) {
     int[] chosen = layout.members(partition);
     List<Member> members = Arrays.stream(chosen).sorted().mapToObj(this::lifeOf).toList();
-    return new Config(
+    Config.Solo solo =
+        plan.replicas() == 1
+            ? Config.Solo.PLANNED
+            : Member.spanTwoMachines(members) || plan.minCopies() > 1
+                ? Config.Solo.FORBIDDEN
+                : Config.Solo.TAKEN;
+    return Config.settled(
         partition,
-        version,
         version,
         lifeOf(chosen[0]),
         sharedMembers.computeIfAbsent(members, List::copyOf),
-        null,
-        List.of(),
-        List.of(),
-        false,
-        NodeIds.NONE,
-        members.size() == 1 && plan.minCopies() == 1,
-        0);
+        solo);
   }
 
   private Member lifeOf(int node) {

@@ -8,7 +8,7 @@ public final class NodeEntry {
   long markPosition;
   long lastChange;
   long lastAppointment;
-  long registeredNanos;
+
   int primaries;
   private int[] partitions = {};
   private int count;
@@ -34,11 +34,6 @@ public final class NodeEntry {
   /** The latest term in which it was made a primary. */
   public long lastAppointment() {
     return lastAppointment;
-  }
-
-  /** When this manager applied the registration of its boot. */
-  public long registeredNanos() {
-    return registeredNanos;
   }
 
   public int primaries() {

@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.manager.placement.Placement;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Standing;
 import java.util.List;
 
 /**
@@ -11,6 +12,7 @@ import java.util.List;
  *
  * @param life its registered disk and boot
  * @param earlierBoots where its earlier boots ended, as its disk had it at registration
+ * @param provenBoots its earlier boots after which every restart came with proof
  * @param schema a position in the cluster's list of schemas
  */
 public record NodeRecord(
@@ -18,6 +20,7 @@ public record NodeRecord(
     int rack,
     Address address,
     List<Mark> earlierBoots,
+    List<Long> provenBoots,
     int schema,
     Health health,
     boolean draining) {
@@ -26,12 +29,18 @@ public record NodeRecord(
     return life.node();
   }
 
+  /** The standing of this node in a configuration that names that life. */
+  public Standing standingOf(Member named) {
+    return Standing.of(named, life, provenBoots);
+  }
+
   public NodeRecord withHealth(Health verdict) {
-    return new NodeRecord(life, rack, address, earlierBoots, schema, verdict, draining);
+    return new NodeRecord(
+        life, rack, address, earlierBoots, provenBoots, schema, verdict, draining);
   }
 
   public NodeRecord withDraining(boolean drain) {
-    return new NodeRecord(life, rack, address, earlierBoots, schema, health, drain);
+    return new NodeRecord(life, rack, address, earlierBoots, provenBoots, schema, health, drain);
   }
 
   /** Whether it may be given more to do. */

@@ -1,6 +1,5 @@
 package dev.understudy.manager.decide;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,7 +9,6 @@ import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BootHistoryTest {
@@ -24,7 +22,7 @@ class BootHistoryTest {
 
   private static NodeRecord registered(long boot, Mark... history) {
     return new NodeRecord(
-        life(boot), 0, new Address("n", 1), List.of(history), 0, Health.UP, false);
+        life(boot), 0, new Address("n", 1), List.of(history), List.of(), 0, Health.UP, false);
   }
 
   @Test
@@ -42,18 +40,5 @@ class BootHistoryTest {
   void aCrashLoopThatOutrunsTheHistoryLosesNothing() {
     List<Mark> loop = List.of(end(8, 60), end(9, 60));
     assertFalse(BootHistory.isRolledBack(registered(2, end(1, 50)), 60, loop));
-  }
-
-  @Test
-  void lateTestimonyAffectsOnlyCopiesNotVerifiedSince() {
-    NodeRecord record = registered(4, end(1, 10), end(2, 20), end(3, 30));
-    Mark witnessed = end(2, 25);
-    assertTrue(BootHistory.contradicts(witnessed, record));
-    assertFalse(BootHistory.contradicts(end(2, 20), record));
-    List<Boolean> affected =
-        IntStream.rangeClosed(1, 4)
-            .mapToObj(boot -> BootHistory.isAffected(life(boot), witnessed, record))
-            .toList();
-    assertEquals(List.of(true, true, false, false), affected);
   }
 }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.env.Address;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
@@ -45,7 +46,8 @@ class ClusterStateTest {
 
     for (int node = 0; node < 4; node++) {
       Address address = new Address("n" + node, 1);
-      batch.nodes.add(new NodeRecord(life(node), node, address, List.of(), 0, Health.UP, false));
+      batch.nodes.add(
+          new NodeRecord(life(node), node, address, List.of(), List.of(), 0, Health.UP, false));
       batch.marks.add(new Mark(life(node), 10 + node));
     }
     ClusterState state = empty();
@@ -75,14 +77,16 @@ class ClusterStateTest {
             Batch.THIS_VERSION,
             life(0),
             List.of(life(0)),
-            new Config.StandIn(life(3), Config.Cover.FRESH),
             List.of(new Config.Learner(1, life(1).disk(), 0)),
             List.of(life(1), life(2)),
+            List.of(2),
+            List.of(),
+            new Config.Evidence(new EntryId(2, 40), List.of(1), List.of(new EntryId(2, 7))),
             true,
             NodeIds.NONE,
-            false,
+            Config.Solo.OFFERED,
             0));
-    batch.notes.add(new Notes(PARTITIONS - 1, List.of(1, 2), NodeIds.NONE));
+    batch.notes.add(new Notes(PARTITIONS - 1, 0));
     batch.events.add(new Event(0, 1, Event.Kind.RECONFIGURED, -1, -1, "why"));
     return Batch.decode(batch.encode());
   }

@@ -31,7 +31,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private Leases leases = new Leases();
   private Health health = Health.WELL;
   private int users;
-  private int revision;
+
   private boolean up;
   private boolean dialled;
   private boolean refused;
@@ -73,11 +73,6 @@ public final class Link implements Channel.Handler<PeerMessage> {
   /** The life of the peer at the other end, while the link is up. */
   public Member remote() {
     return remote;
-  }
-
-  /** Whether the peer's release has that addition to the protocol. */
-  public boolean understands(int addition) {
-    return revision >= addition;
   }
 
   public boolean isUp() {
@@ -192,13 +187,13 @@ public final class Link implements Channel.Handler<PeerMessage> {
     }
     heartbeats = remote.equals(hello.sender()) ? heartbeats : 0;
     remote = hello.sender();
-    revision = hello.revision();
+
     up = true;
     refused = false;
     health = Health.WELL;
     answeredAt = links.clock.awakeNanos();
     steadyAt = answeredAt;
-    links.witness.onGreeting(remote);
+
     sendHeartbeat(true);
     links.listener.onUp(this);
   }
@@ -361,7 +356,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     leases.onHeartbeat(beat, now);
     health = beat.health();
     wallOffsetMillis = NodeClock.offsetOf(beat.sentWallMillis(), now);
-    links.witness.onMark(remote, beat.markPosition());
+
     if (beat.markPosition() != markPosition) {
       markPosition = beat.markPosition();
       syncedAt = links.clock.awakeNanos();

@@ -4,6 +4,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
 import dev.understudy.node.Timing;
 import dev.understudy.node.session.Managers;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.wire.Channel;
@@ -30,7 +31,7 @@ public final class Links {
   final Managers managers;
   final Observer observer;
   final Listener listener;
-  final Witness witness;
+
   PeerMessage.Health health = PeerMessage.Health.WELL;
 
   private final DiskWatch disk;
@@ -72,7 +73,7 @@ public final class Links {
     this.listener = listener;
     this.patienceNanos = timing.suspicionNanos();
     this.lastAloneAt = clock.awakeNanos();
-    this.witness = new Witness(log, managers);
+
     switchboard.accept(Hello.Purpose.REPLICATION, PeerMessage.CODEC, Accepted::new);
   }
 
@@ -135,7 +136,7 @@ public final class Links {
     }
     patienceNanos = Patience.of(gapsNanos, gaps, timing.suspicionNanos());
     clock.agree(wallOffsets, clocks);
-    witness.onTick(now);
+
     if (shareOfPeers(link -> link.isQuiet(awake)) > CUT_OFF_SHARE) {
       doubtsItselfUntil = awake + timing.suspicionNanos();
     }
@@ -166,7 +167,9 @@ public final class Links {
         }
       }
       if (reason != null) {
-        suspicions.add(new Suspicion(link.peer(), reason, witness.markOf(link.peer())));
+        suspicions.add(
+            new Suspicion(
+                link.peer(), reason, link.remote().equals(Member.NOBODY) ? null : link.remote()));
       }
     }
     if (!suspicions.equals(reported)) {

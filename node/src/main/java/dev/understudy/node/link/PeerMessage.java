@@ -5,6 +5,7 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.Standing;
 import dev.understudy.protocol.wire.AboutPartition;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
@@ -93,9 +94,6 @@ public sealed interface PeerMessage {
    */
   record Resigned(int partition, long term) implements ToReplica {}
 
-  /** Warns a member that a primary of that term was shown a commit point beyond its log. */
-  record Shown(int partition, long term, long commitIndex) implements ToReplica {}
-
   /** A follower's message to its primary. */
   sealed interface ToPrimary extends ToReplica {
     long ticket();
@@ -105,23 +103,30 @@ public sealed interface PeerMessage {
    * From here on the link's grants cover the partition.
    *
    * @param graceNanos for how much longer an earlier primary may hold a lease from the sender
-   * @param damaged whether the log may lack entries that it once acknowledged
+   * @param standing sure only from a member
    */
   record Opened(
       int partition,
       long ticket,
       LogSummary log,
-      boolean damaged,
+      Standing standing,
       long commitIndex,
       long graceNanos)
       implements ToPrimary {}
 
-  /**
-   * The follower has synced the primary's log through an index.
-   *
-   * @param fit whether it also has the state, so that it could be a member
-   */
-  record Ack(int partition, long ticket, long index, boolean fit) implements ToPrimary {}
+  /** The follower has synced the primary's log through an index. */
+  record Ack(int partition, long ticket, long index, Fitness fitness) implements ToPrimary {}
+
+  /** What kind of member a follower could be. */
+  enum Fitness {
+    /** None, until its log is mended and the managers know that it was damaged. */
+    DAMAGED,
+    /** One that logs new writes, but lacks the state or is far behind with applying. */
+    LOG_ONLY,
+    WHOLE;
+
+    private static final Fitness[] ALL = values();
+  }
 
   /** No entries means that the sender no longer has them. */
   record Fetched(int partition, long ticket, List<Entry> entries) implements ToPrimary {}
@@ -135,8 +140,16 @@ public sealed interface PeerMessage {
           .with(
               Ack.class,
               (m, out) ->
-                  out.putVar(m.partition).putVar(m.ticket).putVar(m.index).putBoolean(m.fit),
-              in -> new Ack(in.getVarInt(), in.getVar(), in.getVar(), in.getBoolean()))
+                  out.putVar(m.partition)
+                      .putVar(m.ticket)
+                      .putVar(m.index)
+                      .putByte(m.fitness.ordinal()),
+              in ->
+                  new Ack(
+                      in.getVarInt(),
+                      in.getVar(),
+                      in.getVar(),
+                      Records.choose(Fitness.ALL, in.getByte())))
           .with(
               Commit.class,
               (m, out) -> out.putVar(m.partition).putVar(m.commitIndex),
@@ -149,8 +162,7 @@ public sealed interface PeerMessage {
           .with(Fetch.class)
           .with(Fetched.class, EntryCodecs::encodeFetched, EntryCodecs::decodeFetched)
           .with(Withdraw.class)
-          .with(Resigned.class)
-          .with(Shown.class);
+          .with(Resigned.class);
 
   private static void encodeHeartbeat(Heartbeat beat, Encoder out) {
     out.putLong(beat.sentNanos).putLong(beat.sentWallMillis);

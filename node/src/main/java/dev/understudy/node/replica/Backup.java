@@ -5,12 +5,13 @@ import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Align;
+import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.node.link.PeerMessage.Prepare;
 import dev.understudy.protocol.Entries;
 import java.util.List;
 
-/** A replica's side of one attachment to a primary, as a member, stand-in or learner. */
-final class Backup {
+/** A replica's side of one attachment to a primary, in whatever role it is named. */
+final class Backup implements Role {
   private static final int FETCH_BYTES = 512 << 10;
   private static final long SLOW_FETCH_NANOS = 250_000_000L;
 
@@ -21,11 +22,19 @@ final class Backup {
   private final Replica replica;
   private final PartitionLog log;
   private final long ticket;
-  private boolean aligned;
+  private Stage stage = Stage.STORING;
   private boolean fetching;
   private long wholeAtIndex;
   private long ackedIndex = -1;
-  private boolean ackedFit;
+  private Fitness ackedFitness = Fitness.DAMAGED;
+
+  private enum Stage {
+    /** The configuration is on its way to the disk, and the fence is answered only after it. */
+    STORING,
+    FENCED,
+    /** The log is a prefix of the primary's, and takes its entries. */
+    ALIGNED
+  }
 
   Backup(Replica replica, Link link, long ticket) {
     this.replica = replica;
@@ -41,7 +50,7 @@ final class Backup {
   void onMessage(PeerMessage.ToReplica message) {
     if (message instanceof Prepare prepare) {
       onPrepare(prepare);
-    } else if (message instanceof PeerMessage.Commit commit && aligned) {
+    } else if (message instanceof PeerMessage.Commit commit && stage == Stage.ALIGNED) {
       replica.commit(Math.min(commit.commitIndex(), log.lastIndex()));
       acknowledge();
     } else if (message instanceof Align align) {
@@ -52,7 +61,7 @@ final class Backup {
   }
 
   private void onPrepare(Prepare prepare) {
-    if (!aligned) {
+    if (stage != Stage.ALIGNED) {
       return;
     }
     Entries entries = prepare.entries();
@@ -83,7 +92,7 @@ final class Backup {
     } else {
       replica.continueAfter(align.index());
     }
-    aligned = true;
+    stage = Stage.ALIGNED;
     wholeAtIndex = align.primaryLastIndex();
     replica.ensureState();
     acknowledge();
@@ -118,21 +127,48 @@ final class Backup {
         });
   }
 
+  @Override
+  public void onDurable() {
+    if (stage == Stage.STORING && log.isNoteDurable()) {
+      stage = Stage.FENCED;
+      long graceNanos = Math.max(0, replica.graceEndNanos() - replica.node.parts.env().nanos());
+      link.send(
+          new PeerMessage.Opened(
+              replica.partition,
+              ticket,
+              log.summary(),
+              replica.standing(),
+              replica.keptIndex(),
+              graceNanos));
+      replica.announce("following");
+    }
+    acknowledge();
+  }
+
   /** Tells the primary what is durable, if that has changed. */
   void acknowledge() {
     long durableIndex = log.durableIndex();
-    if (!aligned || durableIndex < 0 || replica.state.isErasing()) {
+    if (stage != Stage.ALIGNED || durableIndex < 0 || replica.state.isErasing()) {
       return;
     }
     if (log.isDamaged() && durableIndex >= wholeAtIndex) {
       log.setDamaged(false);
     }
-    boolean fit = replica.mayBeAdmitted() && (ackedFit || hasCaughtUp());
-    if (durableIndex > ackedIndex || fit != ackedFit) {
+    Fitness fitness = fitness();
+    if (durableIndex > ackedIndex || fitness != ackedFitness) {
       ackedIndex = durableIndex;
-      ackedFit = fit;
-      link.send(new PeerMessage.Ack(replica.partition, ticket, durableIndex, fit));
+      ackedFitness = fitness;
+      link.send(new PeerMessage.Ack(replica.partition, ticket, durableIndex, fitness));
     }
+  }
+
+  private Fitness fitness() {
+    // A report of damage that arrived after an admission would condemn the mended copy.
+    if (log.isDamaged() || replica.isDamageUnheard()) {
+      return Fitness.DAMAGED;
+    }
+    boolean whole = replica.hasState() && (replica.isComplete() || hasCaughtUp());
+    return whole ? Fitness.WHOLE : Fitness.LOG_ONLY;
   }
 
   private boolean hasCaughtUp() {

@@ -4,11 +4,13 @@ import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Alignment;
+import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.node.link.PeerMessage.Opened;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,14 +25,12 @@ final class Follower {
 
   private static final long MAX_BACKLOG_BYTES = 8 << 20;
 
-  /** A tail that writers can wait for while a later stand-in logs it. */
-  private static final long MAX_STAND_IN_TAIL_ENTRIES = 20_000;
-
   /** What the configuration makes of the replica. */
   enum Role {
     MEMBER,
-    STAND_IN,
-    LEARNER
+    LEARNER,
+    /** It is fenced for a takeover, and gets no entries. */
+    FORMER
   }
 
   private enum Stage {
@@ -48,7 +48,7 @@ final class Follower {
   Member member;
   Role role;
 
-  /** Whether a learner is being proposed, so that its acks and lease are needed (R3). */
+  /** Whether a learner is being proposed, so that its acks and lease are needed (rule 6). */
   boolean candidate;
 
   private final Primary primary;
@@ -59,7 +59,7 @@ final class Follower {
   private @Nullable Opened opened;
   private long nextIndex;
   private long ackedIndex = -1;
-  private boolean fit;
+  private Fitness fitness = Fitness.DAMAGED;
   private boolean behindCommits;
   private long liveAtIndex;
   private long sentCommitIndex;
@@ -76,12 +76,27 @@ final class Follower {
     this.link = replica.node.links.to(member.node());
     this.member = member;
     this.role = role;
+    if (role == Role.FORMER) {
+      link.retain();
+    }
     noteProgress();
+  }
+
+  /** Ends it for good. */
+  void close() {
+    detach();
+    if (role == Role.FORMER) {
+      link.release();
+    }
+  }
+
+  boolean isOnAnotherMachine() {
+    return NodeIds.machine(member.node()) != NodeIds.machine(replica.node.self.node());
   }
 
   /** Whether commits need its acks, and reads its lease. */
   boolean isRequired() {
-    return role != Role.LEARNER || candidate;
+    return role == Role.MEMBER || candidate;
   }
 
   /** Whether the link's grants cover the partition (L3). */
@@ -102,9 +117,13 @@ final class Follower {
     return stage == Stage.LIVE;
   }
 
-  /** Whether it keeps up with new writes and has the state. */
-  boolean couldBeMember() {
-    return stage == Stage.LIVE && fit && ackedIndex >= liveAtIndex;
+  /** Whether it has caught up, and gets each new entry as it comes. */
+  boolean keepsUp() {
+    return stage == Stage.LIVE && ackedIndex >= liveAtIndex;
+  }
+
+  Fitness fitness() {
+    return fitness;
   }
 
   /** How far it has synced this primary's log, or -1. */
@@ -150,7 +169,7 @@ final class Follower {
     stage = Stage.DETACHED;
     opened = null;
     ackedIndex = -1;
-    fit = false;
+    fitness = Fitness.DAMAGED;
     commitNoticeDue = false;
     cacheAfterIndex = Long.MAX_VALUE;
     reading = false;
@@ -176,7 +195,8 @@ final class Follower {
     long common = log.summary().commonIndex(theirs.log());
     boolean conflicts =
         theirs.commitIndex() > Math.max(common, 0) && theirs.commitIndex() >= log.baseIndex();
-    if (conflicts && config.forcedAt() <= theirs.log().lastTerm()) {
+    if ((conflicts && config.forcedAt() <= theirs.log().lastTerm())
+        || config.hasLostWritesOf(theirs.log(), theirs.commitIndex())) {
       stage = Stage.UNUSABLE;
       sendAlign(Alignment.CONFLICT, log.baseIndex());
     } else if (!conflicts && common >= 0 && (theirs.log().lastIndex() > 0 || hasBeenMember())) {
@@ -184,39 +204,33 @@ final class Follower {
       sendAlign(Alignment.CONTINUE, common);
       startAfter(common);
     } else if (role == Role.MEMBER) {
-      // A member must never be without state, so it is dropped first and returns as a learner.
+      // It lacks committed entries, so it is lost. It returns as a learner.
       stage = Stage.UNUSABLE;
-    } else if (mayBeNeededAsHeir(config)) {
-      replica.node.parts.env().reached("a former keeps its state until the stand-in has one");
+    } else if (mayHoldSecondState(config)) {
+      replica.node.parts.env().reached("a former keeps its state until a second member has one");
       return;
     } else {
-      long base = newBase();
+      // Every member, also one that is about to be replaced, has the log up to this base.
+      long base = replica.commitIndex();
       sendAlign(Alignment.RESET, base);
       startAfter(base);
     }
     opened = null;
   }
 
-  /** While the stand-in is still copying, formers hold the only other copies of the state (R7). */
-  private boolean mayBeNeededAsHeir(Config config) {
-    return role == Role.LEARNER
-        && config.standIn() != null
-        && config.formers().stream().anyMatch(f -> f.sameDisk(member) && f.boot() != Member.LOST);
+  /** While the other members are still copying, formers hold the only other states (rule 7). */
+  private boolean mayHoldSecondState(Config config) {
+    Member former = config.former(member.node());
+    return config.completeMembers() < 2
+        && config.members().size() > 1
+        && config.dismissed().isEmpty()
+        && former != null
+        && !former.isLost()
+        && !config.filling().contains(former.node());
   }
 
   private boolean hasBeenMember() {
     return role == Role.MEMBER || replica.config().formers().stream().anyMatch(member::sameDisk);
-  }
-
-  /** A stand-in's log starts where the dropped members' logs are known to reach (R7). */
-  private long newBase() {
-    long commitIndex = replica.commitIndex();
-    long dropped = replica.lastMemberSinceIndex();
-    boolean reachesBack =
-        role == Role.STAND_IN
-            && dropped >= log.baseIndex()
-            && commitIndex - dropped <= MAX_STAND_IN_TAIL_ENTRIES;
-    return reachesBack ? dropped : commitIndex;
   }
 
   private void sendAlign(Alignment how, long index) {
@@ -257,7 +271,7 @@ final class Follower {
     }
     noteProgress();
     ackedIndex = Math.min(ack.index(), nextIndex - 1);
-    fit = ack.fit();
+    fitness = ack.fitness();
     behindCommits = behindCommits && ackedIndex < replica.commitIndex();
     if (stage == Stage.CATCHING_UP && ackedIndex == nextIndex - 1 && !reading && !queued) {
       replica.node.catchUps.leave(this);

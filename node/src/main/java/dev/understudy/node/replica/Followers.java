@@ -35,24 +35,25 @@ final class Followers implements Iterable<Follower> {
     return null;
   }
 
-  /** Adds and drops followers. Any proposal has now been settled, so no learner is a candidate. */
-  void configure(Config config) {
+  /**
+   * Adds and drops followers. Any proposal has now been settled, so no learner is a candidate.
+   *
+   * @param withFormers whether a takeover may need their answers or their entries
+   */
+  void configure(Config config, boolean withFormers) {
     Map<Integer, Follower> next = new LinkedHashMap<>();
-    // An heir cannot hear from the last member: that is why it was appointed.
-    if (!primary.isHeir()) {
-      config.members().forEach(member -> keep(next, member, Follower.Role.MEMBER));
-    }
-    if (config.standIn() != null) {
-      keep(next, config.standIn().member(), Follower.Role.STAND_IN);
-    }
+    config.members().forEach(member -> keep(next, member, Follower.Role.MEMBER));
     for (Config.Learner learner : config.learners()) {
       keep(next, new Member(learner.node(), learner.disk(), Member.LOST), Follower.Role.LEARNER);
+    }
+    if (withFormers) {
+      config.formers().forEach(former -> keep(next, former, Follower.Role.FORMER));
     }
     PeerMessage.Configure news = all.length == 0 ? null : primary.replica.news();
     for (Follower follower : all) {
       follower.link.send(Objects.requireNonNull(news));
       if (!next.containsValue(follower)) {
-        follower.detach();
+        follower.close();
       }
     }
     all = next.values().toArray(new Follower[0]);
@@ -61,12 +62,29 @@ final class Followers implements Iterable<Follower> {
     }
   }
 
+  /** Lets the formers go, once the takeover is over. */
+  void releaseFormers() {
+    for (Follower follower : all) {
+      if (follower.role == Follower.Role.FORMER) {
+        follower.close();
+      }
+    }
+    all =
+        Arrays.stream(all)
+            .filter(follower -> follower.role != Follower.Role.FORMER)
+            .toArray(Follower[]::new);
+  }
+
   private void keep(Map<Integer, Follower> next, Member member, Follower.Role role) {
     if (member.node() == primary.replica.node.self.node() || next.containsKey(member.node())) {
       return;
     }
     for (Follower known : all) {
-      if (known.member.sameDisk(member) && (known.role == role || !known.isUnusable())) {
+      if (known.member.sameDisk(member)
+          && (known.role == role
+              || (!known.isUnusable()
+                  && known.role != Follower.Role.FORMER
+                  && role != Follower.Role.FORMER))) {
         if (!known.isRequired()) {
           known.noteProgress();
         }
@@ -111,6 +129,16 @@ final class Followers implements Iterable<Follower> {
     return lowest;
   }
 
+  /** Whether commits need an ack from another machine. */
+  boolean includeAnotherMachine() {
+    for (Follower follower : all) {
+      if (follower.role == Follower.Role.MEMBER && follower.isOnAnotherMachine()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The index after which entries should stay in memory for a follower that is catching up. */
   long neededAfter() {
     long lowest = Long.MAX_VALUE;
@@ -122,14 +150,14 @@ final class Followers implements Iterable<Follower> {
 
   boolean anySaturated() {
     for (Follower follower : all) {
-      if (follower.link.isSaturated() && follower.isRequired()) {
+      if (follower.link.isSaturated() && follower.link.isUp() && follower.isRequired()) {
         return true;
       }
     }
     return false;
   }
 
-  /** Whether every follower is a member in its verified boot that gets each entry as it comes. */
+  /** Whether every follower is a member in its named boot that gets each entry as it comes. */
   boolean areSettled() {
     for (Follower follower : all) {
       if (follower.role != Follower.Role.MEMBER

@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage;
@@ -7,15 +8,17 @@ import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Invariant;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal.Kind;
+import dev.understudy.protocol.Standing;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One term of a partition on this node: it takes over, then numbers and commits writes. */
-final class Primary {
+final class Primary implements Role {
   private enum Phase {
     /** Fencing the others and completing the log. */
     FENCING,
@@ -34,19 +37,25 @@ final class Primary {
   final Admission.Share share;
   final Followers followers;
   final Writes writes;
+  final Grace grace;
+  final ReadRight readRight;
   private final Reads reads;
   private final Proposer proposer;
   private final NodeParts parts;
   private final long previousTerm;
   private @Nullable Takeover takeover;
   private Phase phase = Phase.FENCING;
-  private List<Member> suggestedSuccessor = List.of();
 
-  /** Kept from the configuration, as every ack would otherwise walk its list of members. */
-  private boolean verified;
+  /** The subjects of the proposal that ends the term. */
+  private List<Member> parting = List.of();
 
-  private boolean outwaitedGrace;
-  private boolean graceTimerSet;
+  // Kept from the configuration, as every ack would otherwise walk its lists.
+  private boolean allowedToCommit;
+  private boolean nothingToPropose;
+
+  /** Since when requests have come and nothing has committed, or 0. */
+  private long askedNanos;
+
   private long firstIndex = Long.MAX_VALUE;
 
   /** Whether this partition is in the node's list of those that need ticks. */
@@ -71,11 +80,15 @@ final class Primary {
     writes = new Writes(this);
     reads = new Reads(this);
     proposer = new Proposer(this);
+    readRight = new ReadRight(this);
+    grace = new Grace(parts.env(), this::advance);
     takeover = new Takeover(this);
-    replica.announce("fencing");
-    if (!replica.isIntact()) {
-      phase = Phase.YIELDED;
+    if (replica.config().released()) {
+      grace.endBy(0);
+    } else if (replica.isMember()) {
+      grace.endBy(replica.graceEndNanos());
     }
+    replica.announce("fencing");
   }
 
   /** See {@link Warmer}. */
@@ -97,35 +110,43 @@ final class Primary {
     return phase == Phase.SERVING;
   }
 
-  /** Whether this is a former member that has yet to be admitted in place of the last one (R7). */
-  boolean isHeir() {
-    return replica.config().member(replica.node.self.node()) == null;
-  }
-
-  /** Whether the managers know that this boot's log holds every committed write. */
-  boolean isVerified() {
-    return verified;
-  }
-
   /** The index of the entry that opens this term. */
   long firstIndex() {
     return firstIndex;
   }
 
-  boolean awaitsStandIn() {
-    return replica.config().awaitsStandIn();
+  /** Whether the log is complete, and all in it beyond the commit point are terms' openings. */
+  boolean knowsEveryOutcome() {
+    if (!isLeading()) {
+      return false;
+    }
+    PartitionLog log = replica.log;
+    for (long index = log.lastIndex(); index > replica.commitIndex(); index--) {
+      if (index <= log.baseIndex() || log.termAt(index) == log.termAt(index - 1)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** What a read must see, however early it came. */
+  long readableIndex() {
+    return isServing() ? firstIndex : replica.commitIndex();
+  }
+
+  /** For how long some caller has waited for a write to commit. */
+  long writeWaitNanos() {
+    return askedNanos == 0 || knowsEveryOutcome() ? 0 : parts.env().nanos() - askedNanos;
   }
 
   boolean canTakeWrites() {
-    return hasSecondCopy() && !replica.node.saturated && !followers.anySaturated();
-  }
-
-  private boolean hasSecondCopy() {
-    Config config = replica.config();
-    return config.members().size() > 1 || config.standIn() != null || config.alone();
+    return !replica.node.saturated && !followers.anySaturated();
   }
 
   void onRequest(Caller caller, CallMessage.Request request) {
+    if (askedNanos == 0 || !watched) {
+      askedNanos = parts.clock().turnNanos();
+    }
     if (request instanceof CallMessage.WriteRequest write) {
       writes.take(caller, write);
       replica.node.watch(this);
@@ -144,9 +165,16 @@ final class Primary {
   }
 
   void onConfigured() {
-    verified = replica.config().members().contains(replica.node.self);
+    Config config = replica.config();
     proposer.onConfigured();
-    followers.configure(replica.config());
+    allowedToCommit = config.allowsCommits();
+    nothingToPropose =
+        allowedToCommit
+            && config.members().contains(replica.node.self)
+            && config.filling().isEmpty()
+            && config.dismissed().isEmpty()
+            && config.evidence().vouchers().isEmpty();
+    followers.configure(config, phase == Phase.FENCING && replica.standing() != Standing.SURE);
     if (isLeading()) {
       followers.forEach(Follower::align);
     }
@@ -163,6 +191,9 @@ final class Primary {
       follower.onAck(ack);
     } else if (message instanceof PeerMessage.Opened opened) {
       follower.onOpened(opened);
+      if (follower.role == Follower.Role.MEMBER && opened.standing() != Standing.LOST) {
+        grace.endBy(parts.env().nanos() + opened.graceNanos());
+      }
       if (isLeading()) {
         follower.align();
       }
@@ -180,7 +211,7 @@ final class Primary {
   void onDetached(Follower follower) {
     follower.detach();
     if (takeover != null) {
-      takeover.recheckSource();
+      takeover.onDetached(follower);
     }
     proposer.onDetached(follower);
     replica.node.watch(this);
@@ -196,35 +227,41 @@ final class Primary {
       if (phase == Phase.SERVING && replica.config().successor() != NodeIds.NONE) {
         release();
       } else if (!isSettled()) {
-        proposer.considerAdmissions();
+        proposer.considerMembers();
       }
       reads.serve();
     }
     if (phase == Phase.RELEASED) {
-      proposer.insist(Kind.RELEASE, suggestedSuccessor);
+      proposer.insist(Kind.RELEASE, parting);
     } else if (phase == Phase.YIELDED && !replica.isDamageUnheard()) {
       // Otherwise the managers could appoint a successor that still counts on this log.
-      proposer.insist(Kind.YIELD, suggestedSuccessor);
+      proposer.insist(Kind.YIELD, parting);
     }
   }
 
   private boolean isSettled() {
-    return phase == Phase.SERVING && followers.areSettled() && isVerified();
+    return phase == Phase.SERVING
+        && nothingToPropose
+        && followers.areSettled()
+        && proposer.hasNothingToReport();
   }
 
   private void takeOver() {
-    Takeover steps = Objects.requireNonNull(takeover);
-    steps.recheckSource();
-    if (!steps.advance()) {
-      return;
+    Takeover.Outcome outcome = Objects.requireNonNull(takeover).advance();
+    if (outcome instanceof Takeover.Outcome.Stuck stuck) {
+      parting = stuck.unheard();
+      phase = Phase.YIELDED;
+    } else if (outcome instanceof Takeover.Outcome.Complete complete) {
+      openTerm(complete.evidence());
     }
-    if (isHeir()) {
-      if (replica.log.durableIndex() >= replica.log.lastIndex()) {
-        parts.env().reached("heir takes over from a stand-in");
-        proposer.insist(Kind.ADMIT, List.of(replica.node.self));
-      }
-      return;
-    }
+  }
+
+  private void openTerm(Standing evidence) {
+    Config config = replica.config();
+    Invariant.TERM_CONTAINS_FLOOR.require(
+        replica.log.summary().contains(config.evidence().floor()), config);
+    replica.onLogCompleted();
+    followers.releaseFormers();
     takeover = null;
     phase = Phase.LEADING;
     replica.announce("leading");
@@ -233,9 +270,10 @@ final class Primary {
         Entries.of(
             Entry.opening(
                 term, firstIndex, parts.clock().wallMillis(), parts.state().idWindowMillis())));
-    for (Follower follower : followers) {
-      follower.align();
+    if (evidence == Standing.DOUBTED) {
+      proposer.onDoubtedOpening();
     }
+    followers.forEach(Follower::align);
     writes.onLeading();
   }
 
@@ -243,10 +281,12 @@ final class Primary {
   private void commit() {
     long index = Math.min(replica.log.durableIndex(), followers.ackedByAll());
     // An entry of an earlier term is safe only under one of this term.
-    if (index < firstIndex || index <= replica.commitIndex() || awaitsStandIn()) {
+    if (index < firstIndex || index <= replica.commitIndex() || !allowedToCommit) {
       return;
     }
-    if (!hasOutwaitedGrace()) {
+    Invariant.COMMIT_ON_TWO_MACHINES.require(
+        followers.includeAnotherMachine() || replica.config().alone(), replica.config());
+    if (!grace.isOver()) {
       // The grace only keeps results from being seen. No caller waits here for an earlier term's
       // entry, so every replica can apply those meanwhile: after a restart, that is its replay.
       replica.commit(firstIndex - 1);
@@ -262,52 +302,26 @@ final class Primary {
     if (oldestNanos != 0) {
       parts.state().observeWriteLatency(parts.clock().turnNanos() - oldestNanos);
     }
+    askedNanos = index < replica.log.lastIndex() ? parts.clock().turnNanos() : 0;
     replica.commit(index);
     followers.onCommitted();
   }
 
-  /** Whether no earlier primary can still be reading (L4). If one can, asks to be woken. */
-  boolean hasOutwaitedGrace() {
-    if (!outwaitedGrace) {
-      long leftNanos = replica.graceEndNanos() - parts.env().nanos();
-      outwaitedGrace = leftNanos <= 0 || replica.config().released();
-      if (!outwaitedGrace && !graceTimerSet) {
-        graceTimerSet = true;
-        parts
-            .env()
-            .schedule(
-                leftNanos,
-                () -> {
-                  graceTimerSet = false;
-                  advance();
-                });
-      }
-    }
-    return outwaitedGrace;
-  }
-
   /** A deposed primary that is still in touch spares its successor the wait. */
   void onResigned(long resignedTerm) {
-    if (resignedTerm == previousTerm && !outwaitedGrace) {
+    if (resignedTerm == previousTerm && !grace.isOver()) {
       parts.env().reached("a resignation ends the grace early");
-      outwaitedGrace = true;
+      grace.endBy(0);
       advance();
     }
   }
 
-  /** A planned handover (R8): stops first, so that the successor need not wait. */
+  /** A planned handover: stops first, so that the successor need not wait. */
   private void release() {
     Member successor = replica.config().member(replica.config().successor());
-    suggestedSuccessor = successor == null ? List.of() : List.of(successor);
+    parting = successor == null ? List.of() : List.of(successor);
     phase = Phase.RELEASED;
     replica.announce("released");
-  }
-
-  /** Gives up a term whose log cannot be completed here. */
-  void giveUp(@Nullable Follower better) {
-    boolean couldLead = better != null && better.role == Follower.Role.MEMBER;
-    suggestedSuccessor = better != null && couldLead ? List.of(better.member) : List.of();
-    phase = Phase.YIELDED;
   }
 
   void serveReads() {
@@ -323,10 +337,13 @@ final class Primary {
       follower.open();
     }
     advance();
-    if (phase == Phase.FENCING || isLeading()) {
+    if (isLeading()) {
       proposer.considerDrops();
     }
     reads.expire(nowNanos);
+    if (reads.isEmpty() && knowsEveryOutcome()) {
+      askedNanos = 0;
+    }
     boolean unapplied = replica.state.appliedIndex() < replica.commitIndex();
     if (unapplied) {
       replica.node.probeDisk(nowNanos);
@@ -337,13 +354,17 @@ final class Primary {
         || replica.commitIndex() < replica.log.lastIndex();
   }
 
+  @Override
+  public void onDurable() {
+    advance();
+  }
+
   void resign() {
     phase = Phase.RESIGNED;
     // The successor hears first, so that it is ready for the clients that are sent to it.
-    replica.onResigned(outwaitedGrace ? term : 0);
-    for (Follower follower : followers) {
-      follower.detach();
-    }
+    replica.onResigned(grace.isOver() ? term : 0);
+    followers.forEach(Follower::detach);
+    followers.releaseFormers();
     writes.abandon();
     reads.abandon();
   }

@@ -1,14 +1,19 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Proposal.Kind;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Decides what a primary asks of the managers, one proposal for each version at a time. */
+/**
+ * Decides what a primary asks of the managers, one proposal for each version at a time (rule 6).
+ */
 final class Proposer {
   /** Keeps a proposal that the managers turn down from being repeated in a tight loop. */
   private static final long PAUSE_NANOS = 100_000_000L;
@@ -16,102 +21,229 @@ final class Proposer {
   /** The last resort for a stall that no complaint about a whole node has settled. */
   private static final int PATIENCE_SUSPICIONS = 4;
 
+  /**
+   * Outlasts a staggered restart, and leaves time within P4's limit for the failure to be found.
+   */
+  private static final long ALONE_AFTER_NANOS = 8_000_000_000L;
+
+  private static final int MAX_OPENINGS = 4;
+
   private final Primary primary;
   private final Replica replica;
-  private @Nullable Kind outstanding;
-  private @Nullable Proposal latest;
-  private @Nullable Kind paused;
+  private final Member self;
+  private @Nullable Proposal outstanding;
+
+  /** The outstanding proposal, while it waits for the disk. */
+  private @Nullable Proposal unsent;
+
+  private @Nullable Proposal previous;
   private long pausedUntilNanos;
+  private List<EntryId> doubtedOpenings = List.of();
 
   Proposer(Primary primary) {
     this.primary = primary;
     this.replica = primary.replica;
+    this.self = replica.node.self;
   }
 
   void onConfigured() {
+    Proposal settled = outstanding;
     outstanding = null;
-    // As a copy would that had been held up on its way to another manager.
-    if (latest != null && replica.node.parts.env().rarely("an outdated proposal arrives again")) {
-      replica.node.parts.managers().propose(latest);
+    unsent = null;
+    if (replica.config().evidence().doubtedOpenings().containsAll(doubtedOpenings)) {
+      doubtedOpenings = List.of();
     }
-  }
-
-  /** Asks for something that this version cannot do without. */
-  void insist(Kind kind, List<Member> subjects) {
-    if (outstanding != kind) {
-      outstanding = kind;
-      Config config = replica.config();
-      latest = new Proposal(config.partition(), config.version(), kind, subjects);
-      if (kind == Kind.ADMIT && config.standIn() == null && !primary.isVerified()) {
-        replica.node.parts.managers().proposeAtLeisure(latest);
-      } else {
-        replica.node.parts.managers().propose(latest);
+    if (settled != null) {
+      previous = settled;
+      // As a copy would that had been held up on its way to another manager.
+      if (replica.node.parts.env().rarely("an outdated proposal arrives again")) {
+        replica.node.parts.managers().propose(settled);
       }
     }
   }
 
-  /** Proposes to add or verify whoever has caught up. */
-  void considerAdmissions() {
-    if (outstanding != null || !primary.hasOutwaitedGrace()) {
+  /**
+   * The term has begun on doubted logs, so a former may hold committed writes that it lacks. Terms
+   * since the floor may have begun likewise, and ended before they could say so.
+   */
+  void onDoubtedOpening() {
+    Config config = replica.config();
+    if (!config.formers().isEmpty() || !config.learners().isEmpty()) {
+      List<EntryId> openings =
+          replica.log.summary().runs().stream()
+              .skip(1)
+              .filter(run -> run.term() > config.evidence().floor().term())
+              .map(run -> new EntryId(run.term(), run.firstIndex()))
+              .toList();
+      doubtedOpenings =
+          openings.subList(Math.max(0, openings.size() - MAX_OPENINGS), openings.size());
+    }
+  }
+
+  /** Whether the managers know all that this term has to tell them of its start. */
+  boolean hasNothingToReport() {
+    return doubtedOpenings.isEmpty();
+  }
+
+  /** Asks for the end of the term, whatever else has been asked. */
+  void insist(Kind kind, List<Member> subjects) {
+    if (outstanding == null || outstanding.kind() != kind) {
+      unsent = null;
+      outstanding =
+          new Proposal(replica.partition, replica.config().version(), kind, subjects, null);
+      replica.node.parts.managers().propose(outstanding);
+    }
+  }
+
+  /**
+   * Proposes the members that the partition should have, once each has synced through the floor.
+   */
+  void considerMembers() {
+    if (unsent != null && replica.log.isNoteDurable()) {
+      replica.node.parts.managers().propose(unsent);
+      unsent = null;
+    }
+    List<Follower> chosen = outstanding == null && !replica.isDamageUnheard() ? choose() : null;
+    if (chosen == null) {
       return;
     }
-    List<Member> admitted = new ArrayList<>();
-    if (primary.isServing() && !primary.isVerified()) {
-      admitted.add(replica.node.self);
+    long floorIndex = Math.max(replica.commitIndex(), primary.firstIndex());
+    boolean synced = replica.log.durableIndex() >= floorIndex;
+    for (Follower follower : chosen) {
+      // Commits wait for it from now on, so it cannot fall behind again before the outcome.
+      follower.candidate = follower.role == Follower.Role.LEARNER;
+      synced &= follower.ackedIndex() >= floorIndex && follower.fitness() != Fitness.DAMAGED;
     }
-    Member readyStandIn = null;
+    if (synced) {
+      proposeIfNews(chosen, new EntryId(primary.term, floorIndex));
+    }
+  }
+
+  /** The followers that should be members, or null if no set that could commit is in sight. */
+  private @Nullable List<Follower> choose() {
+    Config config = replica.config();
+    // A new member owes no grace of its own, so a successor could take over through it too soon.
+    boolean mayAdd = primary.grace.isOver();
+    List<Follower> chosen = new ArrayList<>();
     for (Follower follower : primary.followers) {
-      Member life = follower.link.remote();
-      boolean verified = follower.member.boot() == life.boot();
-      if (primary.isServing() && follower.couldBeMember() && isWorthWaitingFor(follower)) {
-        // Commits wait for it from now on, so it cannot fall behind again before the outcome.
-        follower.candidate = true;
-        if (hasEveryCommit(follower) && (follower.role != Follower.Role.MEMBER || !verified)) {
-          admitted.add(life);
-        }
-      }
-      if (follower.role == Follower.Role.STAND_IN
-          && hasEveryCommit(follower)
-          && (!verified || primary.awaitsStandIn())) {
-        readyStandIn = life;
+      if (follower.role == Follower.Role.MEMBER
+          ? !config.dismissed().contains(follower.member.node())
+          : mayAdd && (follower.candidate || isReadyToJoin(follower))) {
+        chosen.add(follower);
       }
     }
-    // Writes wait for the stand-in, so no other admission may hold it up.
-    if (readyStandIn != null && !admitted.contains(readyStandIn)) {
-      suggest(Kind.STAND_IN_READY, List.of(readyStandIn));
-    } else if (!admitted.isEmpty()) {
-      suggest(Kind.ADMIT, admitted);
+    if (!mayAdd && !replica.isMember()) {
+      return null;
+    } else if (config.solo() == Config.Solo.PLANNED
+        || chosen.stream().anyMatch(Follower::isOnAnotherMachine)) {
+      return chosen;
+    }
+    Follower standIn = mayAdd ? standIn() : null;
+    if (standIn != null) {
+      chosen.add(standIn);
+      return chosen;
+    }
+    boolean alone =
+        config.solo() == Config.Solo.TAKEN
+            || (config.solo() == Config.Solo.OFFERED
+                && primary.writeWaitNanos() >= ALONE_AFTER_NANOS);
+    return alone ? chosen : null;
+  }
+
+  /**
+   * While the members can commit, they are not made to wait for a peer that may fall silent again.
+   */
+  private boolean isReadyToJoin(Follower learner) {
+    return learner.keepsUp()
+        && learner.fitness() == Fitness.WHOLE
+        && (learner.link.isSteady() || isShortOfAMachine());
+  }
+
+  /** A second disk for new writes, which need not hold the state yet. */
+  private @Nullable Follower standIn() {
+    for (Follower follower : primary.followers) {
+      if (follower.role == Follower.Role.LEARNER
+          && follower.isOnAnotherMachine()
+          && follower.keepsUp()
+          && follower.fitness() != Fitness.DAMAGED) {
+        return follower;
+      }
+    }
+    return null;
+  }
+
+  private boolean isShortOfAMachine() {
+    for (Follower follower : primary.followers) {
+      if (follower.role == Follower.Role.MEMBER
+          && follower.isOnAnotherMachine()
+          && !replica.config().dismissed().contains(follower.member.node())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void proposeIfNews(List<Follower> chosen, EntryId floor) {
+    Config config = replica.config();
+    List<Member> members = new ArrayList<>(List.of(self));
+    List<Integer> filling = new ArrayList<>();
+    boolean filled = config.filling().contains(self.node());
+    for (Follower follower : chosen) {
+      int node = follower.member.node();
+      members.add(follower.link.remote());
+      if (follower.fitness() == Fitness.WHOLE) {
+        filled |= config.filling().contains(node);
+      } else if (!config.isComplete(node)) {
+        filling.add(node);
+      }
+    }
+    members.sort(Comparator.comparingInt(Member::node));
+    boolean news =
+        filled
+            || !members.equals(config.members())
+            || !config.evidence().vouchers().isEmpty()
+            || !doubtedOpenings.isEmpty()
+            || (config.solo() == Config.Solo.OFFERED && !Member.spanTwoMachines(members));
+    if (!news || isPaused(Kind.MEMBERS, members)) {
+      return;
+    }
+    outstanding =
+        new Proposal(
+            replica.partition,
+            config.version(),
+            Kind.MEMBERS,
+            members,
+            new Proposal.Basis(floor, filling, doubtedOpenings));
+    if (members.stream().anyMatch(member -> config.member(member.node()) == null)) {
+      replica.store(members);
+      unsent = outstanding;
+    } else if (outstanding.isRoutineFor(config)) {
+      replica.node.parts.managers().proposeAtLeisure(outstanding);
+    } else {
+      replica.node.parts.managers().propose(outstanding);
     }
   }
 
-  /** While two members remain, no commit is made to wait for a peer that may fall silent again. */
-  private boolean isWorthWaitingFor(Follower follower) {
-    return follower.isRequired()
-        || replica.config().members().size() < 2
-        || follower.link.isSteady();
-  }
-
-  private boolean hasEveryCommit(Follower follower) {
-    return follower.ackedIndex() >= Math.max(replica.commitIndex(), primary.firstIndex());
-  }
-
-  /** Proposes to drop whoever holds the partition up. */
+  /** Asks to be rid of whoever holds the partition up. */
   void considerDrops() {
+    if (outstanding != null) {
+      return;
+    }
     long patienceNanos = PATIENCE_SUSPICIONS * replica.node.links.patienceNanos();
     List<Member> dropped = new ArrayList<>();
     for (Follower follower : primary.followers) {
-      if (follower.isRequired()
-          && (follower.overdueNanos() > patienceNanos || follower.isUnusable())) {
-        Member life = follower.member;
-        dropped.add(
-            follower.lacksCommits() ? new Member(life.node(), life.disk(), Member.LOST) : life);
+      boolean member = follower.role == Follower.Role.MEMBER;
+      boolean awaited = follower.isRequired() || isShortOfAMachine();
+      if (member && follower.isUnusable()) {
+        dropped.add(follower.member.asLost());
+      } else if (!replica.config().dismissed().contains(follower.member.node())
+          && (follower.isUnusable() || (awaited && follower.overdueNanos() > patienceNanos))) {
+        dropped.add(member && follower.lacksCommits() ? follower.member.asLost() : follower.member);
       }
     }
-    // A log that may be incomplete cannot do without the others.
-    boolean complete = primary.isLeading() || primary.isVerified();
-    if (!dropped.isEmpty() && complete && outstanding == null) {
+    if (!dropped.isEmpty() && !isPaused(Kind.DROP, dropped)) {
       replica.node.parts.env().reached("primary asks for a drop");
-      suggest(Kind.DROP, dropped);
+      insist(Kind.DROP, dropped);
     }
   }
 
@@ -122,12 +254,16 @@ final class Proposer {
     }
   }
 
-  private void suggest(Kind kind, List<Member> subjects) {
+  /** Whether the same was asked a moment ago. If not, it counts as asked now. */
+  private boolean isPaused(Kind kind, List<Member> subjects) {
     long now = replica.node.parts.env().nanos();
-    if (now >= pausedUntilNanos || kind != paused) {
-      paused = kind;
-      pausedUntilNanos = now + PAUSE_NANOS;
-      insist(kind, subjects);
+    if (now < pausedUntilNanos
+        && previous != null
+        && previous.kind() == kind
+        && previous.subjects().equals(subjects)) {
+      return true;
     }
+    pausedUntilNanos = now + PAUSE_NANOS;
+    return false;
   }
 }

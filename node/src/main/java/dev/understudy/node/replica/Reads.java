@@ -1,12 +1,10 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.env.Environment;
-import dev.understudy.node.link.Link;
 import dev.understudy.protocol.CallMessage.ReadRequest;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.state.PartitionState;
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A primary's reads. One is let through only if no successor can have answered a write before it
@@ -18,7 +16,6 @@ final class Reads {
   private final Primary primary;
   private final Replica replica;
   private final ArrayDeque<Taken> waiting = new ArrayDeque<>(0);
-  private @Nullable Link awaited;
 
   Reads(Primary primary) {
     this.primary = primary;
@@ -58,30 +55,16 @@ final class Reads {
 
   private boolean tryServe(Taken read, long nowNanos) {
     PartitionState state = replica.state;
-    if (!primary.isServing()
-        || primary.awaitsStandIn()
-        || !state.exists()
+    if (!state.exists()
         || state.isBusy()
-        || state.appliedIndex() < Math.max(read.commitIndex, primary.firstIndex())) {
+        || state.appliedIndex() < Math.max(read.commitIndex, primary.readableIndex())) {
       return false;
     }
-    long wallMillis = replica.node.parts.env().wallMillis();
-    boolean leased = true;
-    for (Follower follower : primary.followers) {
-      if (!follower.isRequired()) {
-        continue;
-      }
-      if (!follower.isFenced()) {
-        return false;
-      }
-      if (!follower.link.holdsLease(nowNanos, wallMillis)) {
-        leased = false;
-        if (!follower.link.answeredSince(read.takenNanos)) {
-          await(follower.link);
-          return false;
-        }
-      }
+    ReadRight.Ground ground = primary.readRight.groundFor(read.takenNanos, nowNanos);
+    if (ground == ReadRight.Ground.NONE) {
+      return false;
     }
+    boolean leased = ground == ReadRight.Ground.LEASES;
     replica
         .node
         .parts
@@ -89,17 +72,6 @@ final class Reads {
         .onRead(replica.partition, primary.term, state.appliedIndex(), leased);
     state.read(read.request.command(), read);
     return true;
-  }
-
-  private void await(Link link) {
-    if (awaited != link) {
-      awaited = link;
-      link.afterNextHeartbeat(
-          () -> {
-            awaited = null;
-            serve();
-          });
-    }
   }
 
   /** Refuses reads that have waited too long, so that a stuck partition frees its share. */

@@ -7,11 +7,14 @@ import dev.understudy.node.link.Link;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Configure;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Invariant;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Standing;
+import dev.understudy.protocol.StoredConfig;
 import dev.understudy.state.PartitionState;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,20 +28,19 @@ final class Replica {
   final PartitionState state;
   final Applier applier;
   private Config config;
-  private @Nullable Primary primary;
-  private @Nullable Backup backup;
-  private PeerMessage.@Nullable Shown shown;
+  private Role role = Role.Idle.IDLE;
   private long commitIndex;
   private long followedTerm;
   private long resignedTerm;
   private long graceEndNanos;
   private boolean owesGraceOfEarlierBoot = true;
   private boolean retaining;
-  private long lastMemberSinceIndex = -1;
+
   private boolean copying;
   private boolean damageUnheard;
   private boolean removed;
   private boolean member;
+  private boolean complete;
 
   Replica(Replicas node, Config config) {
     this.node = node;
@@ -55,17 +57,17 @@ final class Replica {
   }
 
   @Nullable Primary primary() {
-    return primary;
+    return role instanceof Primary primary ? primary : null;
   }
 
   @Nullable Backup backup() {
-    return backup;
+    return role instanceof Backup backup ? backup : null;
   }
 
   /** See {@link Warmer}. */
   long warm() {
     long sum = commitIndex + applier.putOffEntries + state.appliedIndex();
-    return backup == null ? sum : sum + backup.warm();
+    return role instanceof Backup backup ? sum + backup.warm() : sum;
   }
 
   boolean isRemoved() {
@@ -79,18 +81,6 @@ final class Replica {
   /** Entries through this index are never truncated: this boot or an earlier saw them commit. */
   long keptIndex() {
     return Math.max(commitIndex, log.committedIndex());
-  }
-
-  /** Remembers a commit point beyond this log, in case this replica comes to lead. */
-  void onShown(PeerMessage.Shown news) {
-    if (news.commitIndex() > shownCommitIndex()) {
-      shown = news;
-    }
-  }
-
-  /** The highest such point, unless an operator has accepted a loss since. */
-  long shownCommitIndex() {
-    return shown == null || shown.term() < config.forcedAt() ? 0 : shown.commitIndex();
   }
 
   /** Takes up the role that the first configuration gives. */
@@ -127,22 +117,42 @@ final class Replica {
 
   private void onConfigured(boolean newTerm) {
     member = config.member(node.self.node()) != null;
+    complete = config.isComplete(node.self.node());
+    store(List.of());
+    node.checkForLostWrites(config, commitIndex);
     updateRetention();
-    if (!isIntact() && isCountedOn()) {
+    if (hasLostWhatIsCountedOn()) {
       reportDamage();
     }
     if (newTerm && config.primary().equals(node.self)) {
       if (state.exists() && state.appliedIndex() <= log.lastIndex()) {
-        // A stand-in's copy may have outrun the news of commits, which nobody is left to send.
+        // A copy may have outrun the news of commits, which nobody is left to send.
         commitIndex = Math.max(commitIndex, state.appliedIndex());
       }
       finishErasing();
-      primary = new Primary(this, member ? followedTerm : 0);
+      become(new Primary(this, member ? followedTerm : 0));
       followedTerm = 0;
     }
-    if (primary != null) {
+    if (role instanceof Primary primary) {
       primary.onConfigured();
     }
+  }
+
+  /** Puts the configuration on the disk, with the members that this node proposes for the next. */
+  void store(List<Member> proposed) {
+    byte[] note = new StoredConfig(config, proposed).toBytes();
+    if (!Arrays.equals(note, log.note())) {
+      log.setNote(note);
+    }
+  }
+
+  /** What this node's answer to a fence is worth. */
+  Standing standing() {
+    Member named = config.member(node.self.node());
+    if (log.isDamaged()) {
+      return Standing.LOST;
+    }
+    return named == null ? Standing.DOUBTED : Standing.of(named, node.self, node.provenBoots);
   }
 
   /** Whether the log and state are whole, as far as this node can tell. */
@@ -156,36 +166,19 @@ final class Replica {
   }
 
   /** Whether the managers believe in something that this replica has lost. */
-  private boolean isCountedOn() {
-    List<Member> trusted = new ArrayList<>(config.members());
-    // A stand-in, present or dismissed, is counted on for its log alone.
-    boolean learns = config.learners().stream().anyMatch(each -> each.node() == node.self.node());
-    if (log.isDamaged() || (learns && config.standIn() == null)) {
-      trusted.addAll(config.formers());
-    }
-    if (config.standIn() != null && log.isDamaged()) {
-      trusted.add(config.standIn().member());
-    }
-    return trusted.stream().anyMatch(m -> m.sameDisk(node.self) && m.boot() != Member.LOST);
+  private boolean hasLostWhatIsCountedOn() {
+    Member former = config.former(node.self.node());
+    return log.isDamaged()
+        ? member || (former != null && !former.isLost())
+        : complete && !hasState();
   }
 
   private void updateRetention() {
-    boolean whole =
-        config.formers().isEmpty() && config.learners().isEmpty() && config.standIn() == null;
+    boolean whole = config.formers().isEmpty() && config.learners().isEmpty();
     if (retaining == whole) {
       retaining = !whole;
       log.retainAfter(whole ? Long.MAX_VALUE : commitIndex);
     }
-    if (config.members().size() > 1) {
-      lastMemberSinceIndex = -1;
-    } else if (lastMemberSinceIndex < 0) {
-      lastMemberSinceIndex = commitIndex;
-    }
-  }
-
-  /** The commit point known here when one member was left, or -1 while there are more. */
-  long lastMemberSinceIndex() {
-    return lastMemberSinceIndex;
   }
 
   /** The nodes that this one must stay in touch with for the partition. */
@@ -193,9 +186,7 @@ final class Replica {
     Set<Integer> active = new LinkedHashSet<>();
     of.members().forEach(member -> active.add(member.node()));
     of.learners().forEach(learner -> active.add(learner.node()));
-    if (of.standIn() != null) {
-      active.add(of.standIn().member().node());
-    }
+
     active.add(of.primary().node());
     active.remove(NodeIds.NONE);
     return active.remove(node.self.node()) ? List.copyOf(active) : List.of();
@@ -211,35 +202,36 @@ final class Replica {
       link.send(new PeerMessage.Withdraw(partition, open.ticket()));
       return;
     }
-    stopFollowing();
     followedTerm = config.term();
-    backup = new Backup(this, link, open.ticket());
-    long graceNanos = Math.max(0, graceEndNanos() - node.parts.env().nanos());
-    link.send(
-        new PeerMessage.Opened(
-            partition, open.ticket(), log.summary(), log.isDamaged(), keptIndex(), graceNanos));
-    announce("following");
+    Backup backup = new Backup(this, link, open.ticket());
+    become(backup);
+    backup.onDurable();
   }
 
   void stopFollowing() {
-    if (backup != null) {
-      oweGraceUntil(backup.link.graceEndNanos());
-      backup.withdraw();
-      backup = null;
+    if (role instanceof Backup) {
+      become(Role.Idle.IDLE);
     }
   }
 
   private void endRoles() {
-    if (backup != null) {
+    if (role instanceof Backup backup) {
       backup.link.send(news());
     }
-    stopFollowing();
-    Primary deposed = primary;
-    if (deposed != null) {
-      primary = null;
+    become(Role.Idle.IDLE);
+    announce("idle");
+  }
+
+  /** The one place where the role changes. */
+  private void become(Role next) {
+    Role ended = role;
+    role = next;
+    if (ended instanceof Backup backup) {
+      graceEndNanos = Math.max(graceEndNanos, backup.link.graceEndNanos());
+      backup.withdraw();
+    } else if (ended instanceof Primary deposed) {
       deposed.resign();
     }
-    announce("idle");
   }
 
   /**
@@ -266,14 +258,11 @@ final class Replica {
         : graceEndNanos;
   }
 
-  void oweGraceUntil(long nanos) {
-    graceEndNanos = Math.max(graceEndNanos, nanos);
-  }
-
   /** Raises the commit point to an index at which this log is known to match the primary's. */
   void commit(long index) {
     long entries = index - commitIndex;
     if (entries > 0) {
+      Invariant.COMMIT_WITHIN_LOG.require(index <= log.lastIndex(), config);
       commitIndex = index;
       log.committed(index);
       // A primary that commits in its own term has outwaited all those before it.
@@ -283,10 +272,10 @@ final class Replica {
           && log.termAt(index) == config.term()) {
         owesGraceOfEarlierBoot = false;
       }
-      if (backup == null) {
-        applier.run();
-      } else {
+      if (role instanceof Backup) {
         node.backupApplies.add(this, entries);
+      } else {
+        applier.run();
       }
     }
   }
@@ -313,8 +302,7 @@ final class Replica {
     }
     copying = false;
     commitIndex = index;
-    // After a recovery, the point that was known may lie beyond the new history's end.
-    lastMemberSinceIndex = Math.min(lastMemberSinceIndex, index);
+
     return true;
   }
 
@@ -327,10 +315,23 @@ final class Replica {
       discardState();
     }
     finishErasing();
+    truncateAfter(index);
+  }
+
+  void truncateAfter(long index) {
     if (index < log.lastIndex()) {
-      node.parts.env().reached("backup truncates an uncommitted tail");
+      Invariant.COMMITTED_IS_NEVER_TRUNCATED.require(index >= keptIndex(), config);
+      node.parts.env().reached("a replica truncates an uncommitted tail");
       log.truncateAfter(index);
     }
+  }
+
+  /** A takeover has made this the best log, so whatever damage took from it is back. */
+  void onLogCompleted() {
+    if (log.isDamaged()) {
+      log.setDamaged(false);
+    }
+    commit(keptIndex());
   }
 
   private boolean predatesRecovery() {
@@ -356,7 +357,7 @@ final class Replica {
   void ensureState() {
     if (!state.exists() && !copying) {
       copying = true;
-      state.copy(log.baseIndex(), this::copySources, config.members().size() == 1);
+      state.copy(log.baseIndex(), this::copySources, config.completeMembers() < 2);
     }
   }
 
@@ -364,32 +365,26 @@ final class Replica {
   private List<Address> copySources() {
     Set<Integer> sources = new LinkedHashSet<>();
     for (Config.Learner learner : config.learners()) {
-      if (learner.node() == node.self.node() && config.member(learner.source()) != null) {
+      if (learner.node() == node.self.node() && config.isComplete(learner.source())) {
         sources.add(learner.source());
       }
     }
     config.members().stream()
-        .filter(member -> member.node() != config.primary().node())
+        .filter(
+            member -> member.node() != config.primary().node() && config.isComplete(member.node()))
         .forEach(member -> sources.add(member.node()));
     sources.add(config.primary().node());
-    if (config.members().size() == 1 && config.member(config.primary().node()) == null) {
-      // With the last member gone, a former may have the state that this log goes on from.
-      List<Integer> formers =
-          config.formers().stream()
-              .filter(former -> former.boot() != Member.LOST && former.node() != node.self.node())
-              .map(Member::node)
-              .toList();
-      if (!formers.isEmpty()) {
-        sources.clear();
-        sources.addAll(formers);
-      }
-    }
     sources.remove(node.self.node());
     return node.addressesOf(sources).stream().map(NodeAddress::address).toList();
   }
 
   boolean isMember() {
     return member;
+  }
+
+  /** Whether the configuration counts on this replica for the whole state. */
+  boolean isComplete() {
+    return complete;
   }
 
   boolean isReplaying() {
@@ -404,23 +399,19 @@ final class Replica {
     if (state.exists()) {
       copying = false;
     }
-    if (primary != null) {
+    if (role instanceof Primary primary) {
       primary.serveReads();
     }
     applier.run();
-    if (primary != null) {
+    if (role instanceof Primary primary) {
       primary.serveReads();
-    } else if (backup != null) {
+    } else if (role instanceof Backup backup) {
       backup.acknowledge();
     }
   }
 
   void onDurable() {
-    if (primary != null) {
-      primary.advance();
-    } else if (backup != null) {
-      backup.acknowledge();
-    }
+    role.onDurable();
   }
 
   /** Stored data turned out to be bad, so nothing that this replica said before counts. */
@@ -449,17 +440,13 @@ final class Replica {
     return damageUnheard;
   }
 
-  /** A report of damage that arrived after an admission would condemn the mended copy. */
-  boolean mayBeAdmitted() {
-    return isIntact() && !damageUnheard;
-  }
-
   PartitionState.@Nullable Answer answerFor(long index) {
-    return primary == null ? null : primary.writes.answerFor(index);
+    return role instanceof Primary primary ? primary.writes.answerFor(index) : null;
   }
 
   void uncacheThrough(long index) {
-    log.uncacheThrough(primary == null ? index : Math.min(index, primary.followers.neededAfter()));
+    log.uncacheThrough(
+        role instanceof Primary primary ? Math.min(index, primary.followers.neededAfter()) : index);
   }
 
   /** The configuration, in a form that another node can act on. */
@@ -467,7 +454,7 @@ final class Replica {
     return new Configure(config, node.addressesOf(config.nodes()));
   }
 
-  void announce(String role) {
-    node.parts.observer().onRole(partition, config.term(), role);
+  void announce(String activity) {
+    node.parts.observer().onRole(partition, config.term(), activity);
   }
 }

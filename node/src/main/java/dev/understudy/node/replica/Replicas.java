@@ -2,6 +2,7 @@ package dev.understudy.node.replica;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
+import dev.understudy.log.PartitionLog;
 import dev.understudy.node.NodeStats;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.Links;
@@ -12,6 +13,7 @@ import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Invariant;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.PartitionLoad;
@@ -43,6 +45,7 @@ public final class Replicas implements Links.Listener {
   final NodeParts parts;
   final Member self;
   final long bootNanos;
+  final List<Long> provenBoots;
   final Links links;
   final Admission admission = new Admission();
   final Warmer warmer = new Warmer();
@@ -72,9 +75,15 @@ public final class Replicas implements Links.Listener {
    * Starts with no replicas.
    *
    * @param registeredVersion the version through which the managers have told this boot everything
+   * @param provenBoots the earlier boots that the managers hold to be proven
    */
   public Replicas(
-      NodeParts parts, long bootNanos, long registeredVersion, IntConsumer onRouteChanged) {
+      NodeParts parts,
+      long bootNanos,
+      long registeredVersion,
+      List<Long> provenBoots,
+      IntConsumer onRouteChanged) {
+    this.provenBoots = provenBoots;
     this.parts = parts;
     this.self = parts.log().self();
     this.bootNanos = bootNanos;
@@ -134,7 +143,7 @@ public final class Replicas implements Links.Listener {
         departed.remove(partition);
         create(config);
       } else {
-        delete(config);
+        delete(config, replica == null ? 0 : replica.commitIndex());
       }
     }
     onRouteChanged.accept(partition);
@@ -165,14 +174,28 @@ public final class Replicas implements Links.Listener {
     replica.start();
   }
 
-  private void delete(Config config) {
+  private void delete(Config config, long commitIndex) {
     int partition = config.partition();
+    Invariant.NAMED_COPY_IS_KEPT.require(!config.nodes().contains(self.node()), config);
+    checkForLostWrites(config, commitIndex);
     if (parts.log().partition(partition).summary().lastTerm() > config.term()) {
       alarm(partition, "is kept, because its log is newer than what the managers know");
-    } else {
-      diverged.remove(partition);
+    } else if (!diverged.contains(partition)) {
       parts.state().remove(partition);
       parts.log().remove(partition);
+    }
+  }
+
+  /** Raises an alarm if the log here has committed writes that the history has lost (rule 7). */
+  void checkForLostWrites(Config config, long commitIndex) {
+    if (config.evidence().doubtedOpenings().isEmpty() && diverged.isEmpty()) {
+      return;
+    }
+    PartitionLog log = parts.log().partition(config.partition());
+    if (config.hasLostWritesOf(log.summary(), Math.max(commitIndex, log.committedIndex()))) {
+      onDiverged(config.partition(), true);
+    } else if (config.forcedAt() > log.summary().lastTerm()) {
+      onDiverged(config.partition(), false);
     }
   }
 
@@ -224,9 +247,7 @@ public final class Replicas implements Links.Listener {
     }
     Primary primary = replica.primary();
     Backup backup = replica.backup();
-    if (message instanceof PeerMessage.Shown shown) {
-      replica.onShown(shown);
-    } else if (backup != null && backup.link == link) {
+    if (backup != null && backup.link == link) {
       backup.onMessage(message);
     } else if (primary != null && message instanceof PeerMessage.ToPrimary answer) {
       primary.onMessage(link, answer);

@@ -2,39 +2,55 @@ package dev.understudy.node.replica;
 
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.PeerMessage;
+import dev.understudy.node.link.PeerMessage.Opened;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.Member;
-import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.Standing;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The start of a term (R5): once every member and the stand-in is fenced, makes this log the best
- * of theirs. Only then is it sure to hold every committed write.
+ * The start of a term (rules 4 and 5). It learns where the log ends from the members, and then
+ * fetches what it lacks of that log from whoever has it.
  */
 final class Takeover {
-  private static final long LEARNER_PATIENCE_NANOS = 500_000_000L;
+  /** For how many suspicion times a holder of missing entries may take to answer. */
+  private static final int PATIENCE_SUSPICIONS = 2;
 
   private final Primary primary;
   private final Replica replica;
   private final PartitionLog log;
   private final boolean yields;
-  private @Nullable Follower source;
+  private @Nullable Fetch fetch;
 
-  /** Admitting an heir proves nothing of its disk, and only then are other formers attached. */
-  private boolean inheritedInDoubt;
+  /** Since when entries are missing that nobody has offered, on the awake clock. */
+  private long lackingSince = Long.MAX_VALUE;
 
-  private boolean wasHeir;
-  private long startNanos;
+  /** Where a step has led. */
+  sealed interface Outcome {
+    /** It waits for an answer. */
+    record Waiting() implements Outcome {}
+
+    /** This node cannot complete its log, unless a holder that it did not hear can help. */
+    record Stuck(List<Member> unheard) implements Outcome {}
+
+    /** The log holds every committed write. That rests on a sure member, or on all the doubted. */
+    record Complete(Standing evidence) implements Outcome {}
+  }
+
+  /** The best log among those that were heard, and what it is evidence of. */
+  private record Verdict(LogSummary best, Standing evidence, int votes) {}
+
+  /** Entries beyond the index may be of another history. */
+  private record Fetch(Follower from, long throughIndex) {}
 
   Takeover(Primary primary) {
     this.primary = primary;
     this.replica = primary.replica;
     this.log = replica.log;
-    startNanos = replica.node.parts.env().nanos();
     // Only one of the members, or they could pass the role round for ever.
     List<Member> members = replica.config().members();
     yields =
@@ -43,183 +59,150 @@ final class Takeover {
             && replica.node.parts.env().rarely("a new primary yields for no reason");
   }
 
-  /** Takes the next step. Returns whether the log is complete. */
-  boolean advance() {
-    if (yields) {
-      primary.giveUp(null);
-      return false;
+  /** Takes the next step. */
+  Outcome advance() {
+    if (yields || !replica.hasState() || (replica.isMember() && log.isDamaged())) {
+      return new Outcome.Stuck(List.of());
     }
-    if (source != null || replica.state.isErasing()) {
-      return false;
+    if (fetch != null && !fetch.from.isFenced()) {
+      fetch = null;
     }
-    LogSummary own = log.summary();
-    boolean inDoubt = haveAllRestarted() || (!primary.isHeir() && inheritedInDoubt);
-    if (primary.isHeir()) {
-      inheritedInDoubt = inDoubt;
-    } else if (wasHeir) {
-      // The learners that came with the admission get their time too.
-      startNanos = replica.node.parts.env().nanos();
+    Verdict verdict = fetch != null || replica.state.isErasing() ? null : weighAnswers();
+    if (verdict == null) {
+      return new Outcome.Waiting();
     }
-    wasHeir = primary.isHeir();
-    for (Follower follower : primary.followers) {
-      if (follower.isRequired()) {
-        if (!follower.isFenced()) {
-          return false;
-        }
-        if (primary.isHeir()) {
-          if (follower.opened().damaged()) {
-            // Nothing else holds the latest writes, and the managers may not have heard yet.
-            replica.node.parts.env().reached("heir finds the stand-in damaged");
-            primary.giveUp(null);
-            return false;
-          }
-          // The last member may have been reading on a lease from the stand-in alone.
-          replica.oweGraceUntil(replica.node.parts.env().nanos() + follower.opened().graceNanos());
-        }
-      } else if (inDoubt && !follower.isFenced() && isEarly()) {
-        return false;
-      }
-    }
-    // A learner's log may start where only the best of the others reaches, so it comes after.
-    Follower holder = holderOfBetter(own, this::isCountedOn);
-    if (holder == null) {
-      holder = holderOfBetter(own, each -> isHeard(each, inDoubt) && !mayHaveStrayed(each, own));
-    }
-    LogSummary best = holder == null ? own : holder.opened().log();
-    if (best.lastTerm() >= replica.config().term()) {
+    Config config = replica.config();
+    if (verdict.best.lastTerm() >= config.term()) {
       replica.node.alarm(replica.partition, "holds a term that the managers have not issued");
-      primary.giveUp(null);
-    } else if (holder != null) {
-      if (inDoubt) {
-        show(Math.min(holder.opened().commitIndex(), best.lastIndex()));
-      }
-      adopt(holder, own.commonIndex(best));
-    } else if (log.lastIndex() < replica.shownCommitIndex()) {
-      // The only replica that had those entries has gone before it could hand them over.
-      primary.giveUp(null);
-      confessLoss();
-    } else {
-      return true;
+      return new Outcome.Stuck(List.of());
+    } else if (!verdict.best.contains(config.evidence().floor())) {
+      replica.node.parts.env().reached("no log that was heard contains the floor");
+      return new Outcome.Stuck(List.of());
     }
-    return false;
+    Outcome outcome = fill(verdict);
+    if (outcome instanceof Outcome.Complete
+        && verdict.evidence == Standing.DOUBTED
+        && verdict.votes == 1
+        && config.solo() != Config.Solo.PLANNED) {
+      replica.node.alarm(
+          replica.partition,
+          "goes on from one rebooted disk; if that is an old image, its later writes are lost");
+    }
+    return outcome;
   }
 
-  /** Whoever leads next must not go on below that point either, though its holder may be gone. */
-  private void show(long commitIndex) {
-    PeerMessage.Shown news =
-        new PeerMessage.Shown(replica.partition, replica.config().term(), commitIndex);
-    replica.onShown(news);
+  /** Null until a sure member has answered, or every member and voucher that is not lost has. */
+  private @Nullable Verdict weighAnswers() {
+    if (replica.standing() == Standing.SURE) {
+      return new Verdict(log.summary(), Standing.SURE, 1);
+    }
+    List<Integer> vouchers = replica.config().evidence().vouchers();
+    boolean votes = replica.isMember() || vouchers.contains(replica.node.self.node());
+    LogSummary best = votes ? log.summary() : null;
+    int members = replica.isMember() ? 1 : 0;
+    int answers = votes ? 1 : 0;
+    boolean sure = false;
+    boolean missing = false;
     for (Follower follower : primary.followers) {
-      if (follower.role == Follower.Role.MEMBER
-          && follower.opened().log().lastIndex() < commitIndex
-          && follower.link.understands(Hello.SHOWN_COMMITS)) {
-        follower.link.send(news);
+      boolean member = follower.role == Follower.Role.MEMBER;
+      if (!member && !vouchers.contains(follower.member.node())) {
+        continue;
+      } else if (!follower.isFenced()) {
+        missing = true;
+        continue;
+      }
+      Opened answer = follower.opened();
+      best = best == null || answer.log().isBetterThan(best) ? answer.log() : best;
+      sure |= member && answer.standing() == Standing.SURE;
+      if (answer.standing() != Standing.LOST) {
+        answers++;
+        members += member ? 1 : 0;
       }
     }
+    boolean enough = sure || (!missing && members > 0);
+    return enough && best != null
+        ? new Verdict(best, sure ? Standing.SURE : Standing.DOUBTED, answers)
+        : null;
   }
 
-  private @Nullable Follower holderOfBetter(LogSummary own, Predicate<Follower> counts) {
-    LogSummary best = own;
-    Follower holder = null;
-    for (Follower follower : primary.followers) {
-      if (counts.test(follower)
-          && !isGivenUp(follower)
-          && follower.opened().log().isBetterThan(best)) {
-        best = follower.opened().log();
-        holder = follower;
-      }
-    }
-    return holder;
-  }
-
-  /** If so, each of their disks may be an old image, which a learner's log would show (R6). */
-  private boolean haveAllRestarted() {
-    for (Follower follower : primary.followers) {
-      boolean complete =
-          follower.role == Follower.Role.MEMBER
-              || (follower.role == Follower.Role.STAND_IN && !primary.awaitsStandIn());
-      if (complete && follower.member.equals(follower.link.remote())) {
-        return false;
-      }
-    }
-    return !primary.isVerified();
-  }
-
-  private boolean isEarly() {
-    return replica.node.parts.env().nanos() - startNanos < LEARNER_PATIENCE_NANOS;
-  }
-
-  private static boolean isHeard(Follower follower, boolean inDoubt) {
-    return follower.isFenced() && (inDoubt || follower.isRequired());
-  }
-
-  /** A stand-in that is still pending may be an old image that has strayed. */
-  private boolean isCountedOn(Follower follower) {
-    Config.StandIn standIn = replica.config().standIn();
-    return (follower.role == Follower.Role.STAND_IN && standIn != null)
-        ? standIn.cover() != Config.Cover.PENDING
-        : follower.isRequired();
-  }
-
-  /**
-   * An old image may have opened a term before it was found out. Its log then looks the best,
-   * though it lacks committed entries and has seen no commit since it left this one.
-   */
-  private boolean mayHaveStrayed(Follower follower, LogSummary own) {
-    long commonIndex = own.commonIndex(follower.opened().log());
-    return commonIndex < own.lastIndex()
-        && follower.opened().commitIndex() <= Math.max(commonIndex, replica.keptIndex())
-        && replica.config().formers().stream()
-            .anyMatch(former -> former.sameDisk(follower.member) && former.boot() == Member.LOST);
-  }
-
-  /** What another replica holds from before an operator accepted a loss has been given up. */
-  private boolean isGivenUp(Follower follower) {
-    return follower.opened().log().lastTerm() < replica.config().forcedAt();
-  }
-
-  private void adopt(Follower holder, long commonIndex) {
-    if (commonIndex < replica.keptIndex()) {
+  /** Brings this log a step nearer to the best one. */
+  private Outcome fill(Verdict verdict) {
+    LogSummary own = log.summary();
+    LogSummary history = tracedBack(verdict.best, own);
+    long common = own.commonIndex(history);
+    if (common < 0 && own.lastIndex() < history.baseIndex()) {
+      return awaitHolders();
+    } else if (common < replica.keptIndex()) {
       replica.node.parts.env().reached("primary cannot reach the best log");
-      primary.giveUp(holder);
-      if (log.lastIndex() < holder.opened().log().baseIndex()) {
-        confessLoss();
+      return new Outcome.Stuck(List.of());
+    }
+    replica.truncateAfter(common);
+    if (common == history.lastIndex()) {
+      return new Outcome.Complete(verdict.evidence);
+    }
+    for (Follower holder : primary.followers) {
+      long through = holder.isFenced() ? holder.opened().log().commonIndex(history) : -1;
+      if (through > common && holder.opened().log().baseIndex() <= common) {
+        replica.node.parts.env().reached("primary adopts a better log");
+        fetch = new Fetch(holder, through);
+        lackingSince = Long.MAX_VALUE;
+        holder.link.send(new PeerMessage.Fetch(replica.partition, common + 1));
+        return new Outcome.Waiting();
       }
-      return;
     }
-    replica.node.parts.env().reached("primary adopts a better log");
-    if (commonIndex < log.lastIndex()) {
-      log.truncateAfter(commonIndex);
-    }
-    source = holder;
-    holder.link.send(new PeerMessage.Fetch(replica.partition, commonIndex + 1));
+    return awaitHolders();
   }
 
-  /** A member that lacks committed entries has been rolled back. An heir may do better. */
-  private void confessLoss() {
-    if (!primary.isHeir()) {
-      replica.node.parts.env().reached("a member finds that it lacks committed entries");
-      log.setDamaged(true);
-      replica.reportDamage();
+  /** Follows a log back past its base, through any logs that match it, until it meets this one. */
+  private LogSummary tracedBack(LogSummary best, LogSummary own) {
+    LogSummary history = best;
+    for (boolean extended = true; extended && own.commonIndex(history) < 0; ) {
+      extended = false;
+      for (Follower holder : primary.followers) {
+        LogSummary theirs = holder.isFenced() ? holder.opened().log() : history;
+        if (theirs.baseIndex() < history.baseIndex() && theirs.commonIndex(history) >= 0) {
+          replica.node.parts.env().reached("a former bridges the gap to a member's base");
+          history = history.extendedBackBy(theirs);
+          extended = true;
+        }
+      }
     }
+    return history;
+  }
+
+  /** The time limit only lets the managers try another node. */
+  private Outcome awaitHolders() {
+    List<Member> unheard = new ArrayList<>();
+    for (Follower follower : primary.followers) {
+      if (!follower.isFenced()) {
+        unheard.add(follower.member);
+      }
+    }
+    long awake = replica.node.parts.clock().awakeNanos();
+    lackingSince = Math.min(lackingSince, awake);
+    boolean patient =
+        awake - lackingSince < PATIENCE_SUSPICIONS * replica.node.links.patienceNanos();
+    return patient && !unheard.isEmpty() ? new Outcome.Waiting() : new Outcome.Stuck(unheard);
   }
 
   void onFetched(Follower from, List<Entry> entries) {
-    if (source != from) {
+    if (fetch == null || fetch.from != from) {
       return;
     }
-    source = null;
+    long through = fetch.throughIndex;
+    fetch = null;
     if (entries.isEmpty() || entries.get(0).index() != log.lastIndex() + 1) {
-      primary.giveUp(from);
+      // Its log has changed since it described it.
+      primary.onDetached(from);
     } else {
-      entries.forEach(log::append);
+      entries.stream().filter(entry -> entry.index() <= through).forEach(log::append);
     }
   }
 
-  /** Forgets a fetch that will never be answered. */
-  void recheckSource() {
-    if (source != null && !source.isFenced()) {
-      source = null;
+  /** A fetch ends with the attachment that carried it. */
+  void onDetached(Follower follower) {
+    if (fetch != null && fetch.from == follower) {
+      fetch = null;
     }
   }
 }

@@ -4,7 +4,6 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Suspicion;
@@ -17,7 +16,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Registers a node with the managers, and keeps its configurations in step with theirs. */
@@ -38,6 +36,7 @@ public final class ManagerSession implements Managers {
   private final ManagerGroup group;
   private final Petitions petitions;
   private final Verifications verifications;
+  private final Confirmations confirmations;
   private final Reporter reporter;
   private final Map<Integer, Address> addresses = new HashMap<>();
   private final List<Runnable> leavers = new ArrayList<>();
@@ -62,7 +61,10 @@ public final class ManagerSession implements Managers {
         new ManagerGroup(address -> new ManagerLink(env, switchboard, address, new Conversation()));
     reporter = new Reporter(env, log, state, group, node, () -> syncedVersion);
     petitions = new Petitions(env, group, () -> reporter.reportChange(UNSETTLED_REPORT_NANOS));
-    verifications = new Verifications(env, group, petitions::propose);
+    verifications =
+        new Verifications(
+            env, group, proposal -> petitions.propose(proposal, Petitions.Urgency.ROUTINE));
+    confirmations = new Confirmations(env, group);
   }
 
   /** Starts looking for the managers. The listener hears nothing from inside this call. */
@@ -114,7 +116,7 @@ public final class ManagerSession implements Managers {
   @Override
   public void propose(Proposal proposal) {
     verifications.withdraw(proposal.partition());
-    petitions.propose(proposal);
+    petitions.propose(proposal, Petitions.Urgency.URGENT);
   }
 
   @Override
@@ -129,13 +131,13 @@ public final class ManagerSession implements Managers {
   }
 
   @Override
-  public void testify(Mark mark) {
-    reporter.testify(mark);
+  public long confirmedNanos() {
+    return confirmations.confirmedNanos();
   }
 
   @Override
-  public void testifyFrom(Supplier<List<Mark>> marks) {
-    reporter.testifyFrom(marks);
+  public void confirm(int partition, Runnable then) {
+    confirmations.confirm(partition, then);
   }
 
   @Override
@@ -193,7 +195,7 @@ public final class ManagerSession implements Managers {
       onForeignCluster(link);
       return;
     }
-    reporter.onRegistering(log.witnessed());
+
     link.send(
         new ReportMessage.Register(
             invite.registeredBoot(),
@@ -203,7 +205,8 @@ public final class ManagerSession implements Managers {
             log.mark(),
             log.earlierBoots(),
             log.lostUnknownPartitions(),
-            log.witnessed(),
+            log.provenBoots(),
+            log.isBehindProof(),
             node.heldPartitions(),
             node.damagedPartitions()));
   }
@@ -235,7 +238,7 @@ public final class ManagerSession implements Managers {
         syncedVersion = Math.max(syncedVersion, synced.toVersion());
       }
       if (!registered) {
-        node.onRegistered(syncedVersion, synced.partitions(), configs);
+        node.onRegistered(syncedVersion, synced.partitions(), synced.provenBoots(), configs);
       } else if (!configs.isEmpty()) {
         node.onConfigs(configs);
       }
@@ -292,11 +295,13 @@ public final class ManagerSession implements Managers {
         if (group.onNotLeader(link)) {
           reporter.reportWithin(0);
         }
+      } else if (message instanceof ReportMessage.Confirmed confirmed) {
+        confirmations.onConfirmed(confirmed, syncedVersion);
       } else if (message instanceof ReportMessage.MayStop) {
         releaseLeavers();
       } else if (message instanceof ReportMessage.Inspect inspect) {
         link.send(holding(inspect.partition()));
-        reporter.testifyInFull();
+
       } else if (message instanceof ReportMessage.Rejected rejected) {
         env.halt("the managers refused this node: " + rejected.reason());
       }

@@ -2,13 +2,11 @@ package dev.understudy.node.session;
 
 import dev.understudy.env.Address;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Suspicion;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's side of its conversation with the managers. It finds the leader and retries. */
@@ -24,11 +22,15 @@ public interface Managers {
 
   void withdraw(int partition);
 
-  /** Passes on the last mark of a peer that has gone quiet or restarted. */
-  void testify(Mark mark);
+  /**
+   * A time at or after which the managers had no configuration for this node that it lacks, or 0.
+   */
+  long confirmedNanos();
 
-  /** Says where to find all of this node's marks of its peers, when the managers ask for them. */
-  void testifyFrom(Supplier<List<Mark>> marks);
+  /**
+   * Has {@link #confirmedNanos} brought up to now. The callback replaces the partition's last one.
+   */
+  void confirm(int partition, Runnable then);
 
   /**
    * Reports that this node's copy of a partition has been found damaged while running.
@@ -63,7 +65,7 @@ public interface Managers {
      *
      * @param version no configuration of this node at or below it is missing from the list
      */
-    void onRegistered(long version, int partitions, List<Config> configs);
+    void onRegistered(long version, int partitions, List<Long> provenBoots, List<Config> configs);
 
     /** The schema that every node can run. Called before {@link #onRegistered}, and on a change. */
     void onSchema(byte[] enabledSchema);

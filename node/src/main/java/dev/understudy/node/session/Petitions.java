@@ -25,7 +25,13 @@ final class Petitions {
   private long admissionsRepeatedNanos;
   private long repeatNanos = FIRST_REPEAT_NANOS;
 
-  private record Pending(Proposal proposal, long sinceNanos) {}
+  /** Whether a write waits for a proposal. */
+  enum Urgency {
+    URGENT,
+    ROUTINE
+  }
+
+  private record Pending(Proposal proposal, Urgency urgency, long sinceNanos) {}
 
   /** The last argument is told when something has to be repeated. */
   Petitions(Environment env, ManagerGroup group, Runnable onUnsettled) {
@@ -42,10 +48,10 @@ final class Petitions {
     }
   }
 
-  void propose(Proposal proposal) {
+  void propose(Proposal proposal, Urgency urgency) {
     Pending before = proposals.get(proposal.partition());
     if (before == null || !before.proposal().equals(proposal)) {
-      proposals.put(proposal.partition(), new Pending(proposal, env.nanos()));
+      proposals.put(proposal.partition(), new Pending(proposal, urgency, env.nanos()));
       group.leaderOrAll().forEach(link -> link.send(new ReportMessage.Propose(proposal)));
       repeatSoon();
     }
@@ -91,7 +97,7 @@ final class Petitions {
     List<Pending> overdue =
         proposals.values().stream()
             .filter(pending -> env.nanos() - pending.sinceNanos() >= FIRST_REPEAT_NANOS)
-            .filter(pending -> admissionsToo || pending.proposal().kind() != Proposal.Kind.ADMIT)
+            .filter(pending -> admissionsToo || pending.urgency() == Urgency.URGENT)
             .toList();
     List<Pending> sample =
         overdue.isEmpty() ? overdue : List.of(overdue.get(env.random().nextInt(overdue.size())));

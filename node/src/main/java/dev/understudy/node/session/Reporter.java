@@ -3,16 +3,12 @@ package dev.understudy.node.session;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.log.NodeLog;
-import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.state.NodeState;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends status reports at the pace that the leader asks for, and repeats unanswered ones. */
@@ -21,7 +17,6 @@ final class Reporter {
   private static final long UNSETTLED_INTERVAL_NANOS = 500_000_000L;
   private static final long KEEP_ALIVE_NANOS = 5_000_000_000L;
   private static final long INTRODUCTION_NANOS = 50_000_000L;
-  private static final int MAX_LISTED = 100_000;
 
   private final Environment env;
   private final NodeLog log;
@@ -30,15 +25,12 @@ final class Reporter {
   private final Managers.Listener node;
   private final LongSupplier syncedVersion;
 
-  /** Notices, each with the sequence of the first report that carries it. */
-  private final Map<Mark, Long> testimony = new LinkedHashMap<>();
-
+  /** Damaged partitions, each with the sequence of the first report that carries it. */
   private final Map<Integer, Long> damaged = new TreeMap<>();
+
   private final Map<Integer, Runnable> afterDamageHeard = new TreeMap<>();
   private long lastSequenceWithDamage;
-  private Supplier<List<Mark>> allMarks = List::of;
-  private @Nullable List<Mark> registeredMarks;
-  private boolean allMarksWanted;
+
   private @Nullable Timer timer;
   private long dueNanos;
   private long reportedNanos;
@@ -64,32 +56,6 @@ final class Reporter {
     this.keptAliveNanos = env.nanos();
   }
 
-  /** Whichever registration is committed carries the marks of the first, or later ones. */
-  void onRegistering(List<Mark> witnessed) {
-    if (registeredMarks == null) {
-      registeredMarks = List.copyOf(witnessed);
-    }
-  }
-
-  /** A mark that the managers have waits for the next report: a restarted fleet has them all. */
-  void testify(Mark mark) {
-    if (testimony.size() < MAX_LISTED
-        && testimony.putIfAbsent(mark, sequence + 1) == null
-        && (registeredMarks == null || !registeredMarks.contains(mark))) {
-      reportWithin(0);
-    }
-  }
-
-  void testifyFrom(Supplier<List<Mark>> marks) {
-    allMarks = marks;
-  }
-
-  /** Puts every mark in one report. A manager that misses it asks again. */
-  void testifyInFull() {
-    allMarksWanted = true;
-    reportWithin(0);
-  }
-
   void reportDamage(int partition, Runnable heard) {
     afterDamageHeard.put(partition, heard);
     damaged.put(partition, sequence + 1);
@@ -103,7 +69,7 @@ final class Reporter {
 
   /** A new leader has no report yet, but it may well have a failure to deal with first. */
   void onNewLeader() {
-    boolean hasNotices = leaving || !testimony.isEmpty() || !damaged.isEmpty();
+    boolean hasNotices = leaving || !damaged.isEmpty();
     reportWithin(INTRODUCTION_NANOS + (hasNotices ? 0 : group.lullNanos()));
   }
 
@@ -120,7 +86,7 @@ final class Reporter {
   }
 
   void onReported(ReportMessage.Reported answer) {
-    testimony.values().removeIf(first -> first <= answer.sequence());
+
     damaged.values().removeIf(first -> first <= answer.sequence());
     if (damaged.isEmpty() && answer.sequence() >= lastSequenceWithDamage) {
       List<Runnable> waiting = List.copyOf(afterDamageHeard.values());
@@ -149,16 +115,6 @@ final class Reporter {
     timer = env.schedule(delayNanos, this::report);
   }
 
-  private List<Mark> marksToReport() {
-    List<Mark> marks = new ArrayList<>(testimony.keySet());
-    if (allMarksWanted) {
-      allMarksWanted = false;
-      marks.addAll(allMarks.get());
-      marks.add(log.mark());
-    }
-    return marks;
-  }
-
   private void report() {
     Managers.Vitals vitals = node.vitals();
     unsettledReports = vitals.notServing().isEmpty() ? 0 : unsettledReports + 1;
@@ -177,7 +133,6 @@ final class Reporter {
             state.copies(),
             state.copiesReceived(),
             state.bytesReceived(),
-            marksToReport(),
             List.copyOf(damaged.keySet()));
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;

@@ -7,8 +7,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Gathers a restarted primary's proposals for which no write waits. When a large fleet restarts
- * there is one for each partition, and they would reach the leader while it is still appointing.
+ * Gathers the proposals for which no write waits. After a restart or a drop there is one for each
+ * partition, and they would reach the leader while it is still appointing.
  */
 final class Verifications {
   private static final long LONGEST_DELAY_NANOS = 2_000_000_000L;

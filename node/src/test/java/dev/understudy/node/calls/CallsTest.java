@@ -57,7 +57,10 @@ class CallsTest {
             replacing(NodeState.class, null, "", none -> null),
             replacing(Managers.class, null, "", none -> null),
             Observer.NONE);
-    new Calls(parts, new Replicas(parts, 1, 1, partition -> {}), (command, write, home) -> null);
+    new Calls(
+        parts,
+        new Replicas(parts, 1, 1, List.of(), partition -> {}),
+        (command, write, home) -> null);
     channel =
         new Switchboard(clientEnv, 0, Member.NOBODY)
             .connect(node.address(), Hello.Purpose.CALLS, CallMessage.CODEC, new Answers());

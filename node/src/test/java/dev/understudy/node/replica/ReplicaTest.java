@@ -89,14 +89,16 @@ class ReplicaTest {
             TERM,
             primary,
             List.of(primary),
-            null,
             List.of(new Config.Learner(0, log.self().disk(), 1)),
             List.of(),
+            List.of(),
+            List.of(),
+            Config.Evidence.NONE,
             false,
             NodeIds.NONE,
-            true,
+            Config.Solo.TAKEN,
             0);
-    return new Replica(new Replicas(parts, env.nanos(), TERM, partition -> {}), config);
+    return new Replica(new Replicas(parts, env.nanos(), TERM, List.of(), partition -> {}), config);
   }
 
   private <T> T await(Consumer<Consumer<T>> open) {

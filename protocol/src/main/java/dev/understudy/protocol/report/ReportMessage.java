@@ -46,6 +46,8 @@ public sealed interface ReportMessage {
    *
    * @param replacedBoot from the {@link Invite}, so that a delayed registration cannot undo a later
    *     one
+   * @param provenBoots the boots of which the disk can prove that it holds all that they synced
+   * @param behindProof whether the disk lacks something that its proof says it had synced
    */
   record Register(
       long replacedBoot,
@@ -55,7 +57,8 @@ public sealed interface ReportMessage {
       Mark mark,
       List<Mark> earlierBoots,
       boolean lostUnknownPartitions,
-      List<Mark> witnessed,
+      List<Long> provenBoots,
+      boolean behindProof,
       List<Integer> held,
       List<Integer> damaged)
       implements ReportMessage {
@@ -78,6 +81,7 @@ public sealed interface ReportMessage {
    *
    * @param whole whether every partition that names the node, or that it holds, was sent
    * @param schema the enabled schema, unless it is unchanged
+   * @param provenBoots see {@link dev.understudy.protocol.Standing#of}; only in a whole delta
    */
   record Synced(
       long raftTerm,
@@ -86,7 +90,8 @@ public sealed interface ReportMessage {
       boolean whole,
       int partitions,
       List<NodeAddress> addresses,
-      byte[] schema)
+      byte[] schema,
+      List<Long> provenBoots)
       implements FromLeader {
     @Override
     public String toString() {
@@ -104,9 +109,7 @@ public sealed interface ReportMessage {
   /**
    * The periodic status report.
    *
-   * @param testimony the last marks of peers that have gone quiet or restarted, repeated until the
-   *     report is answered. After an {@link Inspect}: all marks held, and the node's own.
-   * @param damaged partitions found damaged while running, likewise repeated
+   * @param damaged partitions found damaged while running, repeated until the report is answered
    */
   record Report(
       long sequence,
@@ -122,11 +125,10 @@ public sealed interface ReportMessage {
       List<CopyProgress> copies,
       long copiesReceived,
       long bytesReceived,
-      List<Mark> testimony,
       List<Integer> damaged)
       implements ReportMessage {}
 
-  /** The report's testimony and damage are committed. The managers' ids stand in the node field. */
+  /** The report's damage is committed. The managers' ids stand in the node field. */
   record Reported(
       long raftTerm, long sequence, long intervalMillis, int fleetSize, List<NodeAddress> managers)
       implements FromLeader {}
@@ -146,10 +148,16 @@ public sealed interface ReportMessage {
   /** The node holds a configuration that the managers have forgotten. */
   record Newer(Config held) implements ReportMessage {}
 
+  /** Asks whether the node has every configuration that concerns it. */
+  record Confirm(long askedNanos) implements ReportMessage {}
+
+  /** A commit that began after the question found no change for the node beyond that version. */
+  record Confirmed(long askedNanos, long lastChange) implements ReportMessage {}
+
   /** A leaving node has no role left that can be handed over. */
   record MayStop() implements ReportMessage {}
 
-  /** Asks for a {@link Holding}, and for a {@link Report} with every mark that the node holds. */
+  /** Asks for a {@link Holding}. */
   record Inspect(int partition) implements ReportMessage {}
 
   /** Where a node's log of a partition ends, and whether it has the state to go with it. */
@@ -184,5 +192,7 @@ public sealed interface ReportMessage {
           .with(Holding.class)
           .with(Create.class)
           .with(Knock.class)
-          .with(Appointment.class);
+          .with(Appointment.class)
+          .with(Confirm.class)
+          .with(Confirmed.class);
 }

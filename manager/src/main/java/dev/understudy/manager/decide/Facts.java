@@ -8,12 +8,14 @@ import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
 /** The questions that every rule asks about a partition's nodes. */
-final class Standing {
+final class Facts {
   private static final long SECOND_NANOS = 1_000_000_000L;
 
   final ClusterState state;
@@ -21,20 +23,16 @@ final class Standing {
   final Fleet fleet;
   final Cuts cuts;
   final Silence silence;
-  final Witnesses witnesses;
-  final FailedHeirs failedHeirs;
-  private final Backoff leading;
+  final Yields yields;
   private final Backoff following;
 
-  Standing(ClusterState state, Agenda agenda, Fleet fleet, Cuts cuts, Silence silence) {
+  Facts(ClusterState state, Agenda agenda, Fleet fleet, Cuts cuts, Silence silence) {
     this.state = state;
     this.agenda = agenda;
     this.fleet = fleet;
     this.cuts = cuts;
     this.silence = silence;
-    witnesses = new Witnesses(state, agenda, fleet);
-    failedHeirs = new FailedHeirs(agenda, fleet);
-    leading = new Backoff(agenda, SECOND_NANOS, 6 * SECOND_NANOS);
+    yields = new Yields(agenda, fleet);
     following = new Backoff(agenda, SECOND_NANOS / 10, 60 * SECOND_NANOS);
   }
 
@@ -46,20 +44,22 @@ final class Standing {
     return state.plan().replicas();
   }
 
-  /** Whether the node is still in the boot in which its log was last known to be complete. */
-  boolean isVerified(Member member) {
-    return view(member).life().equals(member);
+  /** Whether the node is still in that boot. */
+  boolean isRunning(Member life) {
+    return view(life).life().equals(life);
   }
 
-  /**
-   * Whether a log may be trusted on its own: it is verified, or the witnesses have been heard and
-   * none contradicts it. The managers themselves hold a mark of every boot that they registered.
-   */
-  boolean isTrusted(Member member, Draft draft) {
-    // With one replica there are no peers, and so no witnesses to wait for.
-    return isVerified(member)
-        || replicas() == 1
-        || witnesses.haveSpoken(view(member), draft.partition);
+  boolean isSure(Member member) {
+    return view(member).record().standingOf(member) == Standing.SURE;
+  }
+
+  boolean isAlive(Member life) {
+    return view(life).health().isAlive();
+  }
+
+  /** Whether it is a member with the state, in its named boot, and alive. */
+  boolean isSound(Draft draft, Member member) {
+    return isRunning(member) && isAlive(member) && !draft.isFilling(member.node());
   }
 
   /** Whether a time has come. If not, the partition is reviewed then. */
@@ -79,13 +79,12 @@ final class Standing {
   /** Whether there are several, and each has restarted and is in touch. */
   boolean areAllBack(List<Member> members) {
     return members.size() > 1
-        && !any(members, each -> isVerified(each) || !fleet.isInTouch(view(each)));
+        && !any(members, each -> isRunning(each) || !fleet.isInTouch(view(each)));
   }
 
-  /** Whether the appointed life is a member that is neither lost nor over. */
+  /** Whether the appointed life is not over. */
   boolean holdsOffice(Draft draft) {
-    Member member = Draft.on(draft.primary().node(), draft.members);
-    return member != null && !Draft.isLost(member) && isVerified(draft.primary());
+    return draft.primary().node() != NodeIds.NONE && isRunning(draft.primary());
   }
 
   /** Whether the partition has a primary that can act on a change. */
@@ -93,12 +92,8 @@ final class Standing {
     return holdsOffice(draft) && view(draft.primary()).health().isAlive();
   }
 
-  void onFailedToLead(Draft draft, int node) {
-    leading.strike(Backoff.key(draft.partition, node));
-  }
-
   boolean mayLead(Draft draft, int node) {
-    return hasPassed(leading.untilNanos(Backoff.key(draft.partition, node)), draft);
+    return hasPassed(yields.untilNanos(draft, node), draft);
   }
 
   void onFailedToFollow(Draft draft, int node) {
@@ -117,6 +112,11 @@ final class Standing {
     return Math.max(mayFollowAtNanos(draft, view.node()), fleet.probationEndNanos(view));
   }
 
+  /** Whether the node has been found not to follow, a moment ago. */
+  boolean hasJustFailedToFollow(Draft draft, int node) {
+    return following.isActive(Backoff.key(draft.partition, node));
+  }
+
   boolean isCutFromPrimary(Draft draft, int node) {
     return cuts.isCut(draft.primary().node(), node);
   }
@@ -124,7 +124,7 @@ final class Standing {
   /** The best of some candidates, of which there must be one. */
   Member choosePrimary(Draft draft, List<Member> candidates) {
     List<Member> best = prefer(candidates, each -> !fleet.isMute(view(each)));
-    best = prefer(best, each -> !cuts.isDoubted(each.node(), draft.members));
+    best = prefer(best, each -> !cuts.isDoubted(each.node(), draft.members()));
     int[] nodes = new int[best.size()];
     for (int i = 0; i < nodes.length; i++) {
       nodes[i] = best.get(i).node();

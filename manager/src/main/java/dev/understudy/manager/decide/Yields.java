@@ -1,0 +1,79 @@
+package dev.understudy.manager.decide;
+
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.Member;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a node that could not take a partition over from being appointed again at once. With no
+ * primary no log grows, so the pause lengthens until one of the partition's nodes comes or
+ * restarts.
+ */
+final class Yields {
+  private static final long FIRST_NANOS = 1_000_000_000L;
+
+  /** When a live holder went unheard, the next try may go better at any time. */
+  private static final long LONGEST_HOPEFUL_NANOS = 4_000_000_000L;
+
+  private static final long LONGEST_NANOS = 3_600_000_000_000L;
+
+  private final Agenda agenda;
+  private final Fleet fleet;
+  private final Map<Integer, Map<Integer, Pause>> byPartition = new HashMap<>();
+
+  private record Pause(Set<Member> present, long lengthNanos, long untilNanos) {}
+
+  Yields(Agenda agenda, Fleet fleet) {
+    this.agenda = agenda;
+    this.fleet = fleet;
+  }
+
+  void onYielded(Draft draft, List<Member> unheard) {
+    int node = draft.primary().node();
+    Set<Member> present = present(draft);
+    Pause last = pauseOf(draft, node);
+    boolean hopeful =
+        unheard.stream().anyMatch(holder -> present.stream().anyMatch(holder::sameDisk));
+    long length =
+        last == null
+            ? FIRST_NANOS
+            : Math.min(2 * last.lengthNanos, hopeful ? LONGEST_HOPEFUL_NANOS : LONGEST_NANOS);
+    byPartition
+        .computeIfAbsent(draft.partition, unused -> new HashMap<>())
+        .put(node, new Pause(present, length, agenda.now() + length));
+  }
+
+  /** When the node may next be appointed. */
+  long untilNanos(Draft draft, int node) {
+    Pause pause = pauseOf(draft, node);
+    return pause == null ? 0 : pause.untilNanos;
+  }
+
+  /** A primary has got as far as proposing members. */
+  void forget(int partition) {
+    byPartition.remove(partition);
+  }
+
+  private @Nullable Pause pauseOf(Draft draft, int node) {
+    Pause pause =
+        byPartition.isEmpty()
+            ? null
+            : byPartition.getOrDefault(draft.partition, Map.of()).get(node);
+    return pause != null && pause.present.containsAll(present(draft)) ? pause : null;
+  }
+
+  private Set<Member> present(Draft draft) {
+    return draft.config().nodes().stream()
+        .map(fleet::view)
+        .filter(view -> view.health().isAlive())
+        .map(NodeView::life)
+        .collect(Collectors.toSet());
+  }
+}

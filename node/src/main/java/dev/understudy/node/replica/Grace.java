@@ -1,0 +1,48 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The wait until no earlier primary can still be reading (L4). Such a primary needs a lease from
+ * every member, so the wait is over as soon as that of any one fenced member is.
+ */
+final class Grace {
+  private final Environment env;
+  private final Runnable onOver;
+  private long endNanos = Long.MAX_VALUE;
+  private @Nullable Timer timer;
+  private boolean over;
+
+  Grace(Environment env, Runnable onOver) {
+    this.env = env;
+    this.onOver = onOver;
+  }
+
+  boolean isOver() {
+    return over;
+  }
+
+  /** Notes a time from which no earlier primary holds a lease from some member. */
+  void endBy(long nanos) {
+    if (over || nanos >= endNanos) {
+      return;
+    }
+    endNanos = nanos;
+    if (timer != null) {
+      timer.cancel();
+    }
+    long leftNanos = nanos - env.nanos();
+    over = leftNanos <= 0;
+    if (!over) {
+      timer =
+          env.schedule(
+              leftNanos,
+              () -> {
+                over = true;
+                onOver.run();
+              });
+    }
+  }
+}

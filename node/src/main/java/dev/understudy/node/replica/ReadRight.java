@@ -1,0 +1,76 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.node.link.Link;
+import dev.understudy.node.session.Managers;
+import dev.understudy.protocol.Config;
+import org.jspecify.annotations.Nullable;
+
+/** Whether a primary knows that no successor can have answered a write before a read came (L2). */
+final class ReadRight {
+  private final Primary primary;
+  private final Replica replica;
+  private @Nullable Link awaited;
+
+  /** What a read may rely on. */
+  enum Ground {
+    /** Every required follower has a lease running now. */
+    LEASES,
+    /** Those without one have answered since the read came, or the managers have. */
+    ANSWERS,
+    /** Nothing yet. The primary is told to serve its reads when that may have changed. */
+    NONE
+  }
+
+  ReadRight(Primary primary) {
+    this.primary = primary;
+    this.replica = primary.replica;
+  }
+
+  Ground groundFor(long takenNanos, long nowNanos) {
+    if (!primary.isServing()) {
+      // No write of this term can commit yet. Those before it can be read, if none is in doubt.
+      return primary.knowsEveryOutcome() && isStuck() ? fromManagers(takenNanos) : Ground.NONE;
+    }
+    long wallMillis = replica.node.parts.env().wallMillis();
+    Ground ground = Ground.LEASES;
+    for (Follower follower : primary.followers) {
+      if (!follower.isRequired()
+          || (follower.isFenced() && follower.link.holdsLease(nowNanos, wallMillis))) {
+        continue;
+      }
+      ground = Ground.ANSWERS;
+      if (!follower.isFenced() || !follower.link.answeredSince(takenNanos)) {
+        await(follower.link);
+        return isStuck() ? fromManagers(takenNanos) : Ground.NONE;
+      }
+    }
+    return ground;
+  }
+
+  /** Whether the partition waits for a second machine, of which there may be none (rule 1). */
+  private boolean isStuck() {
+    Config config = replica.config();
+    return replica.isMember() && (!config.dismissed().isEmpty() || !config.allowsCommits());
+  }
+
+  private Ground fromManagers(long takenNanos) {
+    Managers managers = replica.node.parts.managers();
+    if (managers.confirmedNanos() >= takenNanos) {
+      replica.node.parts.env().reached("the managers confirm a read");
+      return Ground.ANSWERS;
+    }
+    managers.confirm(replica.partition, primary::serveReads);
+    return Ground.NONE;
+  }
+
+  private void await(Link link) {
+    if (awaited != link) {
+      awaited = link;
+      link.afterNextHeartbeat(
+          () -> {
+            awaited = null;
+            primary.serveReads();
+          });
+    }
+  }
+}
