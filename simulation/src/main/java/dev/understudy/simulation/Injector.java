@@ -120,7 +120,7 @@ final class Injector {
       case KILL -> stop(host, Machine::kill);
       case POWER_LOSS -> stop(host, Machine::powerLoss);
       case WIPE -> stop(damage(host), Machine::wipe);
-      case ROLLBACK -> stop(damage(host), machine -> rollbacks.rollBack(machine, fault.toNanos()));
+      case ROLLBACK -> stop(damage(host), machine -> rollbacks.rollBack(machine, fault));
       case RESTART -> throw new IllegalStateException("a restart ends in its own time");
       case CORRUPT_DISK -> {
         damage(host).loops.forEach(this::corrupt);
@@ -180,7 +180,6 @@ final class Injector {
   }
 
   private Runnable stop(Host host, Consumer<Machine> how) {
-    host.loops.forEach(rollbacks::onCrash);
     host.hold(how);
     return host::release;
   }

@@ -102,7 +102,9 @@ final class Rescuer {
           if (config(partition).forcedAt() > offer.version()) {
             world.coverage().count("an operator recovers a partition", 1);
             onDisturbance.run();
-            crashSoon(NodeIds.machine(config(partition).members().get(0).node()));
+            config(partition).members().stream()
+                .findFirst()
+                .ifPresent(source -> crashSoon(NodeIds.machine(source.node())));
           }
           lookLater(partition);
         });

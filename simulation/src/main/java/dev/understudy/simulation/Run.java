@@ -73,7 +73,6 @@ final class Run implements Injector.Listener {
         new Watch(
             world, scenario.fleet(), service, !options.subject.isInbox(), options.trace, timeline);
     cluster = new Cluster(world, scenario, watch);
-    watch.checkers.excuseRestlessHeirsWhile(() -> cluster.nodes.stream().anyMatch(Host::mayFlap));
     clients = new Clients(cluster);
     load = new Load(scenario, service, options.subject.workload(service), Part.WHOLE, options.seed);
     load.hint(watch.checkers.trueOrder());
@@ -86,7 +85,7 @@ final class Run implements Injector.Listener {
                   request,
                   service.description().method(request.op()).write()));
     }
-    rollbacks = new Rollbacks(world, cluster, watch);
+    rollbacks = new Rollbacks(world);
     meter = new Meter(world, cluster, watch);
     world.monitor(new Mishaps(world, cluster, watch, options.trace != null));
     world.takeRareBranches(
@@ -320,7 +319,6 @@ final class Run implements Injector.Listener {
   public void onDisturbance() {
     int disturbance = ++disturbances;
     disturbedAt = world.nanos();
-    watch.checkers.onDisturbance();
     BackInTime back = watch.checkers.backInTime();
     world.after(
         BackInTime.LIMIT.minus(HANDOVER),

@@ -57,7 +57,7 @@ class DropTest {
       story.awaitEvent("node:" + backup + " p0 is following");
       disk.stall(true);
       Drive.Snapshot stalled = disk.snapshot();
-      story.await(() -> story.config().standIn() != null);
+      story.await(() -> !story.config().filling().isEmpty());
       assertEquals(0, story.count("less than"), "the story needs a rollback that nobody saw");
 
       story.stop(last, Machine::powerLoss);

@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,7 +85,7 @@ class HeirTest {
       story.run(ofMillis(400));
       List<Integer> others = everyNodeBut(story, last);
       others.stream().filter(node -> !heirs.contains(node)).forEach(stopper(story));
-      story.await(() -> story.config().standIn() != null);
+      story.await(() -> !story.config().filling().isEmpty());
       story.stop(last, Machine::powerLoss);
       story.run(ofSeconds(5));
 
@@ -136,7 +135,7 @@ class HeirTest {
   }
 
   private static int standIn(Story story) {
-    return Objects.requireNonNull(story.config().standIn()).member().node();
+    return story.standIn();
   }
 
   private static Consumer<Integer> stopper(Story story) {

@@ -75,7 +75,7 @@ class RecoverTest {
 
       int standIn = members.get(0);
       story.start(standIn);
-      story.await(() -> story.config().standIn() != null);
+      story.await(() -> !story.config().filling().isEmpty());
       story.client.append("on the stand-in");
       story.stop(source, Machine::powerLoss);
       story.stop(standIn, Machine::powerLoss);
@@ -104,7 +104,7 @@ class RecoverTest {
       story.run(ofSeconds(1));
       story.world.cut(List.of(story.node(source)), List.of(story.node(last)));
       story.backups().forEach(backup -> story.stop(backup, Machine::powerLoss));
-      story.await(() -> story.config().standIn() != null);
+      story.await(() -> !story.config().filling().isEmpty());
       story.stop(last, Machine::powerLoss);
       StoryOperator operator = new StoryOperator(story);
       assertTrue(operator.ask(dryRun(story, operator, NodeIds.NONE), Recovery.class).done());

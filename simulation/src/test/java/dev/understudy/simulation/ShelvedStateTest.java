@@ -8,7 +8,6 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -147,8 +146,7 @@ class ShelvedStateTest {
   }
 
   private static boolean isStandIn(Story story, int node) {
-    return story.config().standIn() != null
-        && Objects.requireNonNull(story.config().standIn()).member().node() == node;
+    return !story.config().filling().isEmpty() && story.standIn() == node;
   }
 
   private static void assertRecovers(Story story, int source, List<String> saved, int nodes) {

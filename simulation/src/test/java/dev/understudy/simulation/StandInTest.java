@@ -8,9 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.CallMessage.Status;
-import dev.understudy.protocol.Config;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,14 +23,13 @@ class StandInTest {
       StoryClient.Probe probe = story.client.probe(last);
       story.client.append("on both members");
       story.stop(story.backups().get(0), Machine::kill);
-      story.await(() -> story.config().standIn() != null);
+      story.await(() -> !story.config().filling().isEmpty());
       story.world.cutOneWay(List.of(story.node(last)), story.managers());
-      story.awaitEvent("node:" + standIn(story).member().node() + " p0 is following");
+      story.awaitEvent("node:" + story.standIn() + " p0 is following");
 
       StoryClient.Pending write = story.client.sendAppend("beside the stand-in");
       probe.read();
       story.run(ofSeconds(2));
-      assertEquals(Config.Cover.FRESH, standIn(story).cover());
       assertNull(write.outcome);
       assertFalse(probe.answers.contains(Status.OK));
 
@@ -49,8 +46,8 @@ class StandInTest {
       int heir = story.backups().get(0);
       story.client.append("on both members");
       story.stop(heir, Machine::kill);
-      story.await(() -> story.config().standIn() != null);
-      int standIn = standIn(story).member().node();
+      story.await(() -> !story.config().filling().isEmpty());
+      int standIn = story.standIn();
       Drive.Snapshot image = story.node(standIn).drive().snapshot();
       story.world.cutOneWay(List.of(story.node(standIn)), story.managers());
       story.client.append("on the stand-in");
@@ -67,9 +64,5 @@ class StandInTest {
       story.start(last);
       assertEquals(List.of("on both members", "on the stand-in"), story.client.bodies());
     }
-  }
-
-  private static Config.StandIn standIn(Story story) {
-    return Objects.requireNonNull(story.config().standIn());
   }
 }

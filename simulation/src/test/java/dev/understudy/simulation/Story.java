@@ -88,7 +88,7 @@ final class Story implements AutoCloseable {
   }
 
   int standIn() {
-    return Objects.requireNonNull(config().standIn()).member().node();
+    return config().filling().get(0);
   }
 
   Machine node(int number) {
@@ -105,7 +105,6 @@ final class Story implements AutoCloseable {
 
   /** Stops a node in the given way. It stays down until {@link #start}. */
   void stop(int node, Consumer<Machine> how) {
-    watch.checkers.onDisturbance();
     cluster.nodes.get(node).hold(how);
   }
 
@@ -125,7 +124,6 @@ final class Story implements AutoCloseable {
   }
 
   void start(int node) {
-    watch.checkers.onDisturbance();
     cluster.nodes.get(node).release();
   }
 
@@ -164,7 +162,7 @@ final class Story implements AutoCloseable {
         () ->
             config().members().size() == members
                 && config().learners().isEmpty()
-                && config().standIn() == null
+                && config().filling().isEmpty()
                 && config().members().stream()
                     .allMatch(
                         member -> member.boot() != Member.LOST && node(member.node()).isRunning()));

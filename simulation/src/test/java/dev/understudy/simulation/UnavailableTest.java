@@ -8,7 +8,6 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -61,7 +60,7 @@ class UnavailableTest {
       story.world.cut(List.of(story.node(source)), story.managers());
       story.world.cut(List.of(story.node(source)), List.of(story.node(story.primary())));
       story.client.append("on the stand-in");
-      int standIn = Objects.requireNonNull(story.config().standIn()).member().node();
+      int standIn = story.standIn();
       story.stop(story.primary(), Machine::kill);
       story.await(() -> story.primary() == standIn);
       story.await(() -> story.primary() != standIn);

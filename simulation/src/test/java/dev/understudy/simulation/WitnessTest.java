@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,7 +49,7 @@ class WitnessTest {
       Drive witness = story.node(story.backups().get(0)).drive();
       witness.stall(true);
       story.client.append("in the image");
-      int standIn = Objects.requireNonNull(story.config().standIn()).member().node();
+      int standIn = story.standIn();
       rollBackUnseenByManagers(story, last);
       story.stop(standIn, Machine::kill);
       story.start(last);

@@ -1,8 +1,6 @@
 package dev.understudy.simulation.check;
 
-import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.Member;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +16,6 @@ final class AllowedLosses {
   private final long[] lastApplied;
   private final long[] lastAppliedTerm;
   private final long[] lastWrite;
-  private final @Nullable Member[] standInWithBase;
   private final @Nullable Position[] atStake;
   private final Set<Integer> robbed = ConcurrentHashMap.newKeySet();
 
@@ -32,7 +29,6 @@ final class AllowedLosses {
     lastAppliedTerm = new long[partitions];
     lastWrite = new long[partitions];
     atStake = new Position[partitions];
-    standInWithBase = new Member[partitions];
   }
 
   /**
@@ -68,23 +64,6 @@ final class AllowedLosses {
 
   boolean tookWritesOf(int partition) {
     return robbed.contains(partition);
-  }
-
-  void onLogged(int node, @Nullable Config newest, long index) {
-    if (newest != null) {
-      Config.StandIn standIn = newest.standIn();
-      if (standIn == null) {
-        standInWithBase[newest.partition()] = null;
-      } else if (standIn.member().node() == node && index > 0) {
-        standInWithBase[newest.partition()] = standIn.member();
-      }
-    }
-  }
-
-  boolean hasStandInLogged(@Nullable Config newest) {
-    return newest != null
-        && newest.standIn() != null
-        && newest.standIn().member().equals(standInWithBase[newest.partition()]);
   }
 
   void beforeCommit(int partition, long index, long entryTerm) {

@@ -79,12 +79,11 @@ public final class BackInTime {
     if (wasRecoveredInVain(config)) {
       return false;
     }
-    for (Member member : config.members()) {
-      if (conditions.isIntact(member.node())) {
-        return true;
-      }
-    }
-    return hasIntactHeir(config, conditions);
+    return config.members().stream()
+            .anyMatch(
+                member -> conditions.isIntact(member.node()) && config.isComplete(member.node()))
+        && config.members().stream().noneMatch(member -> conditions.isOut(member.node()))
+        && config.evidence().vouchers().stream().noneMatch(conditions::isOut);
   }
 
   /** Whether the source of a recovery lost its copy, or the empty start, before it began a term. */
@@ -98,46 +97,15 @@ public final class BackInTime {
                         && !saved.covers(config.partition(), source.node(), 0, config.forcedAt()));
   }
 
-  /**
-   * R7: a partition outlives its last member if an heir is intact and no stand-in has served, or
-   * the one that followed it is intact too, or that member is the only failure and the heir has all
-   * that was committed. Only a planned stop excuses going on alone without a wait.
-   */
-  private boolean hasIntactHeir(Config config, Conditions conditions) {
-    int partition = config.partition();
-    Estate estate = configurations.estate(partition);
-    if (estate == null || (estate.wasRushed() && conditions.hasHadPlannedStop())) {
-      return false;
-    }
-    int standIn = estate.firstStandIn();
-    boolean hasStandIn = standIn != NodeIds.NONE && conditions.isIntact(standIn);
-    boolean onlyFailure = conditions.areAllIntactBut(config.members().get(0).node());
-    long index = primaries.committedIndex(partition);
-    long term = primaries.newestTerm(partition);
-    return estate.heirs().stream()
-        .filter(heir -> heir != standIn && conditions.isIntact(heir))
-        .anyMatch(
-            heir ->
-                !estate.hasServed()
-                    || hasStandIn
-                    || (onlyFailure
-                        && !estate.recalled().contains(heir)
-                        && saved.covers(partition, heir, index, term)));
-  }
-
   private @Nullable String obstacle(Config config, Conditions conditions) {
-    if (!primaries.hasCommittedIn(config.partition(), config.term())) {
+    if (!primaries.hasCommittedIn(config.partition(), config.term())
+        && config.solo() != Config.Solo.OFFERED) {
       return "no primary has committed";
     }
     for (Member member : config.members()) {
       if (conditions.isOut(member.node())) {
         return NodeIds.processName(member.node()) + " is out but still a member";
       }
-    }
-    Config.StandIn standIn = config.standIn();
-    if (standIn != null
-        && (standIn.cover() != Config.Cover.READY || conditions.isOut(standIn.member().node()))) {
-      return "the stand-in takes no writes";
     }
     return null;
   }

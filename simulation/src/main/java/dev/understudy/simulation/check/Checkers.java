@@ -11,7 +11,6 @@ import dev.understudy.workload.check.Hints;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -30,7 +29,6 @@ public final class Checkers {
   private final AppliedOnce once;
   private final BackInTime back;
   private final TrueOrder order;
-  private final RestlessHeirs heirs;
 
   /** Empty unless an operator may recover partitions, because it keeps every entry. */
   private final List<AcceptedLosses> accepted = new ArrayList<>();
@@ -52,7 +50,6 @@ public final class Checkers {
     replicas = new EqualReplicas(partitions, describe, verdicts);
     once = new AppliedOnce(partitions, describe, verdicts);
     order = new TrueOrder(partitions);
-    heirs = new RestlessHeirs(verdicts);
     this.clock = clock;
     this.verdicts = verdicts;
     losses = new AllowedLosses(partitions, primaries, replicas);
@@ -71,16 +68,6 @@ public final class Checkers {
     return back;
   }
 
-  /** A fault has begun or ended. */
-  public void onDisturbance() {
-    heirs.onDisturbance();
-  }
-
-  /** A fault that keeps taking a node out and letting it back is a new reason each time. */
-  public void excuseRestlessHeirsWhile(BooleanSupplier condition) {
-    heirs.excuseWhile(condition);
-  }
-
   /** Whether every partition has committed an entry. */
   public boolean allHaveStarted() {
     return primaries.allHaveStarted();
@@ -94,11 +81,6 @@ public final class Checkers {
   public boolean hasSyncedAllCommits(int node, int partition) {
     AllowedLosses.Position last = losses.furthestCommit(partition);
     return saved.covers(partition, node, last.index(), last.term());
-  }
-
-  /** Whether the partition's stand-in has synced its base, or more, since it was named. */
-  public boolean hasStandInLogged(int partition) {
-    return losses.hasStandInLogged(configurations.of(partition));
   }
 
   /** Lets the partition's next term begin below what has been committed. */
@@ -193,7 +175,6 @@ public final class Checkers {
           () -> {
             if (configurations.onConfigured(config)) {
               requireWholeMembers(config);
-              heirs.onConfigured(config);
               if (!accepted.isEmpty()) {
                 accepted.get(config.partition()).onConfigured(config, clock.getAsLong());
               }
@@ -210,7 +191,6 @@ public final class Checkers {
             if (!accepted.isEmpty()) {
               accepted.get(partition).onLogged(node, index);
             }
-            losses.onLogged(node, configurations.of(partition), index);
           });
     }
 

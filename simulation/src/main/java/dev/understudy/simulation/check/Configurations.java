@@ -1,10 +1,7 @@
 package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.Member;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +13,6 @@ public final class Configurations {
   private final LongSupplier clock;
   private final Verdicts verdicts;
   private final BitSet changed = new BitSet();
-  private final Map<Integer, Estate> estates = new HashMap<>();
   private Consumer<Config> listener = config -> {};
   private long changes;
   private int underReplicated;
@@ -40,9 +36,6 @@ public final class Configurations {
       return false;
     }
     newest[config.partition()] = config;
-    estates.compute(
-        config.partition(),
-        (key, estate) -> Estate.after(estate, known, config, clock.getAsLong()));
     listener.accept(config);
     if (known != null) {
       changes++;
@@ -60,11 +53,7 @@ public final class Configurations {
     if (config == null) {
       return 0;
     }
-    int intact = 0;
-    for (Member member : config.members()) {
-      intact += member.boot() == Member.LOST ? 0 : 1;
-    }
-    return intact < replicas ? 1 : 0;
+    return config.completeMembers() < replicas ? 1 : 0;
   }
 
   public @Nullable Config of(int partition) {
@@ -73,10 +62,6 @@ public final class Configurations {
 
   public boolean hasChanged(int partition) {
     return changed.get(partition);
-  }
-
-  @Nullable Estate estate(int partition) {
-    return estates.get(partition);
   }
 
   /** Tells of each new configuration once. */

@@ -51,16 +51,9 @@ final class SavedEverywhere {
     for (Member member : newest.members()) {
       require(member, used, index, term);
     }
-    if (used.members().size() == 1 && replicas > 1 && !used.alone()) {
-      if (used.standIn() == null) {
-        verdicts.broken(
-            "R7", partition, "entry " + index + " was committed on one disk under " + used);
-      } else if (used.standIn().cover() != Config.Cover.READY) {
-        verdicts.broken(
-            "R7", partition, "entry " + index + " was committed too early, under " + used);
-      } else {
-        require(used.standIn().member(), used, index, term);
-      }
+    if (replicas > 1 && !used.alone() && !Member.spanTwoMachines(used.members())) {
+      verdicts.broken(
+          "R7", partition, "entry " + index + " was committed on one disk under " + used);
     }
   }
 

@@ -112,7 +112,7 @@ public final class Timeline {
 
   /** A configuration in a few words. */
   public static String describe(Config config) {
-    Config.StandIn standIn = config.standIn();
+    Config.Evidence evidence = config.evidence();
     return "version "
         + config.version()
         + ", term "
@@ -121,13 +121,23 @@ public final class Timeline {
         + config.primary()
         + ", members "
         + config.members()
-        + (standIn == null ? "" : ", stand-in " + standIn.member() + " " + standIn.cover())
+        + ", floor "
+        + evidence.floor().index()
+        + " of term "
+        + evidence.floor().term()
+        + listed("filling", config.filling())
+        + listed("dismissed", config.dismissed())
+        + listed("vouchers", evidence.vouchers())
         + (config.learners().isEmpty()
             ? ""
             : ", learners " + config.learners().stream().map(Config.Learner::node).toList())
         + (config.formers().isEmpty() ? "" : ", formers " + config.formers())
         + (config.successor() == NodeIds.NONE ? "" : ", successor " + config.successor())
-        + (config.alone() ? ", alone" : "");
+        + (config.solo() == Config.Solo.FORBIDDEN ? "" : ", solo " + config.solo());
+  }
+
+  private static String listed(String name, List<Integer> nodes) {
+    return nodes.isEmpty() ? "" : ", " + name + " " + nodes;
   }
 
   /** Writes the page. The times of the scenario count from {@code zero}, the end of the warm-up. */

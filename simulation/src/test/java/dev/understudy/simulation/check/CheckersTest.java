@@ -41,12 +41,14 @@ class CheckersTest {
             term,
             members.get(0),
             members,
-            null,
             List.of(),
             List.of(),
+            List.of(),
+            List.of(),
+            Config.Evidence.NONE,
             false,
             NodeIds.NONE,
-            false,
+            Config.Solo.FORBIDDEN,
             forcedAt);
     node(NodeIds.NONE).onConfigured(config);
     return config;
