@@ -67,7 +67,9 @@ final class DiskImages {
 
   private void sample() {
     managersListenSince =
-        cluster.hasManagerQuorum() ? Math.min(managersListenSince, world.nanos()) : NEVER;
+        new Circumstances(cluster, 1).hasManagerQuorum()
+            ? Math.min(managersListenSince, world.nanos())
+            : NEVER;
     for (Host node : cluster.nodes) {
       node.loops.forEach(machine -> images.get(machine.index()).sample(node));
     }

@@ -114,7 +114,7 @@ final class Rescuer {
   private boolean isBeyondHelp(int partition) {
     Config config = config(partition);
     return !watch.checkers.hasForked(partition)
-        && !watch.checkers.backInTime().hasIntactReplica(config, cluster)
+        && !watch.checkers.backInTime().hasIntactReplica(config, new Circumstances(cluster, 1))
         && config.members().stream()
             .allMatch(each -> each.boot() == Member.LOST || !cluster.node(each.node()).isRunning());
   }

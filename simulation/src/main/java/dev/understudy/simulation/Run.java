@@ -230,6 +230,10 @@ final class Run implements Injector.Listener {
     return nanos - owedFrom > BackInTime.LIMIT.toNanos();
   }
 
+  private Circumstances conditions() {
+    return new Circumstances(cluster, scenario.settings().count("min_copies", 1));
+  }
+
   private boolean recovers() {
     return scenario.settings().flag("recover", false);
   }
@@ -240,7 +244,7 @@ final class Run implements Injector.Listener {
 
   private boolean owesEveryAnswer() {
     return cluster.clients.stream().allMatch(Host::isHealthy)
-        && watch.checkers.backInTime().coversAll(cluster);
+        && watch.checkers.backInTime().coversAll(conditions());
   }
 
   private boolean await(BooleanSupplier condition, Duration limit, String otherwise) {
@@ -326,12 +330,12 @@ final class Run implements Injector.Listener {
         BackInTime.LIMIT.minus(HANDOVER),
         () -> {
           Set<Integer> stuck =
-              disturbance == disturbances ? back.stuck(cluster).keySet() : Set.of();
+              disturbance == disturbances ? back.stuck(conditions()).keySet() : Set.of();
           world.after(
               HANDOVER,
               () -> {
                 if (disturbance == disturbances && !stuck.isEmpty()) {
-                  back.judge(cluster, stuck);
+                  back.judge(conditions(), stuck);
                 }
               });
         });
