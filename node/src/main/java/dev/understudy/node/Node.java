@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's node: recovers its disk, registers with the managers, and then runs its replicas. */
 public final class Node {
-  /** A store may stall for a compaction, so it gets longer than the log does. */
-  private static final int STORE_PATIENCE_STALLS = 2;
-
   private final Environment env;
   private final NodeOptions options;
   private final Service service;
@@ -170,10 +167,9 @@ public final class Node {
 
     @Override
     public Managers.Vitals vitals() {
-      boolean diskStopped = health() == Health.DISK_STOPPED;
       return replicas == null
-          ? new Managers.Vitals(diskStopped, List.of(), 0, List.of(), List.of())
-          : replicas.vitals(diskStopped);
+          ? new Managers.Vitals(false, List.of(), 0, List.of(), List.of())
+          : replicas.vitals(false);
     }
 
     private void onTick() {
@@ -183,14 +179,7 @@ public final class Node {
       Objects.requireNonNull(calls).onTick();
     }
 
-    /** A wait that began before this node's own pause says nothing about its disk. */
     private Health health() {
-      long limit = options.timing().diskStallNanos();
-      boolean stopped =
-          log.stalledNanos() > limit || state.stalledNanos() > STORE_PATIENCE_STALLS * limit;
-      if (stopped && !parts.clock().justWoke()) {
-        return Health.DISK_STOPPED;
-      }
       return state.isSaturated() ? Health.SATURATED : Health.WELL;
     }
 

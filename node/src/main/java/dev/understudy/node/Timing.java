@@ -9,8 +9,8 @@ import dev.understudy.env.Connection;
  * @param leaseNanos how long a grant lets a primary read alone; with 0, every read takes a round
  * @param graceNanos how long a node that granted a lease waits before it may take over
  * @param suspicionNanos the silence after which a node complains of a peer
- * @param diskStallNanos how long a sync may take before a node gives up its roles. Half of it is
- *     enough if that is unusual for the disk, and the peers' disks go on.
+ * @param diskStallNanos how long a change may wait for its sync before a node gives up its roles,
+ *     if some peer's disk does much better. A third of it is enough if most do.
  */
 public record Timing(
     long heartbeatNanos,

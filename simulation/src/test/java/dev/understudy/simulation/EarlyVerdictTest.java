@@ -34,7 +34,7 @@ class EarlyVerdictTest {
         "isolate | 'primary:u0' | 400",
         "power_loss | 'rack:1' | 400",
         "power_loss | ['rack:1', 'manager:leader'] | 400",
-        "stall_disk | 'primary:u0' | 900"
+        "stall_disk | 'primary:u0' | 600"
       })
   void aFailureIsOverBeforeItsTimeOut(String kind, String target, int limitMillis) {
     Report report = run(fault(1000, kind, target, 4000));
@@ -65,8 +65,8 @@ class EarlyVerdictTest {
         "isolate | 'primary:u0' | 140",
         "isolate | 'all' | 250",
         "isolate | 'all' | 350",
-        "stall_disk | 'primary:u0' | 650",
-        "stall_disk | 'nodes' | 1300"
+        "stall_disk | 'primary:u0' | 450",
+        "stall_disk | 'nodes' | 4000"
       })
   void aHiccupMovesNothing(String kind, String target, int millis) {
     assertEquals(0, number(run(fault(1000, kind, target, millis)), "reconfigurations"));
@@ -83,11 +83,10 @@ class EarlyVerdictTest {
   }
 
   @Test
-  void aDiskThatHasStalledBeforeGetsTheWholeLimit() {
-    String habit = fault(1000, "stall_disk", "'node:1'", 500);
-    String longer = fault(3000, "stall_disk", "'node:1'", 1300);
-    assertEquals(0, number(run(habit + longer), "reconfigurations"));
-    assertTrue(number(run(longer), "reconfigurations") > 0);
+  void aDiskThatHasStalledBeforeIsGivenUpAsSoon() {
+    String habit = fault(1000, "stall_disk", "'node:1'", 450);
+    Report report = run(habit + fault(3000, "stall_disk", "'node:1'", 1300));
+    assertTrue(number(report, "longest_write_wait_ms") < 600, report.toText());
   }
 
   private static String fault(int atMillis, String kind, String target, int forMillis) {

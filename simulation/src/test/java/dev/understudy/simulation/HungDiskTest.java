@@ -35,7 +35,16 @@ class HungDiskTest {
   @ValueSource(longs = {0, 1, 2, 3})
   void aStandInFindsOutSoonerWhileAnHeirWaitsForItsLog(long seed) {
     try (Story story =
-        new Story(seed, "fleet.replicas", 2, "fleet.ballast", "20GB", "fleet.disk_mb_s", 1)) {
+        new Story(
+            seed,
+            "fleet.replicas",
+            2,
+            "fleet.ballast",
+            "20GB",
+            "fleet.disk_mb_s",
+            1,
+            "settings.disk_stall",
+            "3s")) {
       int last = story.primary();
       int heir = story.backups().get(0);
       story.stop(heir, Machine::kill);

@@ -1,64 +1,149 @@
 package dev.understudy.node.link;
 
+import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
-import dev.understudy.node.Timing;
-import java.util.function.LongPredicate;
+import dev.understudy.node.link.PeerMessage.DiskNews;
+import dev.understudy.state.NodeState;
+import java.util.List;
 
 /**
- * Gives up on the log's disk in half the usual time, if the stall is like nothing that this disk
- * has lately done and most peers' disks go on. Otherwise the stall may be a habit, or be shared,
- * and moving roles would not help.
+ * Decides whether this node's disk has stopped. That costs the node its roles, which helps only if
+ * other disks do better, so a stall is judged against what the peers say of theirs.
  */
 final class DiskWatch {
-  private static final int TIMES_THE_WORST = 4;
-  private static final long MEMORY_NANOS = 60_000_000_000L;
+  /** A peer's disk does better if it is this many times as quick. */
+  private static final int BETTER_FACTOR = 4;
 
+  // These are in disk stalls.
+  private static final int STORE_STALLS = 2;
+  private static final int MOST_HABIT_STALLS = 8;
+  private static final int HOPELESS_STALLS = 20;
+
+  private final Environment env;
+  private final NodeClock clock;
   private final NodeLog log;
+  private final NodeState state;
+  private final long tickNanos;
+  private final long limitNanos;
   private final long earliestNanos;
-  private long position;
-  private long stallNanos;
-  private long worstNanos;
-  private boolean hung;
 
-  // These are on the awake clock.
-  private long movedAt;
-  private long worstForgottenAt;
+  /** The changes that were unsynced at this time are being timed. 0 if none are. */
+  private long timedFromNanos;
 
-  DiskWatch(NodeLog log, Timing timing) {
-    this.log = log;
-    earliestNanos = timing.diskStallNanos() / 2;
+  /** When those were made, on the awake clock. */
+  private long timedFromAt;
+
+  private long waitNanos;
+  private long tookNanos;
+  private long timings;
+  private long recentLagNanos;
+  private long storeNanos;
+  private long patienceNanos;
+  private boolean logStopped;
+  private boolean storeStopped;
+
+  DiskWatch(NodeParts parts) {
+    env = parts.env();
+    clock = parts.clock();
+    log = parts.log();
+    state = parts.state();
+    tickNanos = parts.timing().tickNanos();
+    limitNanos = parts.timing().diskStallNanos();
+    earliestNanos = limitNanos / 3;
+    patienceNanos = earliestNanos;
   }
 
-  /** Whether the present stall has been judged to be a failure. */
-  boolean isHung() {
-    return hung;
+  boolean isStopped() {
+    return logStopped || storeStopped;
   }
 
-  /** The predicate says whether most peers have synced something since a time on that clock. */
-  void onTick(long awake, LongPredicate peersSyncedSince) {
-    long before = stallNanos;
+  /** The longest recent wait on a disk that is kept. It fades, as others may recover later. */
+  long recentLagNanos() {
+    return recentLagNanos;
+  }
+
+  /** What the next heartbeat says. */
+  DiskNews news() {
+    return new DiskNews(waitNanos, tookNanos, timings, storeNanos);
+  }
+
+  /** Whether writes would wait much longer for that disk than they do for this one. */
+  boolean isOutdoneHere(DiskNews peer) {
+    return peer.lagNanos() >= earliestNanos / 2
+        && peer.lagNanos() >= BETTER_FACTOR * news().lagNanos();
+  }
+
+  /** Takes the links that are up. */
+  void onTick(long awake, List<Link> peers) {
+    timeSyncs(awake, peers);
+    logStopped |= waitNanos >= patienceNanos && isLogOutdone(awake, peers);
+    logStopped |= waitNanos >= HOPELESS_STALLS * limitNanos;
+    recentLagNanos = logStopped ? 0 : Math.max(news().lagNanos(), recentLagNanos - tickNanos / 2);
+    // A wait that began before this node's own pause says nothing about its store.
+    long stalledNanos = clock.justWoke() ? 0 : state.stalledNanos();
+    storeNanos = Math.max(stalledNanos, storeNanos - tickNanos);
+    storeStopped =
+        stalledNanos > STORE_STALLS * limitNanos
+            && (storeStopped || isStoreOutdone(stalledNanos, peers));
+  }
+
+  private void timeSyncs(long awake, List<Link> peers) {
+    long now = env.nanos();
+    if (timedFromNanos != 0 && log.stalledNanos() < now - timedFromNanos) {
+      onSynced();
+    }
+    // An idle disk must show what it can do, or a peer whose disk hangs could not tell.
+    if (timedFromNanos == 0 && (tookNanos >= earliestNanos / 2 || isAnyInDoubt(peers))) {
+      log.probe();
+    }
     long pendingNanos = log.stalledNanos();
-    if (pendingNanos == 0 || log.mark().position() != position) {
-      position = log.mark().position();
-      movedAt = awake;
+    if (timedFromNanos == 0 && pendingNanos != 0) {
+      timedFromNanos = env.nanos();
+      timedFromAt = awake - Math.min(pendingNanos, tickNanos);
     }
-    stallNanos = Math.min(pendingNanos, awake - movedAt);
-    if (awake >= worstForgottenAt) {
-      worstNanos = 0;
-    }
-    if (stallNanos < before) {
-      hung = false;
-      remember(before, awake);
-    }
-    hung |=
-        stallNanos >= Math.max(earliestNanos, TIMES_THE_WORST * worstNanos)
-            && peersSyncedSince.test(awake - stallNanos / 2);
+    waitNanos = timedFromNanos == 0 ? 0 : awake - timedFromAt;
   }
 
-  private void remember(long nanos, long awake) {
-    if (TIMES_THE_WORST * nanos > earliestNanos) {
-      worstNanos = Math.max(worstNanos, nanos);
-      worstForgottenAt = awake + MEMORY_NANOS;
+  private void onSynced() {
+    if (waitNanos < earliestNanos) {
+      patienceNanos = earliestNanos;
+    } else if (logStopped) {
+      // It may only be slow, and then it must be able to serve what it alone holds.
+      patienceNanos = limitNanos;
+    } else {
+      // The others were as slow. When they recover, this disk has a sync to finish first.
+      patienceNanos = Math.min(2 * waitNanos, MOST_HABIT_STALLS * limitNanos);
+      if (waitNanos >= limitNanos && tookNanos < limitNanos / 2) {
+        env.log(
+            Environment.Level.WARN,
+            "the log took %d ms to sync; roles stay here, as the peers' disks are no quicker"
+                .formatted(waitNanos / 1_000_000));
+      }
     }
+    tookNanos = waitNanos;
+    timings++;
+    timedFromNanos = 0;
+    logStopped = false;
+  }
+
+  private boolean isAnyInDoubt(List<Link> peers) {
+    return peers.stream().anyMatch(peer -> peer.disk().waitNanos() >= earliestNanos / 5);
+  }
+
+  private boolean isLogOutdone(long awake, List<Link> peers) {
+    long better =
+        peers.stream()
+            .filter(peer -> peer.hasSyncedSince(awake - waitNanos / 2))
+            .filter(peer -> BETTER_FACTOR * peer.disk().lagNanos() <= waitNanos)
+            .count();
+    boolean aloneOrOutdone = peers.isEmpty() || better > 0;
+    return 2 * better > peers.size() || (waitNanos >= limitNanos && aloneOrOutdone);
+  }
+
+  private boolean isStoreOutdone(long stalledNanos, List<Link> peers) {
+    return peers.isEmpty()
+        || stalledNanos >= HOPELESS_STALLS * limitNanos
+        || peers.stream()
+            .anyMatch(peer -> BETTER_FACTOR * peer.disk().storeNanos() <= stalledNanos);
   }
 }

@@ -41,11 +41,12 @@ final class Leases {
       long leaseNanos,
       long mark,
       PeerMessage.Health health,
+      PeerMessage.DiskNews disk,
       boolean urgent) {
     Heartbeat echoed = lastReceived;
     long echoNanos = echoed == null ? 0 : echoed.sentNanos();
     long echoWallMillis = echoed == null ? 0 : echoed.sentWallMillis();
     return new Heartbeat(
-        nanos, wallMillis, echoNanos, echoWallMillis, leaseNanos, mark, health, urgent);
+        nanos, wallMillis, echoNanos, echoWallMillis, leaseNanos, mark, health, disk, urgent);
   }
 }

@@ -3,6 +3,7 @@ package dev.understudy.node.link;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.node.Timing;
+import dev.understudy.node.link.PeerMessage.DiskNews;
 import dev.understudy.node.link.PeerMessage.Health;
 import dev.understudy.node.link.PeerMessage.Heartbeat;
 import dev.understudy.protocol.Member;
@@ -30,6 +31,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private Member remote = Member.NOBODY;
   private Leases leases = new Leases();
   private Health health = Health.WELL;
+  private DiskNews disk = DiskNews.NONE;
   private int users;
   private int revision;
   private boolean up;
@@ -46,7 +48,6 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private long wallOffsetMillis;
   private long heartbeats;
   private long gapNanos;
-  private long markPosition;
 
   // These are on the awake clock.
   private long heardAt;
@@ -85,8 +86,9 @@ public final class Link implements Channel.Handler<PeerMessage> {
   }
 
   /**
-   * Whether the peer has lately been heard without a break. A process that has just started may be
-   * too short of processor time for that, and would hold up every write that waited for it.
+   * Whether the peer has lately been heard without a break, and its disk keeps up. A process that
+   * has just started may be too short of processor time for that, and would hold up every write
+   * that waited for it.
    */
   public boolean isSteady() {
     long awake = links.clock.awakeNanos();
@@ -196,6 +198,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     up = true;
     refused = false;
     health = Health.WELL;
+    disk = DiskNews.NONE;
     answeredAt = links.clock.awakeNanos();
     steadyAt = answeredAt;
     links.witness.onGreeting(remote);
@@ -300,7 +303,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     boolean starting = heartbeats < SETTLING_HEARTBEATS && links.isStarting();
     return starting
         ? Patience.NOISE_SUSPICIONS * links.timing.suspicionNanos()
-        : links.patienceNanos();
+        : links.silenceNanos();
   }
 
   /** What is wrong with the peer at that time on the awake clock, if anything. */
@@ -322,7 +325,12 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return up && users > 0;
   }
 
-  /** Whether the peer's log has been seen to grow since that time on the awake clock. */
+  /** What the peer last said of its disk. */
+  DiskNews disk() {
+    return disk;
+  }
+
+  /** Whether the peer has told of a new sync since that time on the awake clock. */
   boolean hasSyncedSince(long awake) {
     return syncedAt >= awake;
   }
@@ -362,9 +370,12 @@ public final class Link implements Channel.Handler<PeerMessage> {
     health = beat.health();
     wallOffsetMillis = NodeClock.offsetOf(beat.sentWallMillis(), now);
     links.witness.onMark(remote, beat.markPosition());
-    if (beat.markPosition() != markPosition) {
-      markPosition = beat.markPosition();
+    if (beat.disk().timings() != disk.timings() && disk.timings() != 0) {
       syncedAt = links.clock.awakeNanos();
+    }
+    disk = beat.disk();
+    if (links.disk.isOutdoneHere(disk)) {
+      steadyAt = links.clock.awakeNanos();
     }
     // On an idle link, a heartbeat that leaves now also carries TCP's acknowledgement of this one.
     if (beat.urgent() || (heartbeatMayRide && !carriesData)) {
@@ -391,6 +402,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
             links.timing.leaseNanos(),
             links.log.mark().position(),
             links.health,
+            links.disk.news(),
             urgent));
   }
 

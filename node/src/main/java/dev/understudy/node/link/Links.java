@@ -31,9 +31,9 @@ public final class Links {
   final Observer observer;
   final Listener listener;
   final Witness witness;
+  final DiskWatch disk;
   PeerMessage.Health health = PeerMessage.Health.WELL;
 
-  private final DiskWatch disk;
   private final Map<Integer, Link> byPeer = new LinkedHashMap<>();
   private List<Suspicion> reported = List.of();
   private long[] wallOffsets = new long[1];
@@ -66,7 +66,7 @@ public final class Links {
     this.timing = parts.timing();
     this.clock = parts.clock();
     this.log = parts.log();
-    this.disk = new DiskWatch(log, timing);
+    this.disk = new DiskWatch(parts);
     this.managers = parts.managers();
     this.observer = parts.observer();
     this.listener = listener;
@@ -89,14 +89,22 @@ public final class Links {
     }
   }
 
-  /** How long this node waits for a silent peer at present. */
+  /**
+   * How long a primary expects an acknowledgement to take at most, at present. Where this node's
+   * own disk is slow, doing without a peer would gain nothing.
+   */
   public long patienceNanos() {
+    return Math.max(patienceNanos, disk.recentLagNanos());
+  }
+
+  /** How long a peer may be silent at present. */
+  long silenceNanos() {
     return patienceNanos;
   }
 
   /** Whether this node's disk has stopped, to judge by its peers' disks. */
   public boolean isDiskHung() {
-    return disk.isHung();
+    return disk.isStopped();
   }
 
   /** Whether this node got its first peers only moments ago. */
@@ -112,8 +120,8 @@ public final class Links {
   /** Sends heartbeats, dials, and tells the managers when the complaints change. */
   public void onTick(PeerMessage.Health ownHealth) {
     long awake = clock.awakeNanos();
-    disk.onTick(awake, since -> shareOfPeers(link -> link.hasSyncedSince(since)) > 0.5);
-    setHealth(disk.isHung() ? PeerMessage.Health.DISK_STOPPED : ownHealth);
+    disk.onTick(awake, byPeer.values().stream().filter(Link::isUp).toList());
+    setHealth(disk.isStopped() ? PeerMessage.Health.DISK_STOPPED : ownHealth);
     long now = env.nanos();
     if (wallOffsets.length <= byPeer.size()) {
       wallOffsets = new long[byPeer.size() + 1];

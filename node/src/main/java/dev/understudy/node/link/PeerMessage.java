@@ -34,8 +34,26 @@ public sealed interface PeerMessage {
       long leaseNanos,
       long markPosition,
       Health health,
+      DiskNews disk,
       boolean urgent)
       implements PeerMessage {}
+
+  /**
+   * How quick a node's disk is, to within a tick.
+   *
+   * @param waitNanos for how long the change that is being timed has waited for its sync
+   * @param tookNanos how long the last one waited
+   * @param timings how many have been timed
+   * @param storeNanos the store's longest recent stall
+   */
+  record DiskNews(long waitNanos, long tookNanos, long timings, long storeNanos) {
+    static final DiskNews NONE = new DiskNews(0, 0, 0, 0);
+
+    /** About how long a write waits for this disk. */
+    long lagNanos() {
+      return Math.max(waitNanos, tookNanos);
+    }
+  }
 
   /** What a node says of its own storage. */
   enum Health {
@@ -156,7 +174,10 @@ public sealed interface PeerMessage {
     out.putLong(beat.sentNanos).putLong(beat.sentWallMillis);
     out.putLong(beat.echoNanos).putLong(beat.echoWallMillis);
     out.putVar(beat.leaseNanos).putVar(beat.markPosition);
-    out.putByte(beat.health.ordinal()).putBoolean(beat.urgent);
+    out.putByte(beat.health.ordinal());
+    out.putVar(beat.disk.waitNanos).putVar(beat.disk.tookNanos);
+    out.putVar(beat.disk.timings).putVar(beat.disk.storeNanos);
+    out.putBoolean(beat.urgent);
   }
 
   private static Heartbeat decodeHeartbeat(Decoder in) {
@@ -168,6 +189,7 @@ public sealed interface PeerMessage {
         in.getVar(),
         in.getVar(),
         Records.choose(Health.ALL, in.getByte()),
+        new DiskNews(in.getVar(), in.getVar(), in.getVar(), in.getVar()),
         in.getBoolean());
   }
 }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.node.Timing;
+import dev.understudy.node.link.PeerMessage.DiskNews;
 import dev.understudy.node.link.PeerMessage.Health;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,8 +20,10 @@ class LeasesTest {
   /** The primary asks at 1,000 ms, and the grant of 500 ms takes 300 ms to come back. */
   @BeforeEach
   void grant() {
-    backup.onHeartbeat(primary.next(1000 * MS, 1000, 0, 0, Health.WELL, false), 9100 * MS);
-    primary.onHeartbeat(backup.next(9200 * MS, 77, 500 * MS, 0, Health.WELL, false), 1300 * MS);
+    backup.onHeartbeat(
+        primary.next(1000 * MS, 1000, 0, 0, Health.WELL, DiskNews.NONE, false), 9100 * MS);
+    primary.onHeartbeat(
+        backup.next(9200 * MS, 77, 500 * MS, 0, Health.WELL, DiskNews.NONE, false), 1300 * MS);
   }
 
   @Test
