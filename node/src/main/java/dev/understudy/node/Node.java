@@ -30,6 +30,7 @@ public final class Node {
   private final Service service;
   private final Observer observer;
   private final long bootNanos;
+  private @Nullable NodeLog openLog;
   private @Nullable Running running;
 
   private Node(Environment env, NodeOptions options, Service service, Observer observer) {
@@ -54,6 +55,7 @@ public final class Node {
         options.log(),
         observer,
         log -> {
+          node.openLog = log;
           Switchboard switchboard = new Switchboard(env, log.cluster(), log.self());
           NodeStates.open(
               env,
@@ -68,12 +70,18 @@ public final class Node {
     return node;
   }
 
-  /** Has the node's roles handed over, and calls back once it can stop without delaying a write. */
+  /**
+   * Has the node's roles handed over and its log closed, and calls back once it can stop without
+   * delaying a write.
+   */
   public void leave(Runnable mayStop) {
-    if (running != null && isRegistered()) {
-      running.parts.managers().leave(mayStop);
-    } else {
+    NodeLog open = openLog;
+    if (open == null) {
       env.schedule(0, mayStop);
+    } else if (running != null && isRegistered()) {
+      running.parts.managers().leave(() -> open.stop(mayStop));
+    } else {
+      open.stop(mayStop);
     }
   }
 
