@@ -118,6 +118,7 @@ public final class Machine {
   public void loseBootMemory() {
     bootMemory = new byte[0];
     bootMemoryLosses++;
+    world.monitor.onBootMemoryLost(this);
   }
 
   /** Whether the next process would find anything in that memory. */
@@ -129,6 +130,7 @@ public final class Machine {
   public void wipe() {
     powerLoss();
     drive.files = new FileSystem();
+    world.monitor.onHarm(this, Monitor.Harm.EMPTIED);
   }
 
   /** A power loss, after which the disk is as it was at the snapshot. */
@@ -141,6 +143,7 @@ public final class Machine {
   public void restore(Drive.Snapshot snapshot) {
     kill();
     drive.files = snapshot.files.copy();
+    world.monitor.onHarm(this, Monitor.Harm.RESTORED);
   }
 
   /** Freezes the process while its clock runs on. */

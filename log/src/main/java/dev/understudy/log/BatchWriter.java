@@ -271,6 +271,7 @@ final class BatchWriter {
     }
     if (changes.endsLog) {
       stopped = true;
+      log.observer.onStopped();
       Objects.requireNonNull(whenStopped).forEach(Runnable::run);
       return;
     }

@@ -153,6 +153,9 @@ final class Partition implements PartitionLog {
     storedIndex = baseIndex;
     writtenIndex = baseIndex;
     resetWaiting = true;
+    if (!isShelved()) {
+      log.observer.onReset(number, baseIndex, baseTerm);
+    }
   }
 
   @Override

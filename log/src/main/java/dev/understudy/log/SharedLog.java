@@ -156,6 +156,7 @@ public final class SharedLog implements NodeLog {
 
   @Override
   public void remove(int partition) {
+    observer.onRemoved(partition);
     clear(partition);
     removeShelved(partition);
   }
@@ -346,6 +347,7 @@ public final class SharedLog implements NodeLog {
     }
     whenOpen =
         () -> {
+          observer.onOpened(self);
           all().forEach(this::reportLogged);
           ready.accept(this);
         };

@@ -161,13 +161,19 @@ final class Injector implements AutoCloseable {
     boolean isNode = victim.process.isNode();
     return switch (fault.kind()) {
       case KILL -> new Blow(() -> victim.stop("KILL"), victim::release);
-      case RESTART -> new Blow(() -> victim.stop("TERM"), victim::release);
+      case RESTART ->
+          new Blow(
+              both(() -> victim.stop("TERM"), fault.reboot() ? victim::loseProofs : () -> {}),
+              victim::release);
       case PAUSE -> new Blow(victim::pause, victim::resume);
       case POWER_LOSS -> new Blow(victim::losePower, victim::release);
       case WIPE -> new Blow(both(victim::losePower, victim::wipe), victim::release);
       case ROLLBACK ->
           new Blow(
-              both(victim::losePower, () -> victim.rollBack(fault.toNanos())), victim::release);
+              both(
+                  fault.reboot() ? victim::losePower : () -> victim.stop("KILL"),
+                  () -> victim.rollBack(fault.toNanos())),
+              victim::release);
       case CORRUPT_DISK -> {
         Random bits = new Random(random.nextLong());
         yield new Blow(() -> victim.corrupt(bits), victim::revive);

@@ -71,6 +71,10 @@ final class Victim {
     if (!powerIsOff && process.isRunning()) {
       freezeWithoutPower();
     }
+    loseProofs();
+  }
+
+  void loseProofs() {
     BootFiles.ofThisMachine().forget(process.directory());
   }
 
