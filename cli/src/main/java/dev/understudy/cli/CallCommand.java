@@ -38,7 +38,8 @@ final class CallCommand implements Callable<Integer> {
   @Option(
       names = "--id",
       paramLabel = "ID",
-      description = "A request id from --new-id. However often it is used, the write applies once.")
+      description =
+          "A request id from --new-id, or a UUIDv7. However often it is used, the write applies once.")
   private @Nullable String id;
 
   @Option(names = "--new-id", description = "Print a fresh request id, and call nothing.")

@@ -7,10 +7,12 @@ import dev.understudy.cli.support.Ranges;
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
 import dev.understudy.gateway.Gateway;
+import dev.understudy.gateway.Resending;
 import dev.understudy.remote.CallFailedException;
 import dev.understudy.remote.Cluster;
 import dev.understudy.runtime.Ports;
 import dev.understudy.runtime.Security;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -23,9 +25,13 @@ import picocli.CommandLine.Option;
     name = "gateway",
     description = {
       "Serves the hosted service over the Redis protocol: INBOX.APPEND alice hi [ID id].",
+      "SIGTERM makes it answer the commands that have begun first.",
       "The cluster describes its service, so --service is optional. With --tls it needs server keys."
     })
 final class GatewayCommand implements Callable<Integer> {
+  /** A call ends within 30 s, and its reply must then be read. */
+  private static final Duration DRAIN_LIMIT = Duration.ofSeconds(35);
+
   @Mixin private ClusterOptions options = new ClusterOptions();
   @Mixin private ServiceOptions service = new ServiceOptions();
 
@@ -49,6 +55,13 @@ final class GatewayCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Threads that serve connections. Default: one for every 4 cores, up to 4.")
   private int loops = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+
+  @Option(
+      names = "--allow-writes-without-id",
+      description =
+          "Also from libraries that resend commands, such as ioredis, Lettuce and redis-py."
+              + " Unless their resending is off, a write can then apply twice.")
+  private boolean allowWritesWithoutId;
 
   @Override
   public Integer call() {
@@ -75,12 +88,23 @@ final class GatewayCommand implements Callable<Integer> {
     if (!service.isInbox()) {
       clients.get(0).service(service.bind().contract().type());
     }
-    try (Gateway gateway = new Gateway(clients, address, security, maxConnections)) {
+    Resending resending = allowWritesWithoutId ? Resending.TRUSTED : Resending.NEEDS_IDS;
+    try (Gateway gateway = new Gateway(clients, address, security, maxConnections, resending)) {
+      Thread drain = new Thread(() -> drain(gateway), "drain");
+      Runtime.getRuntime().addShutdownHook(drain);
       System.out.printf(
           "Serving %s at %s:%s%n", clients.get(0).schema().name(), host, gateway.port());
       CompletableFuture<?>[] ends =
           clients.stream().map(Cluster::stopped).toArray(CompletableFuture<?>[]::new);
-      throw new Failure(CompletableFuture.anyOf(ends).join().toString());
+      String reason = CompletableFuture.anyOf(ends).join().toString();
+      Runtime.getRuntime().removeShutdownHook(drain);
+      throw new Failure(reason);
     }
+  }
+
+  private static void drain(Gateway gateway) {
+    boolean whole = gateway.drain(DRAIN_LIMIT);
+    System.err.println("The gateway has stopped" + (whole ? "" : " with commands unanswered"));
+    Runtime.getRuntime().halt(0);
   }
 }

@@ -1,5 +1,8 @@
 package dev.understudy.client;
 
+import java.util.UUID;
+import java.util.regex.Pattern;
+
 /**
  * Names one write, so that its retries take effect at most once.
  *
@@ -7,14 +10,26 @@ package dev.understudy.client;
  *     limited time, and refuses to apply one that it may have forgotten.
  */
 public record RequestId(long client, long sequence, long issuedMillis) {
-  /** Reads what {@link #toString} wrote. */
+  private static final Pattern UUID_V7 =
+      Pattern.compile("(?i)[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}");
+  private static final Pattern OWN = Pattern.compile("[0-9a-f]{1,16}-[0-9]{1,18}-[0-9]{1,18}");
+
+  /** Reads what {@link #toString} wrote, or a UUID of version 7, which its maker's clock dates. */
   public static RequestId parse(String text) {
-    if (!text.matches("[0-9a-f]{1,16}-[0-9]{1,18}-[0-9]{1,18}")) {
+    if (UUID_V7.matcher(text).matches()) {
+      UUID uuid = UUID.fromString(text);
+      long millis = uuid.getMostSignificantBits() >>> 16;
+      // A partition tells ids apart by client and sequence, so those two keep every bit that
+      // varies.
+      long sequence = millis << 12 | (uuid.getMostSignificantBits() & 0xFFF);
+      return new RequestId(uuid.getLeastSignificantBits(), sequence, millis);
+    }
+    if (!OWN.matcher(text).matches()) {
       throw new IllegalArgumentException(
           "'"
               + text
-              + "' is not a request id: an id carries its time of issue, so get one from"
-              + " the cluster, as with 'understudy call --new-id'");
+              + "' is not a request id: an id carries its time of issue, so use a UUID of"
+              + " version 7, or get one from the cluster, as with 'understudy call --new-id'");
     }
     String[] parts = text.split("-", -1);
     return new RequestId(

@@ -2,24 +2,49 @@ package dev.understudy.gateway;
 
 import dev.understudy.runtime.SendBudget;
 
-/** The memory that all connections together may hold in commands and in unread replies. */
+/** The memory that one thread's connections together may hold. */
 final class Budget {
+  final Pool commands;
+
+  /** Results that wait for earlier replies, or for their client to read. */
+  final Pool results;
+
+  /** Replies that the socket has not taken yet. */
   final SendBudget unsent = new SendBudget();
-  private long freeBytes;
 
-  Budget(long bytes) {
-    freeBytes = bytes;
+  Budget(long bytesEach) {
+    commands = new Pool(bytesEach);
+    results = new Pool(bytesEach);
   }
 
-  boolean take(long bytes) {
-    if (bytes > freeBytes) {
-      return false;
+  /** Counts bytes against a limit. */
+  static final class Pool {
+    private final long limit;
+    private long used;
+
+    private Pool(long limit) {
+      this.limit = limit;
     }
-    freeBytes -= bytes;
-    return true;
-  }
 
-  void giveBack(long bytes) {
-    freeBytes += bytes;
+    boolean take(long bytes) {
+      return takeWithin(limit, bytes);
+    }
+
+    /** For what can be had again, which must leave room for what cannot. */
+    boolean takeFromFirstHalf(long bytes) {
+      return takeWithin(limit / 2, bytes);
+    }
+
+    private boolean takeWithin(long most, long bytes) {
+      if (used + bytes > most) {
+        return false;
+      }
+      used += bytes;
+      return true;
+    }
+
+    void giveBack(long bytes) {
+      used -= bytes;
+    }
   }
 }

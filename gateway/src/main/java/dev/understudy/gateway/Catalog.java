@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns commands such as {@code INBOX.APPEND alice hi} into calls to the hosted service. */
 final class Catalog {
   private static final long REFRESH_EVERY_NANOS = 1_000_000_000;
+  private static final long MOST_AHEAD_MILLIS = 300_000;
 
   /** A call that is ready to be made. */
   record Invocation(Signature method, String key, byte[] command, @Nullable RequestId id) {}
@@ -65,7 +66,7 @@ final class Catalog {
     int count = command.size() - 1;
     RequestId id = null;
     if (count - 2 >= method.requiredArguments() && command.keyword(count - 1).equals("ID")) {
-      id = RequestId.parse(command.text(count));
+      id = parseId(command.text(count));
       count -= 2;
     }
     method.checkCount(count);
@@ -77,5 +78,17 @@ final class Catalog {
     }
     byte[] encoded = method.encodePlain(arguments);
     return new Invocation(method, method.key(encoded), encoded, id);
+  }
+
+  /** A partition keeps an id until its time has passed, so a wrong clock would fill its table. */
+  private RequestId parseId(String text) {
+    RequestId id = RequestId.parse(text);
+    long aheadMillis = id.issuedMillis() - cluster.newId().issuedMillis();
+    if (aheadMillis > MOST_AHEAD_MILLIS) {
+      throw new IllegalArgumentException(
+          "the id is dated %d s ahead of the cluster's time: set the clock of its maker"
+              .formatted(aheadMillis / 1000));
+    }
+    return id;
   }
 }

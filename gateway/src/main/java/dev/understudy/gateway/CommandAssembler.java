@@ -24,15 +24,23 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
 
   private static final int OVERHEAD_BYTES = 64;
 
-  private final Budget budget;
+  private final Budget.Pool budget;
   private List<byte[]> words = new ArrayList<>();
   private int wordsLeft;
   private int filled;
   private int bytes;
   private boolean broken;
 
-  CommandAssembler(Budget budget) {
+  CommandAssembler(Budget.Pool budget) {
     this.budget = budget;
+  }
+
+  boolean isBetweenCommands() {
+    return wordsLeft == 0 && !broken;
+  }
+
+  int bytesLeftInWord() {
+    return words.isEmpty() ? 0 : words.get(words.size() - 1).length - filled;
   }
 
   @Override

@@ -16,8 +16,10 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.redis.RedisDecoder;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,6 +33,7 @@ public final class Gateway implements AutoCloseable {
   private final List<Loop> loops = new ArrayList<>();
   private final Security security;
   private final int maxConnections;
+  private final Resending resending;
   private final ChannelGroup connections;
   private final Channel listener;
 
@@ -44,6 +47,16 @@ public final class Gateway implements AutoCloseable {
    * @throws SetupException if the port is taken, or is beyond loopback and unprotected
    */
   public Gateway(List<Cluster> clients, Address address, Security security, int maxConnections) {
+    this(clients, address, security, maxConnections, Resending.NEEDS_IDS);
+  }
+
+  public Gateway(
+      List<Cluster> clients,
+      Address address,
+      Security security,
+      int maxConnections,
+      Resending resending) {
+    this.resending = resending;
     this.security = security;
     this.maxConnections = maxConnections;
     long bytes = Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8) / clients.size();
@@ -69,6 +82,25 @@ public final class Gateway implements AutoCloseable {
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
+  /**
+   * Stops listening, answers the commands that have begun, and closes the connections. Returns
+   * whether all that took no longer than the limit.
+   */
+  public boolean drain(Duration limit) {
+    listener.close().awaitUninterruptibly();
+    for (Channel channel : connections) {
+      channel.eventLoop().execute(() -> drain(channel));
+    }
+    return connections.newCloseFuture().awaitUninterruptibly(limit.toMillis());
+  }
+
+  private static void drain(Channel channel) {
+    Session session = channel.pipeline().get(Session.class);
+    if (session != null) {
+      session.drain();
+    }
+  }
+
   /** Stops listening and closes the connections. The cluster's clients stay open. */
   @Override
   public void close() {
@@ -82,7 +114,7 @@ public final class Gateway implements AutoCloseable {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
-      Channel channel = (Channel) accepted;
+      DuplexChannel channel = (DuplexChannel) accepted;
       Loop loop = loops.get(next);
       next = (next + 1) % loops.size();
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
@@ -94,12 +126,14 @@ public final class Gateway implements AutoCloseable {
       boolean admitted = connections.size() < maxConnections;
       if (admitted) {
         connections.add(channel);
+        CommandAssembler assembler = new CommandAssembler(loop.budget().commands);
         channel
             .pipeline()
             .addLast(
+                new LineEnds(assembler),
                 new RedisDecoder(true),
-                new CommandAssembler(loop.budget()),
-                new Session(channel, loop.cluster(), loop.catalog(), loop.budget()));
+                assembler,
+                new Session(channel, loop.cluster(), loop.catalog(), loop.budget(), resending));
       }
       loop.cluster()
           .environment()

@@ -1,6 +1,9 @@
 package dev.understudy.gateway;
 
+import dev.understudy.api.ServiceException;
+import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Shape;
+import dev.understudy.service.Signature;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
@@ -23,8 +26,8 @@ final class Replies {
     }
   }
 
-  /** A service's result as a plain value, with the shape that tells bytes from text. */
-  record Result(Shape shape, @Nullable Object value) {}
+  /** A service's result. It stays encoded until it is written, as values take far more memory. */
+  record Result(Signature method, byte[] encoded) {}
 
   static final Status OK = new Status("OK");
 
@@ -35,7 +38,7 @@ final class Replies {
     if (reply == null) {
       line(resp3 ? '_' : '$', resp3 ? "" : "-1", out);
     } else if (reply instanceof Result result) {
-      write(withBytes(result.shape(), result.value()), resp3, out);
+      write(decode(result), resp3, out);
     } else if (reply instanceof Long number) {
       line(':', number.toString(), out);
     } else if (reply instanceof Boolean truth) {
@@ -59,6 +62,16 @@ final class Replies {
           reply instanceof byte[] raw ? raw : reply.toString().getBytes(StandardCharsets.UTF_8);
       line('$', Integer.toString(bytes.length), out);
       out.writeBytes(bytes).writeByte('\r').writeByte('\n');
+    }
+  }
+
+  private static @Nullable Object decode(Result result) {
+    try {
+      return withBytes(result.method().result(), result.method().plainResult(result.encoded()));
+    } catch (ServiceException thrown) {
+      return new Failure("THROWN", String.valueOf(thrown.getMessage()));
+    } catch (MalformedException | IllegalArgumentException bad) {
+      return new Failure("UNKNOWN", "the result cannot be read: " + bad.getMessage());
     }
   }
 

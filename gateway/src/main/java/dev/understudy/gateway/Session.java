@@ -1,20 +1,18 @@
 package dev.understudy.gateway;
 
-import dev.understudy.api.ServiceException;
 import dev.understudy.env.Environment;
-import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.remote.CallFailedException;
 import dev.understudy.remote.Cluster;
 import dev.understudy.runtime.SendBudget;
-import dev.understudy.service.Signature;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -31,8 +29,16 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
   static final int MAX_PIPELINED_COMMANDS = 1024;
   private static final int MAX_PIPELINED_BYTES = 8 << 20;
   private static final long NEWS_NANOS = 100_000_000;
+  private static final long LINGER_NANOS = 1_000_000_000;
+  private static final int BATCH_BYTES = 64 << 10;
 
-  private final Channel channel;
+  /** What a command has taken from the budget covers a result of about this size too. */
+  private static final int SMALL_RESULT_BYTES = 128;
+
+  private static final Replies.Failure RESULT_DROPPED =
+      new Replies.Failure("UNKNOWN", "the write ran, but the gateway had no room for its result");
+
+  private final DuplexChannel channel;
   private final Cluster cluster;
   private final Catalog catalog;
   private final Housekeeping housekeeping;
@@ -44,16 +50,28 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
   private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
   private final Map<String, Exchange> lastOnKey = new HashMap<>();
   private long pipelinedBytes;
-  private boolean resp3;
   private boolean flushDue;
   private boolean awaitingNews;
-  private boolean ending;
+  private Phase phase = Phase.SERVING;
   private @Nullable Object lastWords;
+
+  private enum Phase {
+    SERVING,
+    /** It takes no more commands, and answers those that it has. */
+    ENDING,
+    /** All is answered, and it waits for the client to close. */
+    LINGERING
+  }
 
   /** A command, and in time its reply. */
   private static final class Exchange {
     final int bytes;
+    int resultBytes;
     boolean resp3;
+
+    /** A read whose result found no room. It runs again once its reply can go straight out. */
+    boolean postponed;
+
     Catalog.@Nullable Invocation invocation;
     @Nullable Exchange nextOnKey;
     @Nullable Object reply;
@@ -63,19 +81,20 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
     }
   }
 
-  Session(Channel channel, Cluster cluster, Catalog catalog, Budget budget) {
+  Session(
+      DuplexChannel channel, Cluster cluster, Catalog catalog, Budget budget, Resending resending) {
     this.channel = channel;
     this.cluster = cluster;
     this.catalog = catalog;
     this.budget = budget;
-    housekeeping = new Housekeeping(cluster, catalog);
+    housekeeping = new Housekeeping(cluster, catalog, resending);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     Command command = (Command) message;
-    if (ending) {
-      budget.giveBack(command.bytes());
+    if (phase != Phase.SERVING) {
+      budget.commands.giveBack(command.bytes());
     } else {
       unstarted.add(command);
       startCommands();
@@ -86,22 +105,30 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
     while (!unstarted.isEmpty() && hasRoom()) {
       start(unstarted.remove());
     }
-    channel.config().setAutoRead(hasRoom() && !ending);
+    channel.config().setAutoRead(hasRoom() && phase != Phase.ENDING);
   }
 
   private boolean hasRoom() {
     return !awaitingNews
         && exchanges.size() < MAX_PIPELINED_COMMANDS
         && pipelinedBytes < MAX_PIPELINED_BYTES
-        && (channel.isWritable() || !channel.isActive());
+        && takesReplies();
+  }
+
+  private boolean takesReplies() {
+    return channel.isWritable() || !channel.isActive();
   }
 
   private void start(Command command) {
     Exchange exchange = new Exchange(command.bytes());
     String name = command.keyword(0);
     try {
-      exchange.reply = answerHere(name, command);
-      exchange.invocation = exchange.reply == null ? catalog.parse(name, command) : null;
+      exchange.reply = name.equals("QUIT") ? quit() : housekeeping.answer(name, command);
+      if (exchange.reply == null) {
+        Catalog.Invocation call = catalog.parse(name, command);
+        exchange.reply = housekeeping.objectionTo(call);
+        exchange.invocation = exchange.reply == null ? call : null;
+      }
     } catch (IllegalArgumentException bad) {
       if (catalog.askForNews()) {
         retryAfterNews(command);
@@ -111,7 +138,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
     }
     exchanges.add(exchange);
     pipelinedBytes += command.bytes();
-    exchange.resp3 = resp3;
+    exchange.resp3 = housekeeping.speaksResp3();
     if (exchange.invocation == null) {
       flushSoon();
       return;
@@ -137,21 +164,19 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
     cluster.environment().schedule(NEWS_NANOS, resume);
   }
 
-  private @Nullable Object answerHere(String name, Command command) {
-    if (name.equals("QUIT")) {
-      ending = true;
-      unstarted.forEach(dropped -> budget.giveBack(dropped.bytes()));
-      unstarted.clear();
-      return Replies.OK;
-    } else if (name.equals("HELLO")) {
-      String version = command.size() > 1 ? command.keyword(1) : resp3 ? "3" : "2";
-      if (!version.equals("2") && !version.equals("3")) {
-        return new Replies.Failure("NOPROTO", "the gateway speaks versions 2 and 3");
-      }
-      resp3 = version.equals("3");
-      return Housekeeping.hello(resp3);
-    }
-    return housekeeping.answer(name, command);
+  private Object quit() {
+    drain();
+    return Replies.OK;
+  }
+
+  /**
+   * Answers the commands that have begun, and closes. No other has had an effect, so the client may
+   * send all that is unanswered again.
+   */
+  void drain() {
+    unstarted.forEach(dropped -> budget.commands.giveBack(dropped.bytes()));
+    unstarted.clear();
+    end(null);
   }
 
   private void call(Exchange exchange) {
@@ -163,6 +188,14 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
 
   private void onDone(
       Exchange exchange, Catalog.Invocation call, byte[] result, @Nullable Throwable failure) {
+    boolean large = failure == null && result.length > SMALL_RESULT_BYTES;
+    boolean goesStraightOut = large && exchanges.peek() == exchange && takesReplies();
+    boolean hasRoom = !large || goesStraightOut || hold(exchange, call, result.length);
+    if (!hasRoom && !call.method().write()) {
+      exchange.postponed = true;
+      flushSoon();
+      return;
+    }
     exchange.invocation = null;
     Exchange next = exchange.nextOnKey;
     if (failure instanceof CallFailedException failed) {
@@ -172,24 +205,27 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
         next.reply = new Replies.Failure("REFUSED", "an earlier command on this key failed");
       }
     } else {
-      exchange.reply = replyTo(call.method(), result);
+      exchange.reply = hasRoom ? new Replies.Result(call.method(), result) : RESULT_DROPPED;
     }
     if (next == null) {
       lastOnKey.remove(call.key());
     } else {
       call(next);
     }
+    if (goesStraightOut) {
+      writeBatch();
+    }
     flushSoon();
   }
 
-  private static Object replyTo(Signature method, byte[] result) {
-    try {
-      return new Replies.Result(method.result(), method.plainResult(result));
-    } catch (ServiceException thrown) {
-      return new Replies.Failure("THROWN", String.valueOf(thrown.getMessage()));
-    } catch (MalformedException | IllegalArgumentException bad) {
-      return new Replies.Failure("UNKNOWN", "the result cannot be read: " + bad.getMessage());
+  private boolean hold(Exchange exchange, Catalog.Invocation call, int bytes) {
+    Budget.Pool pool = budget.results;
+    if (!(call.method().write() ? pool.take(bytes) : pool.takeFromFirstHalf(bytes))) {
+      return false;
     }
+    exchange.resultBytes = bytes;
+    pipelinedBytes += bytes;
+    return true;
   }
 
   private void flushSoon() {
@@ -201,31 +237,70 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
 
   private void flush() {
     flushDue = false;
+    while (hasReplyDue() && takesReplies()) {
+      writeBatch();
+    }
+    Exchange first = exchanges.peek();
+    if (first != null && first.postponed && takesReplies()) {
+      first.postponed = false;
+      call(first);
+    }
+    if (phase == Phase.ENDING && exchanges.isEmpty() && unstarted.isEmpty()) {
+      finish();
+    }
+    startCommands();
+  }
+
+  private boolean hasReplyDue() {
+    return !exchanges.isEmpty() && exchanges.element().reply != null;
+  }
+
+  private void writeBatch() {
     ByteBuf out = channel.alloc().buffer();
-    while (!exchanges.isEmpty() && exchanges.element().reply != null) {
+    while (hasReplyDue() && out.readableBytes() < BATCH_BYTES) {
       Exchange done = exchanges.remove();
       Replies.write(done.reply, done.resp3, out);
-      pipelinedBytes -= done.bytes;
-      budget.giveBack(done.bytes);
+      pipelinedBytes -= done.bytes + done.resultBytes;
+      budget.commands.giveBack(done.bytes);
+      budget.results.giveBack(done.resultBytes);
     }
-    boolean finished = ending && exchanges.isEmpty() && unstarted.isEmpty();
-    if (finished && lastWords != null) {
-      Replies.write(lastWords, resp3, out);
-      lastWords = null;
+    int bytes = out.readableBytes();
+    channel.writeAndFlush(out).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    if (backlogBytes() > 0) {
+      budget.unsent.onQueued(this, bytes);
     }
-    if (out.isReadable()) {
-      int bytes = out.readableBytes();
-      channel.writeAndFlush(out).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-      if (backlogBytes() > 0) {
-        budget.unsent.onQueued(this, bytes);
+  }
+
+  private void finish() {
+    phase = Phase.LINGERING;
+    ByteBuf out = channel.alloc().buffer();
+    if (lastWords != null) {
+      Replies.write(lastWords, housekeeping.speaksResp3(), out);
+    }
+    channel.writeAndFlush(out).addListener(written -> linger());
+  }
+
+  /** Closing with commands unread would reset the connection, and lose replies on their way. */
+  private void linger() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null) {
+      tls.closeOutbound();
+    }
+    channel.shutdownOutput();
+    // Ahead of the decoder, which would gather what still comes.
+    channel.pipeline().addFirst(new Discarder());
+    cluster.environment().schedule(channel.isInputShutdown() ? 0 : LINGER_NANOS, channel::close);
+  }
+
+  private static final class Discarder extends SimpleChannelInboundHandler<Object> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Object message) {}
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof ChannelInputShutdownEvent) {
+        context.close();
       }
-    } else {
-      out.release();
-    }
-    if (finished) {
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-    } else {
-      startCommands();
     }
   }
 
@@ -243,8 +318,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
 
   /** Takes no more commands, and closes once those that came have been answered. */
   private void end(@Nullable Object words) {
-    if (!ending) {
-      ending = true;
+    if (phase == Phase.SERVING) {
+      phase = Phase.ENDING;
       lastWords = words;
     }
     flushSoon();

@@ -34,10 +34,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -187,6 +190,44 @@ class CallingTest {
             "+OK");
     assertLinesMatch(wanted, replies);
     assertEquals(0, inbox.blocking().unread("bad"));
+  }
+
+  @Test
+  void anInlineCommandMayEndInABareLineFeedAndAnArgumentKeepsItsOwn() throws IOException {
+    assertEquals(
+        "+PONG\r\n$4\r\n\na\n\n\r\n$1\r\nb\r\n+PONG\r\n",
+        exchange("PING\n\n*2\r\n$4\r\nECHO\r\n$4\r\n\na\n\n\r\nECHO b\nPING\r\n"));
+  }
+
+  @Test
+  void nothingRunsBetweenARefusedMultiAndItsEnd() throws IOException {
+    String transaction = "MULTI\nINBOX.APPEND multi m\n%s\nINBOX.UNREAD multi\n";
+    assertLinesMatch(
+        List.of(
+            "-ERR .*", "-ERR not run.*", "-EXECABORT .*", ":0", "-ERR .*", "-ERR .*", "+OK", ":0"),
+        exchange(transaction.formatted("EXEC") + transaction.formatted("DISCARD"))
+            .lines()
+            .toList());
+  }
+
+  @Test
+  void uuidsThatDifferInAnyPartAreDifferentIdsAndOneFromTheFutureIsRefused() throws IOException {
+    long now = System.currentTimeMillis();
+    UUID first = new UUID(now << 16 | 0x7000, Long.MIN_VALUE);
+    String sent =
+        Stream.of(
+                first,
+                new UUID((now + 1) << 16 | 0x7000, Long.MIN_VALUE),
+                new UUID(now << 16 | 0x7001, Long.MIN_VALUE),
+                new UUID(now << 16 | 0x7000, Long.MIN_VALUE + 1),
+                first,
+                new UUID((now + 3_600_000) << 16 | 0x7000, Long.MIN_VALUE),
+                UUID.randomUUID())
+            .map(id -> "INBOX.APPEND uuid m ID " + id + "\r\n")
+            .collect(Collectors.joining());
+    assertLinesMatch(
+        List.of(":1", ":2", ":3", ":4", ":1", "-ERR .* ahead .*", "-ERR .* version 7.*"),
+        exchange(sent).lines().toList());
   }
 
   @ParameterizedTest

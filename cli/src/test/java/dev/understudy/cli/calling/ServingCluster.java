@@ -17,10 +17,10 @@ import java.time.Duration;
 import java.util.List;
 
 /** Three real nodes and a manager that host the inbox, with clients and a gateway in this JVM. */
-record ServingCluster(LocalCluster processes, List<Cluster> clients, Gateway gateway)
+public record ServingCluster(LocalCluster processes, List<Cluster> clients, Gateway gateway)
     implements AutoCloseable {
 
-  static ServingCluster start(Path directory) throws IOException {
+  public static ServingCluster start(Path directory) throws IOException {
     Shape shape = new Shape(3, 3, 1, 12, 3, 1, FreePorts.firstOf(4), 0, Shape.LOOPBACK, 0, 0);
     ClusterFile file = ClusterFile.describing(shape, Launch.of(Scenario.parse("").settings()), 3);
     LocalCluster processes = new LocalCluster(directory, true, () -> file);
@@ -39,11 +39,11 @@ record ServingCluster(LocalCluster processes, List<Cluster> clients, Gateway gat
         new Gateway(clients, new Address("127.0.0.1", 0), Security.LOOPBACK, 100));
   }
 
-  Cluster client() {
+  public Cluster client() {
     return clients.get(0);
   }
 
-  String address() throws IOException {
+  public String address() throws IOException {
     return ClusterFile.read(processes.root()).address();
   }
 

@@ -29,15 +29,6 @@ public final class RouteServer implements Channel.Handler<RouteMessage> {
   private final Observer observer;
   private final Map<Integer, byte[]> pages = new HashMap<>();
 
-  public RouteServer(
-      Environment env,
-      Switchboard switchboard,
-      Supplier<ClusterState> states,
-      BooleanSupplier busy,
-      Observer observer) {
-    this(env, switchboard, states, List::of, busy, observer);
-  }
-
   /** While it is busy with what no other manager can do, it hangs up and clients ask the next. */
   public RouteServer(
       Environment env,

@@ -1,0 +1,36 @@
+package dev.understudy.gateway;
+
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to do about client libraries that send a command again when its connection breaks. A gateway
+ * that was killed cannot tell its successor what it ran, so only an id makes their writes safe.
+ */
+public enum Resending {
+  /** Refuse their writes that have no id. */
+  NEEDS_IDS,
+  /** Take all writes. For libraries whose resending has been turned off. */
+  TRUSTED;
+
+  /** How their names in {@code CLIENT SETINFO} begin. Frameworks add to the end. */
+  private static final List<String> LIBRARIES =
+      List.of("ioredis", "iovalkey", "lettuce", "redis-py", "valkey-py", "go-redis");
+
+  /** The error for each write without an id from that library, or null if there is none. */
+  Replies.@Nullable Failure objectionTo(String library) {
+    String announced = library.toLowerCase(Locale.ROOT);
+    return LIBRARIES.stream()
+        .filter(known -> this == NEEDS_IDS && announced.startsWith(known))
+        .map(
+            known ->
+                Replies.Failure.usage(
+                    known
+                        + " sends commands again by itself, which could apply a write twice: end"
+                        + " each write with ID and a new UUIDv7 (or an id from NEWID), as in"
+                        + " SERVICE.METHOD ARG... ID <uuid>"))
+        .findFirst()
+        .orElse(null);
+  }
+}
