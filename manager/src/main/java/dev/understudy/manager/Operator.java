@@ -5,6 +5,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
 import dev.understudy.protocol.operations.OperatorMessage.NotLeader;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
@@ -14,6 +15,7 @@ import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,8 @@ public final class Operator {
     private Timer timer = () -> {};
     private Address asked = target;
     private boolean reachedFollower;
+    private @Nullable Leaderless leaderless;
+    private int leaderlessAnswers;
 
     Call(Request request, long deadlineNanos, Consumer<Reply> then) {
       this.request = request;
@@ -121,6 +125,10 @@ public final class Operator {
       if (message instanceof NotLeader redirect) {
         reachedFollower = true;
         retry(redirect.leader(), "it does not lead");
+      } else if (message instanceof Leaderless waiting && leaderlessAnswers++ < managers.size()) {
+        // This one may only be cut off from a leader that the others have.
+        leaderless = waiting;
+        retry(null, "it has no leader");
       } else if (message instanceof Reply reply) {
         finish(reply);
       }
@@ -139,7 +147,9 @@ public final class Operator {
     private void retry(@Nullable Address hint, String reason) {
       if (env.nanos() >= deadlineNanos) {
         String summary = reachedFollower ? "no manager leads" : "no manager answers";
-        finish(new Refused(summary + " (last tried " + asked + ": " + reason + ")"));
+        finish(
+            Objects.requireNonNullElse(
+                leaderless, new Refused(summary + " (last tried " + asked + ": " + reason + ")")));
         return;
       }
       endAttempt.run();

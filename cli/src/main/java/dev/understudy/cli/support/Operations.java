@@ -6,6 +6,7 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.AskNodes;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
@@ -49,10 +50,14 @@ public final class Operations implements AutoCloseable {
   /** The reply, or a {@link Failure} that says why there is none. */
   public <R extends Reply> R ask(Request request, Class<R> type) {
     Reply reply = send(request, PATIENCE).join();
-    if (reply instanceof Refused refused) {
-      throw new Failure(refused.reason());
+    if (reply instanceof Refused || reply instanceof Leaderless) {
+      throw new Failure(problem(reply));
     }
     return type.cast(reply);
+  }
+
+  private static String problem(Reply reply) {
+    return reply instanceof Leaderless waiting ? waiting.explanation() : ((Refused) reply).reason();
   }
 
   public Status status() {
@@ -97,7 +102,7 @@ public final class Operations implements AutoCloseable {
       if (reply instanceof Status status && reached.test(status)) {
         return status;
       }
-      String state = reply instanceof Status status ? summary(status) : ((Refused) reply).reason();
+      String state = reply instanceof Status status ? summary(status) : problem(reply);
       if (System.nanoTime() > deadline) {
         throw new Failure(
             "gave up after " + limit.toSeconds() + " s of waiting until " + goal + ": " + state);
