@@ -25,14 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's node: recovers its disk, registers with the managers, and then runs its replicas. */
 public final class Node {
-  /** A store may stall for a compaction, so it gets longer than the log does. */
-  private static final int STORE_PATIENCE_STALLS = 2;
-
   private final Environment env;
   private final NodeOptions options;
   private final Service service;
   private final Observer observer;
   private final long bootNanos;
+  private @Nullable NodeLog openLog;
   private @Nullable Running running;
 
   private Node(Environment env, NodeOptions options, Service service, Observer observer) {
@@ -57,6 +55,7 @@ public final class Node {
         options.log(),
         observer,
         log -> {
+          node.openLog = log;
           Switchboard switchboard = new Switchboard(env, log.cluster(), log.self());
           NodeStates.open(
               env,
@@ -71,12 +70,18 @@ public final class Node {
     return node;
   }
 
-  /** Has the node's roles handed over, and calls back once it can stop without delaying a write. */
+  /**
+   * Has the node's roles handed over and its log closed, and calls back once it can stop without
+   * delaying a write.
+   */
   public void leave(Runnable mayStop) {
-    if (running != null && isRegistered()) {
-      running.parts.managers().leave(mayStop);
-    } else {
+    NodeLog open = openLog;
+    if (open == null) {
       env.schedule(0, mayStop);
+    } else if (running != null && isRegistered()) {
+      running.parts.managers().leave(() -> open.stop(mayStop));
+    } else {
+      open.stop(mayStop);
     }
   }
 
@@ -171,10 +176,9 @@ public final class Node {
 
     @Override
     public Managers.Vitals vitals() {
-      boolean diskStopped = health() == Health.DISK_STOPPED;
       return replicas == null
-          ? new Managers.Vitals(diskStopped, List.of(), 0, List.of(), List.of())
-          : replicas.vitals(diskStopped);
+          ? new Managers.Vitals(false, List.of(), 0, List.of(), List.of())
+          : replicas.vitals();
     }
 
     private void onTick() {
@@ -184,14 +188,7 @@ public final class Node {
       Objects.requireNonNull(calls).onTick();
     }
 
-    /** A wait that began before this node's own pause says nothing about its disk. */
     private Health health() {
-      long limit = options.timing().diskStallNanos();
-      boolean stopped =
-          log.stalledNanos() > limit || state.stalledNanos() > STORE_PATIENCE_STALLS * limit;
-      if (stopped && !parts.clock().justWoke()) {
-        return Health.DISK_STOPPED;
-      }
       return state.isSaturated() ? Health.SATURATED : Health.WELL;
     }
 

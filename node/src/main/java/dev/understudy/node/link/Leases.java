@@ -39,13 +39,13 @@ final class Leases {
       long nanos,
       long wallMillis,
       long leaseNanos,
-      long mark,
       PeerMessage.Health health,
+      PeerMessage.DiskNews disk,
       boolean urgent) {
     Heartbeat echoed = lastReceived;
     long echoNanos = echoed == null ? 0 : echoed.sentNanos();
     long echoWallMillis = echoed == null ? 0 : echoed.sentWallMillis();
     return new Heartbeat(
-        nanos, wallMillis, echoNanos, echoWallMillis, leaseNanos, mark, health, urgent);
+        nanos, wallMillis, echoNanos, echoWallMillis, leaseNanos, health, disk, urgent);
   }
 }

@@ -24,7 +24,6 @@ public sealed interface PeerMessage {
    * Asks for a lease, and grants one by echoing the times of the last heartbeat received.
    *
    * @param leaseNanos the length of the grant, counted from the echoed time
-   * @param markPosition how far the sender's log is synced
    * @param urgent whether to answer at once
    */
   record Heartbeat(
@@ -33,10 +32,27 @@ public sealed interface PeerMessage {
       long echoNanos,
       long echoWallMillis,
       long leaseNanos,
-      long markPosition,
       Health health,
+      DiskNews disk,
       boolean urgent)
       implements PeerMessage {}
+
+  /**
+   * How quick a node's disk is, to within a tick.
+   *
+   * @param waitNanos for how long the change that is being timed has waited for its sync
+   * @param tookNanos how long the last one waited
+   * @param timings how many have been timed
+   * @param storeNanos the store's longest recent stall
+   */
+  record DiskNews(long waitNanos, long tookNanos, long timings, long storeNanos) {
+    static final DiskNews NONE = new DiskNews(0, 0, 0, 0);
+
+    /** About how long a write waits for this disk. */
+    long lagNanos() {
+      return Math.max(waitNanos, tookNanos);
+    }
+  }
 
   /** What a node says of its own storage. */
   enum Health {
@@ -167,8 +183,11 @@ public sealed interface PeerMessage {
   private static void encodeHeartbeat(Heartbeat beat, Encoder out) {
     out.putLong(beat.sentNanos).putLong(beat.sentWallMillis);
     out.putLong(beat.echoNanos).putLong(beat.echoWallMillis);
-    out.putVar(beat.leaseNanos).putVar(beat.markPosition);
-    out.putByte(beat.health.ordinal()).putBoolean(beat.urgent);
+    out.putVar(beat.leaseNanos);
+    out.putByte(beat.health.ordinal());
+    out.putVar(beat.disk.waitNanos).putVar(beat.disk.tookNanos);
+    out.putVar(beat.disk.timings).putVar(beat.disk.storeNanos);
+    out.putBoolean(beat.urgent);
   }
 
   private static Heartbeat decodeHeartbeat(Decoder in) {
@@ -178,8 +197,8 @@ public sealed interface PeerMessage {
         in.getLong(),
         in.getLong(),
         in.getVar(),
-        in.getVar(),
         Records.choose(Health.ALL, in.getByte()),
+        new DiskNews(in.getVar(), in.getVar(), in.getVar(), in.getVar()),
         in.getBoolean());
   }
 }

@@ -343,7 +343,7 @@ public final class Replicas implements Links.Listener {
   }
 
   /** What the managers want to know, which starts a new period of load counting. */
-  public Managers.Vitals vitals(boolean diskStopped) {
+  public Managers.Vitals vitals() {
     long now = parts.env().nanos();
     long periodNanos = Math.max(1, now - loadSinceNanos);
     loadSinceNanos = now;
@@ -361,11 +361,7 @@ public final class Replicas implements Links.Listener {
     recentlyCalled.forEach(primary -> primary.recentRequests = 0);
     recentlyCalled.clear();
     return new Managers.Vitals(
-        diskStopped || links.isDiskHung(),
-        notServing(),
-        writes + reads,
-        busiest,
-        List.copyOf(diverged));
+        links.isDiskHung(), notServing(), writes + reads, busiest, List.copyOf(diverged));
   }
 
   private List<Integer> notServing() {
