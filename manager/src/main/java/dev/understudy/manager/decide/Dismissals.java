@@ -55,7 +55,7 @@ final class Dismissals {
     boolean beingReplaced =
         draft.dismissed.contains(node)
             && !draft.hasNewTerm()
-            && (!draft.learners.isEmpty()
+            && (StandIns.isNamed(draft)
                 || (facts.hasJustFailedToFollow(draft, node)
                     && !facts.hasPassed(facts.mayFollowAtNanos(draft, node), draft)));
     return beingReplaced

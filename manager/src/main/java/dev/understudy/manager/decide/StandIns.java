@@ -32,6 +32,11 @@ final class StandIns {
         && !Facts.any(draft.staying(), each -> NodeIds.machine(each.node()) != machine);
   }
 
+  /** Whether some learner is on another machine than the primary. */
+  static boolean isNamed(Draft draft) {
+    return draft.learners.stream().anyMatch(learner -> isElsewhere(learner.node(), draft));
+  }
+
   void review(Draft draft) {
     if (facts.replicas() == 1) {
       draft.solo = Config.Solo.PLANNED;
@@ -41,10 +46,7 @@ final class StandIns {
       draft.learners.removeIf(
           learner -> learner.node() != draft.primary().node() && !isUsable(learner, draft));
     }
-    boolean found =
-        !wanted
-            || draft.learners.stream().anyMatch(learner -> isElsewhere(learner.node(), draft))
-            || name(draft);
+    boolean found = !wanted || isNamed(draft) || name(draft);
     if (found && draft.solo == Config.Solo.OFFERED) {
       draft.solo = Config.Solo.FORBIDDEN;
     } else if (!found

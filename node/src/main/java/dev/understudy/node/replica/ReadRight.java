@@ -29,7 +29,11 @@ final class ReadRight {
   Ground groundFor(long takenNanos, long nowNanos) {
     if (!primary.isServing()) {
       // No write of this term can commit yet. Those before it can be read, if none is in doubt.
-      return primary.knowsEveryOutcome() && isStuck() ? fromManagers(takenNanos) : Ground.NONE;
+      // An operator's recovery can be undone by another, until a floor has been set in its history.
+      Config config = replica.config();
+      boolean settled =
+          primary.knowsEveryOutcome() && config.evidence().floor().term() >= config.forcedAt();
+      return settled && isStuck() ? fromManagers(takenNanos) : Ground.NONE;
     }
     long wallMillis = replica.node.parts.env().wallMillis();
     Ground ground = Ground.LEASES;
