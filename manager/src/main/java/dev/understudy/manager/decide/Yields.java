@@ -4,6 +4,7 @@ import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.operations.Event;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,14 @@ final class Yields {
         last == null
             ? FIRST_NANOS
             : Math.min(2 * last.lengthNanos, hopeful ? LONGEST_HOPEFUL_NANOS : LONGEST_NANOS);
+    if (length == 2 * LONGEST_HOPEFUL_NANOS && draft.isMember(node)) {
+      agenda.note(
+          Event.Kind.ALARM,
+          node,
+          "partition "
+              + draft.partition
+              + " is unavailable: no copy in reach has its state and its latest writes");
+    }
     byPartition
         .computeIfAbsent(draft.partition, unused -> new HashMap<>())
         .put(node, new Pause(present, length, agenda.now() + length));
