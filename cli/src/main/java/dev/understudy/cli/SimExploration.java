@@ -63,7 +63,7 @@ final class SimExploration {
   private record Summary(
       boolean ok,
       long seeds,
-      long endedEarly,
+      long excusedLosses,
       long undecided,
       List<Saved> failures,
       Map<String, Long> coverage,
@@ -104,7 +104,7 @@ final class SimExploration {
         new Summary(
             failures.isEmpty(),
             findings.seeds(),
-            coverage.getOrDefault(Result.ENDED_EARLY, 0L),
+            coverage.getOrDefault(Result.EXCUSED_LOSS, 0L),
             coverage.getOrDefault(Result.UNDECIDED, 0L),
             failures,
             coverage,
@@ -180,8 +180,8 @@ final class SimExploration {
         + summary.seeds()
         + ", failures: "
         + summary.failures().size()
-        + ", ended early: "
-        + summary.endedEarly()
+        + ", excused losses: "
+        + summary.excusedLosses()
         + ", undecided: "
         + summary.undecided()
         + ", in "

@@ -1,18 +1,153 @@
 package dev.understudy.simulation;
 
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.World;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.simulation.check.BackInTime;
+import dev.understudy.simulation.check.Checkers;
 import dev.understudy.simulation.check.Conditions;
+import dev.understudy.workload.history.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
 
-/** What the faults have done to a cluster. */
-record Circumstances(Cluster cluster, int minCopies) implements Conditions {
-  @Override
-  public boolean isIntact(int node) {
-    return cluster.node(node).isIntact();
+/** Follows who works and who reaches whom, and has P4 judged by that. */
+final class Circumstances implements Conditions {
+  private static final Duration PERIOD = Duration.ofMillis(250);
+  private static final int EVERY_PARTITION = -1;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Checkers checkers;
+  private final ManagerDisks managers;
+  private final List<Integer> nodes;
+  private final Map<Host, Long> failedNanos = new HashMap<>();
+  private final Set<Host> working = new HashSet<>();
+  private final List<Hindrance> hindrances = new ArrayList<>();
+  private List<Integer> majorities = List.of();
+  private List<IntPredicate> managed = List.of();
+  private long leaderFailedNanos = -1;
+  private boolean looking;
+  private boolean changed;
+
+  /** A moment at which a client's own fault, or a cut, kept it from a partition. */
+  private record Hindrance(int client, int partition, long nanos) {}
+
+  Circumstances(World world, Cluster cluster, Checkers checkers, Harms harms) {
+    this.world = world;
+    this.cluster = cluster;
+    this.checkers = checkers;
+    managers = harms.managers;
+    nodes = harms.nodeIds();
+  }
+
+  /** These processes are about to meet a fault, or have just stopped or met their damage. */
+  void onFailure(List<Host> hit) {
+    if (!looking) {
+      looking = true;
+      noteWhoWorks();
+      world.after(PERIOD, this::look);
+    }
+    int leader = cluster.managerLeader();
+    for (Host host : hit) {
+      if (leader >= 0 && cluster.managers.get(leader).equals(host)) {
+        leaderFailedNanos = world.nanos();
+      }
+      // One that was of no use before has not failed anew.
+      if (working.contains(host) || Ailments.works(host)) {
+        failedNanos.put(host, world.nanos());
+      }
+    }
+    onChange();
+  }
+
+  void onChange() {
+    changed = true;
+  }
+
+  void judge(int partition, Request request) {
+    List<Long> hindered =
+        hindrances.stream()
+            .filter(each -> each.client == request.client())
+            .filter(each -> each.partition == partition || each.partition == EVERY_PARTITION)
+            .map(Hindrance::nanos)
+            .toList();
+    checkers.backInTime().judge(partition, request, hindered);
+  }
+
+  /** Whether every client has been owed every answer for the last 15 s. */
+  boolean hasOwedAll() {
+    long from = world.nanos() - BackInTime.LIMIT.toNanos();
+    return checkers.backInTime().hasOwedAll()
+        && hindrances.stream().allMatch(each -> each.nanos < from);
+  }
+
+  private void look() {
+    world.after(PERIOD, this::look);
+    world.deliverKeyed();
+    List<Integer> now = managers.review();
+    changed |= noteWhoWorks() || !now.equals(majorities);
+    majorities = now;
+    managed =
+        now.stream()
+            .<IntPredicate>map(set -> node -> managers.reaches(cluster.machine(node), set))
+            .toList();
+    checkers.backInTime().look(this, changed, world.nanos());
+    changed = false;
+    for (int client = 0; client < cluster.clients.size(); client++) {
+      noteHindrances(client);
+    }
+  }
+
+  /** Says whether that has changed. */
+  private boolean noteWhoWorks() {
+    boolean news = false;
+    for (Host node : cluster.nodes) {
+      if (Ailments.works(node)) {
+        news |= working.add(node);
+      } else if (working.remove(node)) {
+        news = true;
+        failedNanos.merge(node, world.nanos() - 1, Math::max);
+      }
+    }
+    return news;
+  }
+
+  private void noteHindrances(int client) {
+    Host host = cluster.clients.get(client);
+    Machine machine = host.loops.get(0);
+    if (host.isRunning() && host.faults.isEmpty()) {
+      return;
+    } else if (!Ailments.works(host)
+        || majorities.stream().noneMatch(set -> managers.reaches(machine, set))) {
+      hindrances.add(new Hindrance(client, EVERY_PARTITION, world.nanos()));
+      return;
+    }
+    for (int partition = 0; partition < checkers.configurations().partitions(); partition++) {
+      Config config = checkers.configurations().of(partition);
+      int primary = config == null ? NodeIds.NONE : config.primary().node();
+      if (primary != NodeIds.NONE
+          && works(primary)
+          && !world.areLinked(machine, cluster.machine(primary))) {
+        hindrances.add(new Hindrance(client, partition, world.nanos()));
+      }
+    }
   }
 
   @Override
-  public boolean areAllIntactBut(int node) {
-    return cluster.nodes.stream()
-        .allMatch(host -> host.equals(cluster.node(node)) || host.isIntact());
+  public List<Integer> nodes() {
+    return nodes;
+  }
+
+  @Override
+  public boolean works(int node) {
+    return working.contains(cluster.node(node));
   }
 
   @Override
@@ -21,18 +156,22 @@ record Circumstances(Cluster cluster, int minCopies) implements Conditions {
   }
 
   @Override
-  public boolean hasHadPlannedStop() {
-    return cluster.nodes.stream().anyMatch(host -> host.wasAskedToLeave);
+  public boolean areLinked(int node, int other) {
+    return world.areLinked(cluster.machine(node), cluster.machine(other));
   }
 
   @Override
-  public boolean hasManagerQuorum() {
-    return cluster.managers.stream().filter(host -> host.isIntact() && !host.unseated).count()
-        > cluster.managers.size() / 2;
+  public List<IntPredicate> majorities() {
+    return managed;
   }
 
   @Override
-  public boolean hasEnoughNodes() {
-    return cluster.nodes.stream().filter(Host::isHealthy).count() >= minCopies;
+  public long failedNanos(int node) {
+    return failedNanos.getOrDefault(cluster.node(node), -1L);
+  }
+
+  @Override
+  public long leaderFailedNanos() {
+    return leaderFailedNanos;
   }
 }

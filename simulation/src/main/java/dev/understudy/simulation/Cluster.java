@@ -15,7 +15,6 @@ import dev.understudy.node.Timing;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Route;
-import dev.understudy.simulation.check.Conditions;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.disk.EmulatedStore;
 import dev.understudy.state.disk.StoreFaults;
@@ -37,7 +36,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A scenario's managers, nodes and client machines in a world, running the product's own code. */
-final class Cluster implements Targets.View, Conditions {
+final class Cluster implements Targets.View {
   final List<Host> managers = new ArrayList<>();
   final List<Host> nodes = new ArrayList<>();
   final List<Host> clients = new ArrayList<>();
@@ -231,36 +230,5 @@ final class Cluster implements Targets.View, Conditions {
   public @Nullable Route route(int partition) {
     Config config = watch.checkers.configurations().of(partition);
     return config == null ? null : config.route();
-  }
-
-  @Override
-  public boolean isIntact(int node) {
-    return node(node).isIntact();
-  }
-
-  @Override
-  public boolean areAllIntactBut(int node) {
-    return nodes.stream().allMatch(host -> host.equals(node(node)) || host.isIntact());
-  }
-
-  @Override
-  public boolean isOut(int node) {
-    return node(node).isOut();
-  }
-
-  @Override
-  public boolean hasHadPlannedStop() {
-    return nodes.stream().anyMatch(host -> host.wasAskedToLeave);
-  }
-
-  @Override
-  public boolean hasManagerQuorum() {
-    return managers.stream().filter(host -> host.isIntact() && !host.unseated).count()
-        > managers.size() / 2;
-  }
-
-  @Override
-  public boolean hasEnoughNodes() {
-    return nodes.stream().filter(Host::isHealthy).count() >= plan.minCopies();
   }
 }

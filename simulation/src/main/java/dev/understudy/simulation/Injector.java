@@ -1,6 +1,7 @@
 package dev.understudy.simulation;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.workload.scenario.Fault;
@@ -10,18 +11,25 @@ import dev.understudy.workload.scenario.Targets;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Fires a scenario's faults and undoes them. */
 final class Injector {
   private static final int FLIPPED_BITS = 3;
+  private static final Set<Kind> HARMFUL =
+      EnumSet.of(
+          Kind.WIPE, Kind.ROLLBACK, Kind.CORRUPT_DISK, Kind.CORRUPT_STORE, Kind.REPLACE_MANAGER);
 
   private final World world;
   private final Cluster cluster;
   private final Operations operations;
   private final Targets targets;
   private final Listener listener;
+  private final Harms harms;
   private final Rollbacks rollbacks;
   private final ArrayDeque<Runnable> replacements = new ArrayDeque<>();
 
@@ -32,13 +40,14 @@ final class Injector {
     void onUndone(Fault fault, List<Host> hit);
 
     /** A fault has taken a new turn: a process has stopped or started, or met its damage. */
-    void onDisturbance();
+    void onDisturbance(List<Host> hit);
 
     void onSlowToStop(Host host);
   }
 
-  Injector(World world, Cluster cluster, Targets targets, Rollbacks rollbacks, Listener listener) {
-    this.rollbacks = rollbacks;
+  Injector(World world, Cluster cluster, Targets targets, Harms harms, Listener listener) {
+    this.harms = harms;
+    rollbacks = new Rollbacks(world);
     this.world = world;
     this.cluster = cluster;
     this.targets = targets;
@@ -85,14 +94,14 @@ final class Injector {
   /** A process takes its time to hand over, and its absence counts from when it has stopped. */
   private void restart(Fault fault, List<Host> hit) {
     int[] away = {hit.size()};
-    Consumer<Runnable> afterAbsence =
-        comeBack -> {
-          listener.onDisturbance();
+    BiConsumer<Host, Runnable> afterAbsence =
+        (host, comeBack) -> {
+          listener.onDisturbance(List.of(host));
           world.after(
               Duration.ofNanos(Math.max(0, fault.forNanos())),
               () -> {
                 comeBack.run();
-                listener.onDisturbance();
+                listener.onDisturbance(List.of());
                 if (--away[0] == 0) {
                   listener.onUndone(fault, hit);
                 }
@@ -103,9 +112,16 @@ final class Injector {
     }
     for (Host host : hit) {
       if (cluster.isClient(host)) {
-        afterAbsence.accept(hitClient(fault, host));
+        afterAbsence.accept(host, hitClient(fault, host));
       } else {
-        host.leave(() -> afterAbsence.accept(host::release), () -> listener.onSlowToStop(host));
+        host.leave(
+            () -> {
+              if (fault.reboot()) {
+                host.loops.forEach(Machine::reboot);
+              }
+              afterAbsence.accept(host, host::release);
+            },
+            () -> listener.onSlowToStop(host));
       }
     }
   }
@@ -116,6 +132,9 @@ final class Injector {
 
   /** Injects a fault, and gives its undo. */
   private Runnable hit(Fault fault, Host host) {
+    if (HARMFUL.contains(fault.kind()) && !harms.allows(host, fault.kind() == Kind.WIPE)) {
+      return spare(fault, host);
+    }
     return switch (fault.kind()) {
       case KILL -> stop(host, Machine::kill);
       case POWER_LOSS -> stop(host, Machine::powerLoss);
@@ -131,7 +150,10 @@ final class Injector {
         for (int loop = 0; loop < host.loops.size(); loop++) {
           // Damage that lies unread is no failure yet.
           Machine machine = host.loops.get(loop);
-          host.stores.get(loop).damageABlock(() -> machine.tell(listener::onDisturbance));
+          harms.onHarm(machine, Monitor.Harm.DAMAGED);
+          host.stores
+              .get(loop)
+              .damageABlock(() -> machine.tell(() -> listener.onDisturbance(List.of(host))));
         }
         yield () -> {};
       }
@@ -161,6 +183,15 @@ final class Injector {
     };
   }
 
+  /** The process stops as it would have, but its disk stays as it is. */
+  private Runnable spare(Fault fault, Host host) {
+    cluster.note(host.name, "its disk is spared");
+    if (fault.kind() == Kind.WIPE || fault.reboot()) {
+      return stop(host, Machine::powerLoss);
+    }
+    return fault.kind() == Kind.ROLLBACK ? stop(host, Machine::kill) : () -> {};
+  }
+
   /**
    * A client keeps its open requests, so one that is stopped only freezes, and then retries them.
    */
@@ -174,7 +205,7 @@ final class Injector {
           thaw.run();
         };
       }
-      case DRAIN, REPLACE_MANAGER -> () -> {};
+      case DRAIN, REPLACE_MANAGER, CORRUPT_DISK, CORRUPT_STORE -> () -> {};
       default -> hit(fault, host);
     };
   }

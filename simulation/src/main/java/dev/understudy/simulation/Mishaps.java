@@ -5,8 +5,13 @@ import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
 import dev.understudy.log.SharedLog;
+import dev.understudy.protocol.Config;
+import dev.understudy.simulation.check.Configurations;
+import dev.understudy.simulation.check.Prospects;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Judges how processes end and what they complain of: without a damaged disk there is no excuse.
@@ -14,13 +19,16 @@ import java.util.Arrays;
 final class Mishaps implements Monitor {
   private static final int STACK_FRAMES = 6;
   private static final String DAMAGE_REPORT = " found its copies ";
+  private static final String LONE_REBOOT = "goes on from one rebooted disk";
 
   private final World world;
   private final Cluster cluster;
   private final Watch watch;
+  private final Harms harms;
   private final boolean tracing;
 
-  Mishaps(World world, Cluster cluster, Watch watch, boolean tracing) {
+  Mishaps(World world, Cluster cluster, Watch watch, Harms harms, boolean tracing) {
+    this.harms = harms;
     this.world = world;
     this.cluster = cluster;
     this.watch = watch;
@@ -30,6 +38,16 @@ final class Mishaps implements Monitor {
   @Override
   public boolean tracing() {
     return tracing;
+  }
+
+  @Override
+  public void onHarm(Machine machine, Harm harm) {
+    harms.onHarm(machine, harm);
+  }
+
+  @Override
+  public void onBootMemoryLost(Machine machine) {
+    harms.onBootMemoryLost(machine);
   }
 
   @Override
@@ -52,7 +70,16 @@ final class Mishaps implements Monitor {
   private boolean hasCause(String complaint) {
     return cluster.mayAlarm()
         || ((complaint.contains(" are unavailable") || complaint.contains(DAMAGE_REPORT))
-            && watch.checkers.needsAnotherRecovery());
+            && anyPartition(config -> config.forcedAt() > config.evidence().floor().term()))
+        || (complaint.contains(LONE_REBOOT)
+            && anyPartition(config -> Prospects.voters(config).size() == 1));
+  }
+
+  private boolean anyPartition(Predicate<Config> condition) {
+    Configurations configurations = watch.checkers.configurations();
+    return IntStream.range(0, configurations.partitions())
+        .mapToObj(configurations::of)
+        .anyMatch(config -> config != null && condition.test(config));
   }
 
   /** The check of P4 never counts on a disk that was once damaged, so it cannot see this. */

@@ -2,10 +2,12 @@ package dev.understudy.simulation;
 
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.Schema;
+import dev.understudy.simulation.check.BackInTime;
 import dev.understudy.simulation.check.Configurations;
 import dev.understudy.workload.history.History;
 import dev.understudy.workload.history.Request;
 import dev.understudy.workload.report.Report;
+import java.util.ArrayList;
 import java.util.List;
 import org.HdrHistogram.Histogram;
 
@@ -19,6 +21,7 @@ final class Reach {
   private final long from;
   private final long to;
   private final Histogram untouchedMicros = new Histogram(DIGITS);
+  private final List<Request> overdue = new ArrayList<>();
   private long lastSlowEnd;
 
   /** Looks at the writes first sent in that time, and counts their waits from then. */
@@ -29,8 +32,16 @@ final class Reach {
     this.to = to;
   }
 
-  Report addTo(Report report, History history, long disturbedAt) {
+  void measure(History history) {
     history.shards().parallel().forEach(shard -> measure(history, shard));
+  }
+
+  /** The requests of any phase that waited longer than P4 allows, in no order. */
+  List<Request> overdue() {
+    return overdue;
+  }
+
+  Report addTo(Report report, long disturbedAt) {
     Double p99 =
         untouchedMicros.getTotalCount() == 0
             ? null
@@ -44,6 +55,7 @@ final class Reach {
     Reach part = new Reach(schema, configurations, from, to);
     history.forEachKey(shard, part::add);
     synchronized (this) {
+      overdue.addAll(part.overdue);
       untouchedMicros.add(part.untouchedMicros);
       lastSlowEnd = Math.max(lastSlowEnd, part.lastSlowEnd);
     }
@@ -53,6 +65,9 @@ final class Reach {
     boolean touched =
         configurations.hasChanged(Partitioning.partitionOf(key, configurations.partitions()));
     for (Request request : requests) {
+      if (request.endNanos() - request.startNanos() > BackInTime.LIMIT.toNanos()) {
+        overdue.add(request);
+      }
       if (request.startNanos() >= from
           && request.startNanos() < to
           && schema.method(request.op()).write()) {

@@ -6,28 +6,32 @@ import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.Operator;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
+import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
+import dev.understudy.simulation.check.Prospects;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import dev.understudy.workload.scenario.Target;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * An operator who runs {@code recover} on each partition that no promise will bring back. Nobody
- * knows in advance when that will be, so the crashes that follow it are drawn here too.
+ * An operator who writes off the nodes that a partition waits for, or else runs {@code recover}.
+ * Nobody knows in advance when that will be, so the crashes that follow it are drawn here too.
  */
 final class Rescuer {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final long PATIENCE_NANOS = 5_000_000_000L;
+  private static final int LOOKS_PER_WRITE_OFF = 4;
   private static final long MILLIS = 1_000_000;
   private static final Pattern NAMED_ENTRY = Pattern.compile("ends at entry ([0-9]+)");
 
@@ -35,13 +39,21 @@ final class Rescuer {
   private final Cluster cluster;
   private final Watch watch;
   private final Injector injector;
-  private final Runnable onDisturbance;
+  private final Harms harms;
+  private final Consumer<List<Host>> onDisturbance;
   private final SeededRandom random;
   private final Machine machine;
   private final Environment env;
   private final Operator operator;
 
-  Rescuer(World world, Cluster cluster, Watch watch, Injector injector, Runnable onDisturbance) {
+  Rescuer(
+      World world,
+      Cluster cluster,
+      Watch watch,
+      Injector injector,
+      Harms harms,
+      Consumer<List<Host>> onDisturbance) {
+    this.harms = harms;
     this.world = world;
     this.cluster = cluster;
     this.watch = watch;
@@ -74,7 +86,12 @@ final class Rescuer {
 
   private void look(int partition) {
     if (!isBeyondHelp(partition)) {
-      lookLater(partition);
+      // Most waits end by themselves, and an operator is not always at hand.
+      if (waits(config(partition)) && random.nextInt(LOOKS_PER_WRITE_OFF) == 0) {
+        writeOff(partition);
+      } else {
+        lookLater(partition);
+      }
       return;
     }
     ask(
@@ -101,7 +118,7 @@ final class Rescuer {
         reply -> {
           if (config(partition).forcedAt() > offer.version()) {
             world.coverage().count("an operator recovers a partition", 1);
-            onDisturbance.run();
+            onDisturbance.accept(config(partition).nodes().stream().map(cluster::node).toList());
             config(partition).members().stream()
                 .findFirst()
                 .ifPresent(source -> crashSoon(NodeIds.machine(source.node())));
@@ -110,15 +127,47 @@ final class Rescuer {
         });
   }
 
+  private void writeOff(int partition) {
+    Optional<Host> absent =
+        Prospects.voters(config(partition)).stream()
+            .map(voter -> cluster.node(voter.node()))
+            .filter(host -> host.isOut() && harms.allows(host, true))
+            .findFirst();
+    if (absent.isEmpty()) {
+      lookLater(partition);
+      return;
+    }
+    Host host = absent.get();
+    watch.note(machine.name(), "writes off " + host.name);
+    host.mayHalt = true;
+    harms.onWrittenOff(host);
+    ask(
+        new WriteOff(List.of(cluster.nodes.indexOf(host)), List.of(), false, true),
+        reply -> {
+          // It may have taken effect as late as this, on a node that had just come back.
+          harms.onWrittenOff(host);
+          if (reply instanceof OperatorMessage.Progress progress && progress.done()) {
+            world.coverage().count("an operator writes a node off", 1);
+          }
+          onDisturbance.accept(List.of());
+          lookLater(partition);
+        });
+  }
+
+  private boolean waits(Config config) {
+    world.deliverKeyed();
+    return !watch.checkers.prospects().needsNoOperator(config, node -> !cluster.node(node).isOut());
+  }
+
   /**
    * A member that still runs may be serving out of the managers' sight, so it is never given up.
    */
   private boolean isBeyondHelp(int partition) {
     Config config = config(partition);
     return !watch.checkers.hasForked(partition)
-        && !watch.checkers.backInTime().hasIntactReplica(config, new Circumstances(cluster, 1))
-        && config.members().stream()
-            .allMatch(each -> each.boot() == Member.LOST || !cluster.node(each.node()).isRunning());
+        && (harms.allowsDisasters() || config.members().isEmpty())
+        && config.members().stream().noneMatch(each -> cluster.node(each.node()).isRunning())
+        && waits(config);
   }
 
   private void crashSoon(int source) {
@@ -143,7 +192,7 @@ final class Rescuer {
   }
 
   /** The reply is taken on the world's thread. */
-  private void ask(Recover request, Consumer<Reply> then) {
+  private void ask(OperatorMessage.Request request, Consumer<Reply> then) {
     env.schedule(
         0,
         () ->

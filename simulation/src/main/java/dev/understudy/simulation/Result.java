@@ -12,8 +12,8 @@ import dev.understudy.workload.report.Report;
 public record Result(
     Report report, String firstRule, String firstViolation, long failedAtNanos, Coverage coverage) {
   /** The one reason for which a run ends early and passes. The coverage counts such runs. */
-  public static final String ENDED_EARLY =
-      "writes were lost with a disk whose rollback nobody could have witnessed";
+  public static final String EXCUSED_LOSS =
+      "a write was lost with every disk that had acknowledged it";
 
   /** The coverage counts the runs with a key for which the search for an order gave up. */
   public static final String UNDECIDED = "the history of some key was left undecided";

@@ -1,12 +1,10 @@
 package dev.understudy.simulation;
 
-import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Coverage;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
-import dev.understudy.simulation.check.BackInTime;
 import dev.understudy.simulation.check.Violation;
 import dev.understudy.simulation.trace.Timeline;
 import dev.understudy.simulation.trace.Trace;
@@ -28,7 +26,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +38,6 @@ final class Run implements Injector.Listener {
   /** The workload ends its own phases, unless a client has been frozen for good. */
   private static final Duration OVERTIME = Duration.ofMinutes(10);
 
-  private static final Duration HANDOVER = Duration.ofMillis(500);
   private static final long PROGRESS_NANOS = 5_000_000_000L;
 
   private final Simulation options;
@@ -55,13 +51,12 @@ final class Run implements Injector.Listener {
   private final Clients clients;
   private final Load load;
   private final Meter meter;
-  private final Rollbacks rollbacks;
+  private final Harms harms;
+  private final Circumstances circumstances;
   private final Map<Fault, ArrayDeque<List<LongConsumer>>> drawnFaults = new HashMap<>();
   private long reportedAt = startedAt;
   private long zero;
-  private long drainedAt;
   private long disturbedAt;
-  private int disturbances;
 
   Run(Simulation options, World world) {
     this.options = options;
@@ -70,8 +65,7 @@ final class Run implements Injector.Listener {
     timeline = options.timeline == null ? null : new Timeline();
     service = options.subject.service(scenario);
     watch =
-        new Watch(
-            world, scenario.fleet(), service, !options.subject.isInbox(), options.trace, timeline);
+        new Watch(world, scenario, service, !options.subject.isInbox(), options.trace, timeline);
     cluster = new Cluster(world, scenario, watch);
     clients = new Clients(cluster);
     load = new Load(scenario, service, options.subject.workload(service), Part.WHOLE, options.seed);
@@ -85,9 +79,10 @@ final class Run implements Injector.Listener {
                   request,
                   service.description().method(request.op()).write()));
     }
-    rollbacks = new Rollbacks(world);
+    harms = new Harms(world, cluster, watch.checkers, scenario.settings());
+    circumstances = new Circumstances(world, cluster, watch.checkers, harms);
     meter = new Meter(world, cluster, watch);
-    world.monitor(new Mishaps(world, cluster, watch, options.trace != null));
+    world.monitor(new Mishaps(world, cluster, watch, harms, options.trace != null));
     world.takeRareBranches(
         scenario.settings().share("rare_branches", 0)
             > new SeededRandom(options.seed).nextDouble());
@@ -100,24 +95,19 @@ final class Run implements Injector.Listener {
   Result toEnd() throws IOException {
     boolean finished = start() && drive();
     Report report =
-        load.report(key -> !watch.checkers.hasLostWritesUndetectably(partitionOf(key)))
-            .with(meter.counts());
-    if (finished && !Objects.equals(report.number("unanswered"), 0.0) && owesEveryAnswer()) {
-      load.history().forEach(this::blameIfNeverAnswered);
-    }
-    if (finished
-        && !clients.areAllReady()
-        && isOverdue(world.nanos(), disturbedAt)
-        && owesEveryAnswer()) {
-      watch.verdicts.broken("P4", -1, "a client that started late never got ready");
+        load.report(key -> !watch.checkers.hasExcusedLoss(partitionOf(key))).with(meter.counts());
+    long end = zero + scenario.workload().durationNanos();
+    Reach reach = new Reach(service.description(), watch.checkers.configurations(), zero, end);
+    reach.measure(load.history());
+    if (finished) {
+      judgeWaits(reach.overdue());
     }
     List<Violation> violations = watch.verdicts.violations();
     report =
         meter.addTo(report.withViolations(violations.stream().map(Violation::toString).toList()));
-    long end = zero + scenario.workload().durationNanos();
     report =
-        new Reach(service.description(), watch.checkers.configurations(), zero, end)
-            .addTo(report, load.history(), disturbedAt)
+        reach
+            .addTo(report, disturbedAt)
             .with("seed", options.seed)
             .with("trace_hash", HexFormat.of().toHexDigits(world.traceHash()))
             .with("events", world.events())
@@ -136,9 +126,9 @@ final class Run implements Injector.Listener {
           world.nanos());
     }
     Coverage coverage = world.coverage();
-    if (watch.checkers.hasLostWritesUndetectably()) {
-      report = report.with("ended_early", Result.ENDED_EARLY);
-      coverage.count(Result.ENDED_EARLY, 1);
+    if (watch.checkers.hasExcusedLoss()) {
+      report = report.with("excused_loss", Result.EXCUSED_LOSS);
+      coverage.count(Result.EXCUSED_LOSS, 1);
     }
     if (!Objects.equals(report.number("undecided_keys"), 0.0)) {
       coverage.count(Result.UNDECIDED, 1);
@@ -196,10 +186,10 @@ final class Run implements Injector.Listener {
     meter.begin();
     world.after(whole, meter::end);
     Targets targets = new Targets(scenario, cluster, new SeededRandom(~options.seed));
-    Injector injector = new Injector(world, cluster, targets, rollbacks, this);
+    Injector injector = new Injector(world, cluster, targets, harms, this);
     injector.schedule(scenario.faults(), warmup);
     if (recovers()) {
-      new Rescuer(world, cluster, watch, injector, this::onDisturbance).start();
+      new Rescuer(world, cluster, watch, injector, harms, this::onDisturbance).start();
     }
     clients.begin((driver, done) -> driver.run(start, done));
     world.runUntil(
@@ -208,29 +198,16 @@ final class Run implements Injector.Listener {
     if (mustStop() || !clients.areDone()) {
       return false;
     }
-    drainedAt = world.nanos();
     clients.begin(LoadDriver::readBack);
     world.runUntil(() -> mustStop() || clients.areDone(), OVERTIME);
     return !mustStop();
   }
 
-  /** A request whose id expired has no outcome either, but was told so before the run gave up. */
-  private void blameIfNeverAnswered(Request request) {
-    long owedFrom = Math.max(disturbedAt, zero + scenario.workload().durationNanos());
-    if (request.outcome() == Outcome.UNKNOWN
-        && request.startNanos() < drainedAt
-        && isOverdue(request.endNanos(), owedFrom)) {
-      watch.verdicts.broken(
-          "P4", partitionOf(request.key()), "a request was never answered: " + request);
+  private void judgeWaits(List<Request> overdue) {
+    overdue.forEach(request -> circumstances.judge(partitionOf(request.key()), request));
+    if (!clients.areAllReady() && circumstances.hasOwedAll()) {
+      watch.verdicts.broken("P4", -1, "a client that started late never got ready");
     }
-  }
-
-  private static boolean isOverdue(long nanos, long owedFrom) {
-    return nanos - owedFrom > BackInTime.LIMIT.toNanos();
-  }
-
-  private Circumstances conditions() {
-    return new Circumstances(cluster, scenario.settings().count("min_copies", 1));
   }
 
   private boolean recovers() {
@@ -239,11 +216,6 @@ final class Run implements Injector.Listener {
 
   private int partitionOf(String key) {
     return Partitioning.partitionOf(key, scenario.fleet().partitions());
-  }
-
-  private boolean owesEveryAnswer() {
-    return cluster.clients.stream().allMatch(Host::isHealthy)
-        && watch.checkers.backInTime().coversAll(conditions());
   }
 
   private boolean await(BooleanSupplier condition, Duration limit, String otherwise) {
@@ -258,7 +230,7 @@ final class Run implements Injector.Listener {
       reportedAt = System.nanoTime();
       tell(meter.progress());
     }
-    return watch.checkers.hasLostWritesUndetectably()
+    return watch.checkers.hasExcusedLoss()
         || !watch.verdicts.isClean()
         || (options.trace != null && options.trace.stop() != null);
   }
@@ -287,7 +259,7 @@ final class Run implements Injector.Listener {
     }
     drawnFaults.computeIfAbsent(fault, key -> new ArrayDeque<>()).add(ends);
     meter.onFault();
-    onDisturbance();
+    onDisturbance(hit);
   }
 
   @Override
@@ -296,7 +268,8 @@ final class Run implements Injector.Listener {
     Objects.requireNonNull(drawnFaults.get(fault))
         .remove()
         .forEach(end -> end.accept(world.nanos()));
-    onDisturbance();
+    disturbedAt = world.nanos();
+    circumstances.onChange();
   }
 
   private static String describe(Fault fault) {
@@ -306,7 +279,12 @@ final class Run implements Injector.Listener {
           case BAD_NETWORK ->
               " loss " + fault.loss() + " delay " + fault.delayNanos() / 1_000_000 + " ms";
           case SLOW_DISK -> " sync " + fault.syncNanos() / 1_000_000 + " ms";
-          case ROLLBACK -> " to " + fault.toNanos() / 1_000_000 + " ms";
+          case RESTART -> fault.reboot() ? " with a reboot" : "";
+          case ROLLBACK ->
+              " to "
+                  + fault.toNanos() / 1_000_000
+                  + " ms"
+                  + (fault.reboot() ? "" : " with no reboot");
           case CLOCK_DRIFT -> " " + fault.ppm() + " ppm";
           case CLOCK_JUMP -> " by " + fault.byNanos() / 1_000_000 + " ms";
           default -> "";
@@ -318,24 +296,9 @@ final class Run implements Injector.Listener {
     watch.verdicts.broken("stop", -1, host.name + " is healthy, yet has not stopped as planned");
   }
 
-  /** P4 is judged 15 s on, unless something else has happened by then. */
   @Override
-  public void onDisturbance() {
-    int disturbance = ++disturbances;
+  public void onDisturbance(List<Host> hit) {
     disturbedAt = world.nanos();
-    BackInTime back = watch.checkers.backInTime();
-    world.after(
-        BackInTime.LIMIT.minus(HANDOVER),
-        () -> {
-          Set<Integer> stuck =
-              disturbance == disturbances ? back.stuck(conditions()).keySet() : Set.of();
-          world.after(
-              HANDOVER,
-              () -> {
-                if (disturbance == disturbances && !stuck.isEmpty()) {
-                  back.judge(conditions(), stuck);
-                }
-              });
-        });
+    circumstances.onFailure(hit);
   }
 }

@@ -8,6 +8,7 @@ import dev.understudy.env.Work;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
@@ -15,11 +16,13 @@ import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
 import dev.understudy.service.Signature;
 import dev.understudy.simulation.check.Checkers;
+import dev.understudy.simulation.check.Rules;
 import dev.understudy.simulation.check.SameEffects;
 import dev.understudy.simulation.check.Verdicts;
 import dev.understudy.simulation.trace.Timeline;
 import dev.understudy.simulation.trace.Trace;
 import dev.understudy.workload.scenario.Fleet;
+import dev.understudy.workload.scenario.Scenario;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,22 +47,16 @@ final class Watch {
 
   /** What a machine's processes have done so far. Times are true ones. */
   static final class Activity {
-    /** How often a partition's log has become durable. */
-    long logSyncs;
 
     long bootNanos;
 
     /** When the latest boot began that got a role, which takes a committed registration. */
     long registeredBootNanos = -1;
-
-    boolean isRegistered() {
-      return registeredBootNanos == bootNanos;
-    }
   }
 
   Watch(
       World world,
-      Fleet fleet,
+      Scenario scenario,
       BoundService service,
       boolean checkEffects,
       @Nullable Trace trace,
@@ -68,11 +65,14 @@ final class Watch {
     this.service = service;
     this.trace = trace;
     this.timeline = timeline;
+    Fleet fleet = scenario.fleet();
     verdicts = new Verdicts(world::nanos);
     checkers =
         new Checkers(
-            fleet.partitions(),
-            Math.min(fleet.replicas(), fleet.nodes()),
+            new Rules(
+                fleet.partitions(),
+                Math.min(fleet.replicas(), fleet.nodes()),
+                scenario.settings().count("min_copies", 1)),
             this::describe,
             world::nanos,
             verdicts);
@@ -84,7 +84,7 @@ final class Watch {
   }
 
   Observer observer(int node, Machine machine, Environment env) {
-    return new Witness(checkers.observer(node, machine), machine, env);
+    return new Relay(checkers.observer(node, machine), machine, env);
   }
 
   Activity activity(Machine machine) {
@@ -134,13 +134,13 @@ final class Watch {
         + ")";
   }
 
-  private final class Witness implements Observer {
+  private final class Relay implements Observer {
     private final Observer checks;
     private final Machine machine;
     private final Environment env;
     private final Activity activity;
 
-    Witness(Observer checks, Machine machine, Environment env) {
+    Relay(Observer checks, Machine machine, Environment env) {
       this.checks = checks;
       this.machine = machine;
       this.env = env;
@@ -161,8 +161,35 @@ final class Watch {
     }
 
     @Override
+    public void onOpened(Member life) {
+      checks.onOpened(life);
+      if (env.tracing()) {
+        env.trace(-1, "runs as " + life);
+      }
+    }
+
+    @Override
+    public void onStopped() {
+      checks.onStopped();
+      env.trace(-1, "has stopped cleanly");
+    }
+
+    @Override
+    public void onReset(int partition, long baseIndex, long baseTerm) {
+      checks.onReset(partition, baseIndex, baseTerm);
+      if (env.tracing()) {
+        env.trace(partition, "begins its log anew after " + baseIndex + " of term " + baseTerm);
+      }
+    }
+
+    @Override
+    public void onRemoved(int partition) {
+      checks.onRemoved(partition);
+      env.trace(partition, "deleted its copy");
+    }
+
+    @Override
     public void onLogged(int partition, long index, long term) {
-      activity.logSyncs++;
       checks.onLogged(partition, index, term);
       if (env.tracing()) {
         env.trace(partition, "synced through " + index + " of term " + term);
@@ -220,6 +247,7 @@ final class Watch {
 
     @Override
     public void onCopied(int partition, long bytes) {
+      checks.onCopied(partition, bytes);
       copies.increment();
       copiedBytes.add(bytes);
       env.trace(partition, "received a full copy of " + bytes + " bytes");

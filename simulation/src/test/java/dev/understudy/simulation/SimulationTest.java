@@ -98,7 +98,7 @@ class SimulationTest {
             """);
     Report report = new Simulation(scenario, Subject.inbox(), seed).run().report();
     assertEquals(List.of(), report.violations());
-    assertFalse(report.toJson().contains("ended_early"));
+    assertFalse(report.toJson().contains("excused_loss"));
     assertEquals(0, report.number("unanswered"));
   }
 

@@ -36,10 +36,14 @@ final class Story implements AutoCloseable {
   final Cluster cluster;
   final BoundService inbox;
   final StoryClient client;
+  final Harms harms;
   private final Watch watch;
   private final int partitions;
   private final StringWriter trace = new StringWriter();
   private int traceRead;
+
+  /** Set by a story that takes every disk which acknowledged some write. */
+  boolean losesAWrite;
 
   /** Starts a cluster of one partition on three nodes, unless the keys and values say otherwise. */
   Story(long seed, Object... keysAndValues) {
@@ -50,11 +54,11 @@ final class Story implements AutoCloseable {
     partitions = scenario.fleet().partitions();
     inbox = Subject.inbox().service(scenario);
     world = new World(seed, Tuning.hardware(scenario), 1);
-    watch =
-        new Watch(world, scenario.fleet(), inbox, false, new Trace(trace, Trace.Filter.NONE), null);
+    watch = new Watch(world, scenario, inbox, false, new Trace(trace, Trace.Filter.NONE), null);
     watch.checkers.expectRecoveries();
     cluster = new Cluster(world, scenario, watch);
-    world.monitor(new Mishaps(world, cluster, watch, true));
+    harms = new Harms(world, cluster, watch.checkers, scenario.settings());
+    world.monitor(new Mishaps(world, cluster, watch, harms, true));
     cluster.start();
     await(watch.checkers::allHaveStarted);
     client = new StoryClient(this);
@@ -113,11 +117,6 @@ final class Story implements AutoCloseable {
     stop(node, Machine::wipe);
   }
 
-  /** Says that the partition is about to lose writes in a way that nobody could detect. */
-  void allowLoss() {
-    watch.checkers.allowLoss(config().partition());
-  }
-
   /** Lets a recovery lose what this dry run says, and no more. */
   void allowLoss(Recovery offer) {
     watch.checkers.onLossAccepted(offer.partition(), Rescuer.namedEntry(offer));
@@ -171,6 +170,8 @@ final class Story implements AutoCloseable {
   @Override
   public void close() {
     world.close();
+    assertEquals(
+        losesAWrite, watch.checkers.hasExcusedLoss(), "whether a write went with all its disks");
     assertEquals(List.of(), watch.verdicts.violations());
   }
 

@@ -75,7 +75,7 @@ class WitnessTest {
       story.run(ofSeconds(1));
       story.stop(witness, Machine::powerLoss);
       story.world.heal();
-      story.allowLoss();
+      story.losesAWrite = true;
       story.start(rolledBack);
       story.run(ofSeconds(10));
 

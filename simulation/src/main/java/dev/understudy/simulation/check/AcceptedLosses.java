@@ -7,10 +7,8 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -26,14 +24,12 @@ final class AcceptedLosses {
   private final List<Applied> history = new ArrayList<>();
   private final Set<String> lostIds = new HashSet<>();
   private final Set<String> redoneIds = new HashSet<>();
-  private final Map<Integer, Long> syncedIndexes = new HashMap<>();
 
   private long offeredIndex = -1;
   private long keptIndex;
   private long firstForcedAt = Long.MAX_VALUE;
   private long forcedAt;
   private long forcedNanos;
-  private boolean sourceIsFrail;
   private boolean hasOpened = true;
   private long forkIndex;
   private long forkTerm;
@@ -73,19 +69,8 @@ final class AcceptedLosses {
       forcedNanos = nanos;
       keptIndex = offeredIndex;
       offeredIndex = -1;
-      sourceIsFrail =
-          keptIndex == 0 || syncedIndexes.getOrDefault(config.primary().node(), 0L) != keptIndex;
       hasOpened = false;
     }
-  }
-
-  void onLogged(int node, long index) {
-    syncedIndexes.put(node, index);
-  }
-
-  /** Whether the latest recovery began with anything but its source's synced log as it stood. */
-  boolean isSourceFrail() {
-    return sourceIsFrail;
   }
 
   boolean hasForked() {

@@ -3,110 +3,173 @@ package dev.understudy.simulation.check;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.simulation.check.Prospects.Prospect;
+import dev.understudy.workload.history.Request;
 import java.time.Duration;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.IntPredicate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * P4: 15 s after the last failure, each partition that has an intact replica takes writes, provided
- * that a majority of the managers can be reached.
+ * P4: no partition stands still, and no request waits, through 15 s in which the partition could
+ * have served. The time starts again only when one of its own nodes or the leading manager fails.
  */
 public final class BackInTime {
   public static final Duration LIMIT = Duration.ofSeconds(15);
 
+  private static final long LIMIT_NANOS = LIMIT.toNanos();
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final Configurations configurations;
   private final OnePrimary primaries;
-  private final SavedEverywhere saved;
-  private final IntPredicate hasFrailSource;
+  private final Prospects prospects;
+  private final Disks disks;
   private final Verdicts verdicts;
+  private final @Nullable Track[] tracks;
+  private long lookedNanos;
+
+  /** A time in which a partition was owed service throughout. */
+  private record Spell(long fromNanos, long toNanos) {}
+
+  private static final class Track {
+    @Nullable Config seen;
+    boolean calm;
+    Prospect prospect = Prospect.NONE;
+    long owedSince = NEVER;
+    long stuckSince = NEVER;
+    List<Spell> longSpells = List.of();
+  }
 
   BackInTime(
       Configurations configurations,
       OnePrimary primaries,
-      SavedEverywhere saved,
-      IntPredicate hasFrailSource,
+      Prospects prospects,
+      Disks disks,
       Verdicts verdicts) {
-    this.hasFrailSource = hasFrailSource;
-    this.saved = saved;
     this.configurations = configurations;
     this.primaries = primaries;
+    this.prospects = prospects;
+    this.disks = disks;
     this.verdicts = verdicts;
-  }
-
-  /** The partitions that P4 covers and that could not commit a write now, with the reasons. */
-  public TreeMap<Integer, String> stuck(Conditions conditions) {
-    TreeMap<Integer, String> stuck = new TreeMap<>();
-    if (conditions.hasManagerQuorum() && conditions.hasEnoughNodes()) {
-      for (int partition = 0; partition < configurations.partitions(); partition++) {
-        Config config = configurations.of(partition);
-        String obstacle = config == null ? null : obstacle(config, conditions);
-        if (config != null && obstacle != null && hasIntactReplica(config, conditions)) {
-          stuck.put(partition, obstacle + " in " + config);
-        }
-      }
-    }
-    return stuck;
+    tracks = new Track[configurations.partitions()];
   }
 
   /**
-   * Blames the partitions that are stuck now and were so a moment ago, unlike one in a handover.
+   * To be called several times a second, from the first fault on.
+   *
+   * @param changed false if the conditions are as they were at the last call
    */
-  public void judge(Conditions conditions, Set<Integer> stuckBefore) {
-    stuck(conditions)
-        .forEach(
-            (partition, reason) -> {
-              if (stuckBefore.contains(partition)) {
-                verdicts.broken("P4", partition, "15 s after the last fault, " + reason);
-              }
-            });
-  }
-
-  /** Whether every partition is owed service. */
-  public boolean coversAll(Conditions conditions) {
-    for (int partition = 0; partition < configurations.partitions(); partition++) {
+  public void look(Conditions conditions, boolean changed, long nanos) {
+    for (int partition = 0; partition < tracks.length; partition++) {
       Config config = configurations.of(partition);
-      if (config == null || !hasIntactReplica(config, conditions)) {
-        return false;
+      Track track = tracks[partition];
+      if (track == null) {
+        track = new Track();
+        tracks[partition] = track;
+      }
+      if (config != null && (changed || !track.calm || !config.equals(track.seen))) {
+        look(config, track, conditions, nanos);
       }
     }
-    return conditions.hasManagerQuorum() && conditions.hasEnoughNodes();
+    lookedNanos = nanos;
   }
 
-  /** Whether P4 covers the partition, given the managers and enough nodes. */
-  public boolean hasIntactReplica(Config config, Conditions conditions) {
-    if (wasRecoveredInVain(config)) {
-      return false;
+  private void look(Config config, Track track, Conditions conditions, long nanos) {
+    Prospect prospect = prospects.of(config, conditions);
+    Config seen = Objects.requireNonNullElse(track.seen, config);
+    if (prospect == Prospect.ON_TWO_MACHINES
+        && track.owedSince <= nanos - LIMIT_NANOS / 2
+        && track.prospect == prospect
+        && config.solo() == Config.Solo.TAKEN
+        && seen.solo() != Config.Solo.TAKEN) {
+      verdicts.broken(
+          "two machines",
+          config.partition(),
+          "it goes on alone beside a second machine, in " + config);
     }
-    return config.members().stream()
-            .anyMatch(
-                member -> conditions.isIntact(member.node()) && config.isComplete(member.node()))
-        && config.members().stream().noneMatch(member -> conditions.isOut(member.node()))
-        && config.evidence().vouchers().stream().noneMatch(conditions::isOut);
+    long failed = Math.max(failedNanos(config, conditions), failedNanos(seen, conditions));
+    if (prospect != track.prospect || failed >= lookedNanos) {
+      track.longSpells = spells(track);
+      track.owedSince = prospect == Prospect.NONE ? NEVER : nanos;
+    }
+    track.prospect = prospect;
+    track.seen = config;
+    String obstacle = obstacle(config, prospect, conditions);
+    track.stuckSince = obstacle == null ? NEVER : Math.min(track.stuckSince, nanos);
+    track.calm = obstacle == null && prospect != Prospect.NONE;
+    if (Math.max(track.stuckSince, track.owedSince) <= nanos - LIMIT_NANOS) {
+      verdicts.broken("P4", config.partition(), "for 15 s " + obstacle + ", in " + config);
+    }
   }
 
-  /** Whether the source of a recovery lost its copy, or the empty start, before it began a term. */
-  boolean wasRecoveredInVain(Config config) {
-    return config.forcedAt() > primaries.newestTerm(config.partition())
-        && hasFrailSource.test(config.partition())
-        && config.members().stream()
-            .allMatch(
-                source ->
-                    source.boot() == Member.LOST
-                        && !saved.covers(config.partition(), source.node(), 0, config.forcedAt()));
+  /**
+   * Judges a request that waited long.
+   *
+   * @param hindered the times at which a fault kept its client from the partition, in order
+   */
+  public void judge(int partition, Request request, List<Long> hindered) {
+    Track track = tracks[partition];
+    for (Spell spell : track == null ? List.<Spell>of() : spells(track)) {
+      long from = Math.max(spell.fromNanos, request.startNanos());
+      long to = Math.min(spell.toNanos, request.endNanos());
+      for (long nanos : hindered) {
+        if (nanos - from <= LIMIT_NANOS) {
+          from = Math.max(from, nanos);
+        }
+      }
+      if (to - from > LIMIT_NANOS) {
+        verdicts.broken(
+            "P4",
+            partition,
+            "a request waited for over 15 s in which it could have been served, from %s ms on: %s"
+                .formatted(from / 1_000_000, request));
+      }
+    }
   }
 
-  private @Nullable String obstacle(Config config, Conditions conditions) {
-    if (!primaries.hasCommittedIn(config.partition(), config.term())
-        && config.solo() != Config.Solo.OFFERED) {
+  /** Whether every partition has been owed service for the last 15 s. */
+  public boolean hasOwedAll() {
+    return Arrays.stream(tracks)
+        .allMatch(track -> track != null && track.owedSince < lookedNanos - LIMIT_NANOS);
+  }
+
+  /** The long spells so far, with the one that is still going on. */
+  private List<Spell> spells(Track track) {
+    if (track.owedSince >= lookedNanos - LIMIT_NANOS) {
+      return track.longSpells;
+    }
+    List<Spell> spells = new ArrayList<>(track.longSpells);
+    spells.add(new Spell(track.owedSince, lookedNanos));
+    return spells;
+  }
+
+  private static long failedNanos(Config config, Conditions conditions) {
+    long latest = conditions.leaderFailedNanos();
+    for (int node : config.nodeIds()) {
+      latest = Math.max(latest, conditions.failedNanos(node));
+    }
+    return latest;
+  }
+
+  /** What would keep a write from committing as it should, even if no client has one just now. */
+  private @Nullable String obstacle(Config config, Prospect prospect, Conditions conditions) {
+    if (prospect == Prospect.NONE || prospect == Prospect.AFTER_A_WAIT) {
+      return null;
+    } else if (!primaries.hasCommittedIn(config.partition(), config.term())) {
       return "no primary has committed";
+    } else if (!disks.isLatest(config.primary())) {
+      return "the primary's process has been gone";
     }
     for (Member member : config.members()) {
-      if (conditions.isOut(member.node())) {
-        return NodeIds.processName(member.node()) + " is out but still a member";
+      if (conditions.isOut(member.node())
+          || !conditions.areLinked(config.primary().node(), member.node())) {
+        return NodeIds.processName(member.node()) + " has been out of reach but still a member";
       }
     }
-    return null;
+    return prospect == Prospect.ON_TWO_MACHINES && !TwoMachines.spans(config.members())
+        ? "a second machine has gone unused"
+        : null;
   }
 }

@@ -5,6 +5,8 @@ import dev.understudy.emulator.SeededRandom;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.EntryId;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
 import dev.understudy.workload.check.Hints;
@@ -13,8 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds what every process does to the checkers. An observer digests on its machine's thread, and
@@ -23,12 +25,19 @@ import java.util.zip.CRC32C;
  */
 public final class Checkers {
   private final Configurations configurations;
+  private final Disks disks = new Disks();
+  private final Copies copies;
+  private final Acknowledgements acknowledgements;
   private final SavedEverywhere saved;
+  private final TwoMachines machines;
+  private final Retention retention;
   private final OnePrimary primaries;
   private final EqualReplicas replicas;
   private final AppliedOnce once;
+  private final Prospects prospects;
   private final BackInTime back;
   private final TrueOrder order;
+  private final ExcusedLosses losses;
 
   /** Empty unless an operator may recover partitions, because it keeps every entry. */
   private final List<AcceptedLosses> accepted = new ArrayList<>();
@@ -36,28 +45,40 @@ public final class Checkers {
   private final LongSupplier clock;
   private final Verdicts verdicts;
 
-  private final AllowedLosses losses;
-
   public Checkers(
-      int partitions,
-      int replicaCount,
-      Function<Entry, String> describe,
-      LongSupplier clock,
-      Verdicts verdicts) {
-    configurations = new Configurations(partitions, replicaCount, clock, verdicts);
-    saved = new SavedEverywhere(configurations, replicaCount, verdicts);
-    primaries = new OnePrimary(partitions, verdicts);
+      Rules rules, Function<Entry, String> describe, LongSupplier clock, Verdicts verdicts) {
+    int partitions = rules.partitions();
+    this.clock = clock;
+    this.verdicts = verdicts;
+    configurations = new Configurations(partitions, rules.replicas(), clock, verdicts);
+    copies = new Copies(partitions);
+    acknowledgements = new Acknowledgements(configurations, disks);
+    saved = new SavedEverywhere(configurations, copies, verdicts);
+    machines = new TwoMachines(rules, verdicts);
+    retention = new Retention(configurations, copies, disks, rules.replicas(), verdicts);
+    losses = new ExcusedLosses(partitions, acknowledgements);
+    primaries = new OnePrimary(partitions, losses, verdicts);
     replicas = new EqualReplicas(partitions, describe, verdicts);
     once = new AppliedOnce(partitions, describe, verdicts);
     order = new TrueOrder(partitions);
-    this.clock = clock;
-    this.verdicts = verdicts;
-    losses = new AllowedLosses(partitions, primaries, replicas);
-    back = new BackInTime(configurations, primaries, saved, this::hasFrailSource, verdicts);
+    prospects = new Prospects(copies, disks, rules);
+    back = new BackInTime(configurations, primaries, prospects, disks, verdicts);
   }
 
   public Configurations configurations() {
     return configurations;
+  }
+
+  public Disks disks() {
+    return disks;
+  }
+
+  public Acknowledgements acknowledgements() {
+    return acknowledgements;
+  }
+
+  public Prospects prospects() {
+    return prospects;
   }
 
   public Hints trueOrder() {
@@ -71,26 +92,6 @@ public final class Checkers {
   /** Whether every partition has committed an entry. */
   public boolean allHaveStarted() {
     return primaries.allHaveStarted();
-  }
-
-  public boolean hasCommittedIn(Config config) {
-    return primaries.hasCommittedIn(config.partition(), config.term());
-  }
-
-  /** Whether the node has at some time synced all that the partition has committed. */
-  public boolean hasSyncedAllCommits(int node, int partition) {
-    AllowedLosses.Position last = losses.furthestCommit(partition);
-    return saved.covers(partition, node, last.index(), last.term());
-  }
-
-  /** Lets the partition's next term begin below what has been committed. */
-  public void allowLoss(int partition) {
-    losses.allow(partition);
-  }
-
-  /** Takes that back, unless the term has already committed. */
-  public void disallowLoss(int partition) {
-    losses.disallow(partition);
   }
 
   /** To be called before anything is applied, if an operator may run {@code recover}. */
@@ -110,54 +111,124 @@ public final class Checkers {
     return accepted.get(partition).hasForked();
   }
 
-  /** Whether some partition is rightly unavailable again, since a crash undid its recovery. */
-  public boolean needsAnotherRecovery() {
-    return IntStream.range(0, accepted.size())
-        .mapToObj(configurations::of)
-        .anyMatch(config -> config != null && back.wasRecoveredInVain(config));
-  }
-
   /** The request as the history that survived a recovery knows it. */
   public Request revise(int partition, Request request, boolean isWrite) {
     return accepted.get(partition).revise(request, isWrite);
   }
 
-  /** Whether a write went with an allowed loss, after which no promise holds. */
-  public boolean hasLostWritesUndetectably() {
-    return losses.tookWrites();
+  /** Whether a committed entry went with every disk that had acknowledged it. */
+  public boolean hasExcusedLoss() {
+    return losses.hasLostAny();
   }
 
-  public boolean hasLostWritesUndetectably(int partition) {
-    return losses.tookWritesOf(partition);
+  public boolean hasExcusedLoss(int partition) {
+    return losses.hasLost(partition);
   }
 
-  /** The observer for the node or manager on a machine. */
+  /** The observer for a process of the node or manager on a machine. */
   public Observer observer(int node, Machine machine) {
+    machine.tell(() -> disks.onStarted(node));
     return new Feed(node, machine);
   }
 
-  /** A member that lacks a commit does harm only if it then has to lead, which few runs come to. */
-  private void requireWholeMembers(Config config) {
+  private void onConfigured(Config config) {
     int partition = config.partition();
-    if (primaries.committedIndex(partition) > 0
-        && config.forcedAt() <= primaries.newestTerm(partition)
-        && !losses.isUnderWay(partition)) {
-      saved.requireOfMembers(
-          config, primaries.committedIndex(partition), primaries.newestTerm(partition));
+    Config before = configurations.of(partition);
+    if (!configurations.onConfigured(config) || losses.hasLost(partition)) {
+      return;
+    }
+    EntryId floor = config.evidence().floor();
+    if (before != null && before.forcedAt() != config.forcedAt()) {
+      losses.onRecovered(partition);
+    } else {
+      losses.onSettled(partition, floor.index(), floor.term());
+    }
+    acknowledgements.onConfigured(before, config);
+    machines.onConfigured(before, config, clock.getAsLong());
+    retention.onConfigured(before, config);
+    // A member that lacks a commit does harm only if it then has to lead, which few runs come to.
+    if (config.forcedAt() <= primaries.newestTerm(partition)) {
+      saved.requireOfMembers(config, floor);
+      saved.requireOfMembers(config, primaries.lastCommit(partition));
+    }
+    if (!accepted.isEmpty()) {
+      accepted.get(partition).onConfigured(config, clock.getAsLong());
     }
   }
 
-  private boolean hasFrailSource(int partition) {
-    return !accepted.isEmpty() && accepted.get(partition).isSourceFrail();
+  private void onCommitted(int node, Config used, long index, long entryTerm, long nanos) {
+    int partition = used.partition();
+    saved.onCommitted(used, index, entryTerm);
+    machines.onCommitted(used, index, nanos);
+    if (accepted.isEmpty() || !accepted.get(partition).hasGivenUp(entryTerm)) {
+      onSettled(used, index, entryTerm);
+      primaries.onCommitted(node, used, index, entryTerm);
+    }
+  }
+
+  private void onSettled(Config used, long index, long term) {
+    Config newest = configurations.of(used.partition());
+    if (newest != null && newest.forcedAt() <= term) {
+      losses.onSettled(used.partition(), index, term);
+      acknowledgements.onCommitted(used, index);
+    }
+  }
+
+  private void onApplied(int node, int partition, Application applied) {
+    Entry entry = applied.entry;
+    Write executed = applied.executed;
+    AcceptedLosses recovery = accepted.isEmpty() ? null : accepted.get(partition);
+    if (recovery != null && recovery.isGivenUp(entry)) {
+      if (executed != null) {
+        recovery.onGivenUpApplied(AcceptedLosses.idOf(executed));
+      }
+      return;
+    } else if (recovery != null && recovery.forksAt(entry)) {
+      fork(partition, entry, recovery);
+    }
+    losses.onApplied(
+        partition, entry, replicas.knowsAnother(partition, entry.index(), applied.entryDigest));
+    if (losses.hasLost(partition)
+        || !replicas.onApplied(node, partition, entry, applied.entryDigest, applied.resultDigest)) {
+      return;
+    }
+    // A new primary commits its predecessors' entries during its grace, which only applying shows.
+    Config newest = configurations.of(partition);
+    if (newest != null) {
+      onSettled(newest, entry.index(), entry.term());
+    }
+    if (recovery != null) {
+      String name = executed == null ? null : AcceptedLosses.idOf(executed);
+      recovery.onFirstApplied(
+          new AcceptedLosses.Applied(
+              entry.index(),
+              entry.term(),
+              applied.nanos,
+              name,
+              applied.idDigest,
+              applied.resultDigest));
+    }
+    if (executed != null) {
+      once.onExecuted(partition, entry, applied.idDigest, applied.resultDigest);
+      order.onExecuted(partition, executed, applied.nanos);
+    }
   }
 
   private void fork(int partition, Entry first, AcceptedLosses recovery) {
     replicas.forgetFrom(partition, first.index());
-    losses.forgetFrom(partition, first.index());
     once.forget(partition);
     recovery.fork(first).forEach(kept -> once.remember(partition, kept.idDigest(), kept.result()));
     order.forget(recovery::hasLostUndated);
   }
+
+  /** One replica's applying of an entry. The write is there only if it took effect. */
+  private record Application(
+      Entry entry,
+      @Nullable Write executed,
+      long idDigest,
+      int entryDigest,
+      int resultDigest,
+      long nanos) {}
 
   private final class Feed implements Observer {
     private final int node;
@@ -171,47 +242,57 @@ public final class Checkers {
 
     @Override
     public void onConfigured(Config config) {
-      machine.tell(
-          () -> {
-            if (configurations.onConfigured(config)) {
-              requireWholeMembers(config);
-              if (!accepted.isEmpty()) {
-                accepted.get(config.partition()).onConfigured(config, clock.getAsLong());
-              }
-            }
-          });
+      machine.tell(() -> Checkers.this.onConfigured(config));
+    }
+
+    @Override
+    public void onOpened(Member life) {
+      machine.tell(() -> disks.onOpened(life));
+    }
+
+    @Override
+    public void onStopped() {
+      machine.tell(() -> disks.onStopped(node));
     }
 
     @Override
     public void onLogged(int partition, long index, long term) {
+      machine.tell(partition, () -> copies.of(partition, node).onLogged(index, term));
+    }
+
+    @Override
+    public void onReset(int partition, long baseIndex, long baseTerm) {
       machine.tell(
+          partition, () -> copies.of(partition, node).onReset(new EntryId(baseTerm, baseIndex)));
+    }
+
+    @Override
+    public void onCopied(int partition, long bytes) {
+      machine.tell(partition, () -> copies.of(partition, node).onCopied());
+    }
+
+    @Override
+    public void onRemoved(int partition) {
+      judge(
           partition,
           () -> {
-            saved.onLogged(node, partition, index, term);
-            if (!accepted.isEmpty()) {
-              accepted.get(partition).onLogged(node, index);
-            }
+            retention.onRemoved(partition, node);
+            copies.of(partition, node).onRemoved();
           });
     }
 
     @Override
     public void onCommitted(Config config, long index, long entryTerm) {
-      machine.tell(
+      long nanos = machine.trueNanos();
+      judge(
           config.partition(),
-          () -> {
-            saved.onCommitted(config, index, entryTerm);
-            if (!accepted.isEmpty() && accepted.get(config.partition()).hasGivenUp(entryTerm)) {
-              return;
-            }
-            losses.beforeCommit(config.partition(), index, entryTerm);
-            primaries.onCommitted(node, config, index, entryTerm);
-          });
+          () -> Checkers.this.onCommitted(node, config, index, entryTerm, nanos));
     }
 
     @Override
     public void onRead(int partition, long term, long index, boolean leased) {
       if (leased) {
-        machine.tell(partition, () -> primaries.onLeasedRead(node, partition, term));
+        judge(partition, () -> primaries.onLeasedRead(node, partition, term));
       }
     }
 
@@ -224,35 +305,28 @@ public final class Checkers {
               : SeededRandom.mix(
                   SeededRandom.mix(write.client(), write.sequence()), write.issuedMillis());
       long stamp = SeededRandom.mix(SeededRandom.mix(entry.term(), entry.wallMillis()), id);
-      int entryDigest = (int) stamp ^ (write == null ? 0 : digest(write.command()));
-      int resultDigest = digest(result) + status.ordinal();
-      Write executed = status == CallMessage.Status.OK ? write : null;
-      long nanos = machine.trueNanos();
+      Application applied =
+          new Application(
+              entry,
+              status == CallMessage.Status.OK ? write : null,
+              id,
+              (int) stamp ^ (write == null ? 0 : digest(write.command())),
+              digest(result) + status.ordinal(),
+              machine.trueNanos());
+      judge(
+          partition,
+          () -> {
+            copies.of(partition, node).onApplied(entry.index());
+            Checkers.this.onApplied(node, partition, applied);
+          });
+    }
+
+    private void judge(int partition, Runnable check) {
       machine.tell(
           partition,
           () -> {
-            AcceptedLosses recovery = accepted.isEmpty() ? null : accepted.get(partition);
-            if (recovery != null && recovery.isGivenUp(entry)) {
-              if (executed != null) {
-                recovery.onGivenUpApplied(AcceptedLosses.idOf(executed));
-              }
-              return;
-            } else if (recovery != null && recovery.forksAt(entry)) {
-              fork(partition, entry, recovery);
-            }
-            losses.onApplied(partition, entry, entryDigest);
-            if (!replicas.onApplied(node, partition, entry, entryDigest, resultDigest)) {
-              return;
-            }
-            if (recovery != null) {
-              String name = executed == null ? null : AcceptedLosses.idOf(executed);
-              recovery.onFirstApplied(
-                  new AcceptedLosses.Applied(
-                      entry.index(), entry.term(), nanos, name, id, resultDigest));
-            }
-            if (executed != null && !losses.tookWritesOf(partition)) {
-              once.onExecuted(partition, entry, id, resultDigest);
-              order.onExecuted(partition, executed, nanos);
+            if (!losses.hasLost(partition)) {
+              check.run();
             }
           });
     }

@@ -1,22 +1,27 @@
 package dev.understudy.simulation.check;
 
-/** What the faults have done to the machines, which decides where a promise applies. */
-public interface Conditions {
-  /** Whether the node runs with no fault on it, on a disk that has never been damaged. */
-  boolean isIntact(int node);
+import java.util.List;
+import java.util.function.IntPredicate;
 
-  /** Whether that holds for every machine but this node's. */
-  boolean areAllIntactBut(int node);
+/** What the faults have done to the machines and their links, which decides where P4 applies. */
+public interface Conditions {
+  /** Every node's id. */
+  List<Integer> nodes();
+
+  /** Whether the node runs, and is at worst somewhat slow. */
+  boolean works(int node);
 
   /** Whether the node is stopped, frozen, cut off from all, or cannot write. */
   boolean isOut(int node);
 
-  /** Whether any node has been asked to hand over its roles and stop. */
-  boolean hasHadPlannedStop();
+  boolean areLinked(int node, int other);
 
-  /** Whether a majority of the managers is healthy, on disks that were never damaged. */
-  boolean hasManagerQuorum();
+  /** For each majority of the managers that could decide now, the nodes that reach all of it. */
+  List<IntPredicate> majorities();
 
-  /** Whether a write has the disks that it needs: two, unless one copy is allowed. */
-  boolean hasEnoughNodes();
+  /** When the node last stopped working, or met a new fault while it worked. */
+  long failedNanos(int node);
+
+  /** The same for the leading manager. */
+  long leaderFailedNanos();
 }

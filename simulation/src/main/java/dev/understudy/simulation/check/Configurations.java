@@ -2,7 +2,6 @@ package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.Config;
 import java.util.BitSet;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,6 @@ public final class Configurations {
   private final LongSupplier clock;
   private final Verdicts verdicts;
   private final BitSet changed = new BitSet();
-  private Consumer<Config> listener = config -> {};
   private long changes;
   private int underReplicated;
   private long wholeSince;
@@ -31,12 +29,13 @@ public final class Configurations {
     if (known != null && config.version() <= known.version()) {
       if (config.version() == known.version() && !config.equals(known)) {
         verdicts.broken(
-            "R1", config.partition(), "one version was issued as " + known + " and as " + config);
+            "version",
+            config.partition(),
+            "one version was issued as " + known + " and as " + config);
       }
       return false;
     }
     newest[config.partition()] = config;
-    listener.accept(config);
     if (known != null) {
       changes++;
       changed.set(config.partition());
@@ -62,11 +61,6 @@ public final class Configurations {
 
   public boolean hasChanged(int partition) {
     return changed.get(partition);
-  }
-
-  /** Tells of each new configuration once. */
-  public void listen(Consumer<Config> onNews) {
-    listener = onNews;
   }
 
   public int partitions() {

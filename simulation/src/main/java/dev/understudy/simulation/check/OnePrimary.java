@@ -1,6 +1,7 @@
 package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.NodeIds;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -9,36 +10,36 @@ final class OnePrimary {
   private final long[] newestTerm;
   private final long[] firstIndexOfTerm;
   private final long[] committedIndex;
+  private final ExcusedLosses losses;
   private final Verdicts verdicts;
   private final AtomicInteger started = new AtomicInteger();
 
-  OnePrimary(int partitions, Verdicts verdicts) {
+  OnePrimary(int partitions, ExcusedLosses losses, Verdicts verdicts) {
+    this.losses = losses;
     newestTerm = new long[partitions];
     firstIndexOfTerm = new long[partitions];
     committedIndex = new long[partitions];
     this.verdicts = verdicts;
   }
 
-  boolean opensTerm(int partition, long entryTerm) {
+  private boolean opensTerm(int partition, long entryTerm) {
     return entryTerm > newestTerm[partition];
-  }
-
-  void forgetFrom(int partition, long index) {
-    committedIndex[partition] = index - 1;
   }
 
   long newestTerm(int partition) {
     return newestTerm[partition];
   }
 
-  long committedIndex(int partition) {
-    return committedIndex[partition];
+  EntryId lastCommit(int partition) {
+    return new EntryId(newestTerm[partition], committedIndex[partition]);
   }
 
   void onCommitted(int node, Config config, long index, long entryTerm) {
     int partition = config.partition();
     if (opensTerm(partition, entryTerm)) {
-      if (index <= committedIndex[partition] && config.forcedAt() <= newestTerm[partition]) {
+      if (index <= committedIndex[partition]
+          && config.forcedAt() <= newestTerm[partition]
+          && !losses.excusesFrom(partition, index)) {
         verdicts.broken(
             "P1",
             partition,

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** Short sequences of faults that must meet within milliseconds, which chance would hardly draw. */
 final class Ambushes {
-  /** None lasts longer. */
+  /** None begins a fault later. */
   static final long LONGEST_MILLIS = 3000;
 
   private static final long MILLIS = 1_000_000;
@@ -36,7 +36,7 @@ final class Ambushes {
       ambush.backupsForgetTheirGrants();
       return ambush.faults;
     }
-    switch (dice.below(mayDamageDisk ? 8 : 5)) {
+    switch (dice.below(mayDamageDisk ? 13 : 5)) {
       case 0 -> ambush.deafAfterHandover();
       case 1 -> ambush.delayedProposal();
       case 2 -> ambush.backupsForgetTheirGrants();
@@ -44,6 +44,11 @@ final class Ambushes {
       case 4 -> ambush.rollingPowerLoss(false);
       case 5 -> ambush.rollingPowerLoss(true);
       case 6 -> ambush.blackoutsAfterARepair();
+      case 7 -> ambush.imageFromACleanStop();
+      case 8 -> ambush.oldDiskBesideAbsentPeers();
+      case 9 -> ambush.oldDisksAfterADrop();
+      case 10 -> ambush.managersForgetADrop();
+      case 11 -> ambush.blackoutWithLostDisks();
       default -> ambush.slightlyOldDiskAfterBlackout();
     }
     return ambush.faults;
@@ -112,7 +117,7 @@ final class Ambushes {
 
   /** The damage is still in the log when later boots find a torn write or a recycled file. */
   private void blackoutsAfterARepair() {
-    String node = "node:" + dice.below(fleet.nodes());
+    String node = oneNode();
     faults.add(Fault.of(start, Kind.CORRUPT_DISK, FaultDraw.targets(node), Fault.NEVER));
     for (int at = dice.pick(0, 300); at < LONGEST_MILLIS - 100; at += 100 + dice.below(900)) {
       faults.add(fault(at, Kind.POWER_LOSS, node, 5));
@@ -124,6 +129,77 @@ final class Ambushes {
         fault(500, Kind.ROLLBACK, dice.pick("primary:u0", "backup:u0"), 100)
             .withRollback(start + dice.below(500) * MILLIS));
     faults.add(fault(500, Kind.POWER_LOSS, "nodes", 100));
+  }
+
+  /** The image carries a record that says that nothing came after it. */
+  private void imageFromACleanStop() {
+    String target = dice.pick(oneNode(), oneNode(), "manager:" + dice.below(fleet.managers()));
+    faults.add(fault(0, Kind.RESTART, target, 400).withReboot(dice.oneIn(2)));
+    long at = 500 + dice.below(dice.pick(200, 1500));
+    faults.add(rollback(at, target, 390, 1 + dice.below(300)));
+    faults.add(
+        fault(
+            at,
+            dice.pick(Kind.POWER_LOSS, Kind.KILL),
+            dice.pick("nodes", "all", "any:2"),
+            1 + dice.below(1000)));
+  }
+
+  /** The old disk is back first, and its peers only after any wait for them would have ended. */
+  private void oldDiskBesideAbsentPeers() {
+    long at = 1 + dice.below(2000);
+    boolean isPrimary = dice.oneIn(2);
+    faults.add(rollback(at, isPrimary ? "primary:u0" : "backups:u0", 0, 100));
+    faults.add(
+        fault(
+            at,
+            Kind.POWER_LOSS,
+            isPrimary ? "backups:u0" : "primary:u0",
+            dice.pick(900, 7000, 12_000)));
+    if (dice.oneIn(2)) {
+      faults.add(fault(0, Kind.POWER_LOSS, "managers", at + dice.below(500)));
+    }
+  }
+
+  /** The only disk that is left with some write may be one that has just been dropped. */
+  private void oldDisksAfterADrop() {
+    faults.add(fault(300, dice.pick(Kind.KILL, Kind.ISOLATE), "backup:u0", 2500));
+    long at = 550 + dice.below(dice.pick(100, 1000));
+    long to = dice.below((int) at);
+    faults.add(rollback(at, "backups:u0", to, 100));
+    faults.add(rollback(at, "primary:u0", to, 100));
+  }
+
+  /** A decision that two managers hold is rolled back on one, while the other is away. */
+  private void managersForgetADrop() {
+    faults.add(fault(0, Kind.ISOLATE, "manager:" + dice.below(fleet.managers()), 1600));
+    faults.add(fault(600, Kind.KILL, "backup:u0", 1000));
+    long at = 900 + dice.below(600);
+    faults.add(rollback(at, "manager:leader", dice.below(900), 100));
+    faults.add(fault(1500, Kind.KILL, "primary:u0", dice.pick(1400, 7000)));
+    faults.add(
+        fault(
+            at, Kind.POWER_LOSS, "manager:" + dice.below(fleet.managers()), dice.pick(1400, 7000)));
+  }
+
+  private void blackoutWithLostDisks() {
+    for (String target : List.of("backups:u0", dice.pick("primary:u0", "manager:leader"))) {
+      faults.add(
+          dice.oneIn(2)
+              ? fault(500, Kind.WIPE, target, 1 + dice.below(2000))
+              : rollback(500, target, dice.below(500), 1 + dice.below(2000)));
+    }
+    faults.add(fault(500, Kind.POWER_LOSS, "all", 1 + dice.below(1000)));
+  }
+
+  private String oneNode() {
+    return "node:" + dice.below(fleet.nodes());
+  }
+
+  private Fault rollback(long atMillis, String target, long toMillis, long forMillis) {
+    return fault(atMillis, Kind.ROLLBACK, target, forMillis)
+        .withRollback(start + toMillis * MILLIS)
+        .withReboot(!dice.oneIn(3));
   }
 
   private Fault fault(long atMillis, Kind kind, String target, long forMillis) {

@@ -9,26 +9,28 @@ import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Target;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * Draws a storm of faults, all undone by its end, and then takes a minority down for good.
+ * Draws a storm of faults, all undone by its end, and then some that last for good.
  *
  * <p>A run uses only some of the kinds, and often aims a fault at the machines or the moment of the
- * one before, since that is where recoveries overlap. Disks are damaged on fewer nodes than a
- * partition has replicas, and on a minority of the managers: no promise covers more.
+ * one before, since that is where recoveries overlap. Any number of disks may be hit, since the run
+ * itself spares the last one that holds a write.
  */
 final class FaultDraw {
   private static final long MILLIS = 1_000_000;
 
-  /** A manager's image from the last moment before a crash cannot be told from its real disk. */
-  private static final long LEAST_MANAGER_ROLLBACK_MILLIS = 2500;
+  /** Longer than the default wait before a full copy replaces a node. */
+  static final long LONG_ABSENCE_MILLIS = 61_000;
 
   private final Dice dice;
   private final Fleet fleet;
   private final int clients;
   private final boolean leaseOutlastsSuspicion;
+  private final boolean ownFaults;
   private final long stormMillis;
   private final List<Kind> kinds = new ArrayList<>();
   private final List<Fault> faults = new ArrayList<>();
@@ -46,9 +48,9 @@ final class FaultDraw {
     clients = scenario.workload().clients();
     Timing timing = Tuning.timing(scenario.settings());
     leaseOutlastsSuspicion = timing.leaseNanos() > timing.suspicionNanos();
-    boolean ownFaults = !scenario.faults().isEmpty();
-    nodeDisksLeft = ownFaults ? 0 : fleet.replicas() - 1;
-    managerDisksLeft = ownFaults || fleet.managers() < 3 ? 0 : 1;
+    ownFaults = !scenario.faults().isEmpty();
+    nodeDisksLeft = ownFaults ? 0 : dice.pick(1, 2, 4, 12);
+    managerDisksLeft = ownFaults || fleet.managers() < 3 ? 0 : dice.pick(1, 1, 4);
     joined = ownFaults;
     kinds.add(dice.pick(Kind.KILL, Kind.POWER_LOSS, Kind.ISOLATE, Kind.PAUSE));
     boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
@@ -73,10 +75,28 @@ final class FaultDraw {
     }
     Kind forGood = dice.pick(Kind.POWER_LOSS, Kind.KILL, Kind.ISOLATE, Kind.PAUSE, Kind.STALL_DISK);
     if (fleet.replicas() > 1 && !dice.oneIn(4)) {
-      faults.add(Fault.of(stormMillis * MILLIS, forGood, targets(oneNode()), Fault.NEVER));
+      faults.add(
+          Fault.of(
+              stormMillis * MILLIS,
+              forGood,
+              targets(dice.oneIn(8) ? "backups:u0" : oneNode()),
+              Fault.NEVER));
     }
     if (fleet.managers() >= 3 && dice.oneIn(2)) {
       faults.add(Fault.of(stormMillis * MILLIS, forGood, targets(oneManager()), Fault.NEVER));
+    }
+    if (dice.oneIn(3)) {
+      faults.add(lastingPartialFault());
+    }
+    if (stormMillis > LONG_ABSENCE_MILLIS) {
+      long at = dice.below((int) (stormMillis - LONG_ABSENCE_MILLIS));
+      long away = LONG_ABSENCE_MILLIS + dice.below((int) (stormMillis - LONG_ABSENCE_MILLIS - at));
+      faults.add(
+          Fault.of(
+              at * MILLIS,
+              forGood,
+              targets(dice.pick(oneNode(), oneNode(), "backups:u0", oneManager())),
+              away * MILLIS));
     }
     if (dice.oneIn(2)) {
       long start = dice.below((int) Math.max(1, stormMillis - Ambushes.LONGEST_MILLIS));
@@ -87,18 +107,48 @@ final class FaultDraw {
                 fault.forNanos() != Fault.NEVER
                     && fault.atNanos() < (start + Ambushes.LONGEST_MILLIS) * MILLIS);
       }
-      faults.addAll(Ambushes.draw(dice, fleet, start, nodeDisksLeft > 0, leaseOutlastsSuspicion));
+      faults.addAll(Ambushes.draw(dice, fleet, start, !ownFaults, leaseOutlastsSuspicion));
     }
     faults.sort(Comparator.comparingLong(Fault::atNanos));
     return faults;
   }
 
+  /** It begins about when others go down for good, and leaves P4 in force for most partitions. */
+  private Fault lastingPartialFault() {
+    long at = Math.max(0, stormMillis - dice.pick(0, dice.below(300), dice.below(3000))) * MILLIS;
+    List<Target> some = targets(dice.pick(oneNode(), oneManager(), "rack:0", "nodes", "all"));
+    return switch (dice.below(6)) {
+      case 0 ->
+          Fault.of(at, Kind.SLOW_DISK, some, Fault.NEVER)
+              .withSync(dice.pick(50, 200, 800) * MILLIS);
+      case 1 ->
+          Fault.of(at, Kind.BAD_NETWORK, some, Fault.NEVER)
+              .withNetwork(dice.pick(0.02, 0.1, 0.4), dice.pick(1, 20) * MILLIS);
+      default -> {
+        List<String> sides =
+            new ArrayList<>(
+                dice.pick(
+                    List.of(oneManager(), dice.pick("nodes", "rack:0", oneNode())),
+                    List.of(oneManager(), dice.pick(oneManager(), "managers", "clients")),
+                    List.of(oneNode(), dice.pick(oneNode(), "backups:u0", "nodes", "managers")),
+                    List.of("client:0", dice.pick(oneManager(), "backup:u0"))));
+        Collections.rotate(sides, dice.below(2));
+        yield Fault.of(at, Kind.CUT, targets(sides.get(0)), Fault.NEVER)
+            .withCut(targets(sides.get(1)), dice.oneIn(3));
+      }
+    };
+  }
+
   private void add(Kind kind) {
     long at = moment();
     long lasting =
-        Math.min(stormMillis - at, 1L + dice.below(dice.pick(50, 700, 1500, 3000, 8000)));
+        Math.min(
+            stormMillis - at,
+            1L
+                + dice.below(
+                    dice.pick(50, 50, 700, 700, 1500, 1500, 3000, 3000, 8000, 8000, 40_000)));
     List<Target> target = target(kind);
-    if (target.isEmpty() || (kind == Kind.ROLLBACK && at < leastRollbackMillis(target))) {
+    if (target.isEmpty()) {
       return;
     }
     boolean instant =
@@ -147,9 +197,13 @@ final class FaultDraw {
 
   private List<Target> diskToDamage() {
     if (dice.oneIn(4)) {
-      return managerDisksLeft-- > 0 ? targets(oneManager()) : List.of();
+      return managerDisksLeft-- > 0
+          ? targets(dice.oneIn(5) ? "managers" : oneManager())
+          : List.of();
     }
-    return nodeDisksLeft-- > 0 ? targets(oneNode()) : List.of();
+    return nodeDisksLeft-- > 0
+        ? targets(dice.oneIn(4) ? dice.pick("backups:u0", "any:2", "nodes") : oneNode())
+        : List.of();
   }
 
   private List<Target> anyMachines() {
@@ -176,10 +230,12 @@ final class FaultDraw {
                   targets("all"),
                   targets("clients")),
               dice.oneIn(3));
-      case ROLLBACK ->
-          fault.withRollback(
-              dice.below((int) (fault.atNanos() / MILLIS - leastRollbackMillis(fault.target()) + 1))
-                  * MILLIS);
+      case RESTART -> fault.withReboot(dice.oneIn(2));
+      case ROLLBACK -> {
+        int oldest = (int) (fault.atNanos() / MILLIS);
+        long age = dice.below(Math.min(oldest, dice.pick(10, 300, 3000, oldest)) + 1) * MILLIS;
+        yield fault.withRollback(fault.atNanos() - age).withReboot(!dice.oneIn(3));
+      }
       case BAD_NETWORK ->
           fault.withNetwork(dice.pick(0.0, 0.02, 0.1, 0.4), dice.pick(1, 20, 150, 400) * MILLIS);
       case SLOW_DISK -> fault.withSync(dice.pick(20, 200, 900, 3000) * MILLIS);
@@ -189,10 +245,6 @@ final class FaultDraw {
           fault.withJump(dice.pick(-1, 1) * dice.pick(300L, 5000L, 3_600_000L) * MILLIS);
       default -> fault;
     };
-  }
-
-  private static long leastRollbackMillis(List<Target> target) {
-    return target.get(0).kind() == Target.Kind.MANAGER ? LEAST_MANAGER_ROLLBACK_MILLIS : 0;
   }
 
   private void crashLoop() {

@@ -34,7 +34,11 @@ final class ScenarioDraw {
     // Dice of its own, so that every other seed stands for the same scenario with or without this.
     Dice fate = new Dice(SeededRandom.mix(seed, 2));
     boolean disaster = base == null && inbox && fate.oneIn(8);
-    stormMillis = disaster ? Disasters.LONGEST_MILLIS : stormMillis;
+    if (disaster) {
+      stormMillis = Disasters.LONGEST_MILLIS;
+    } else if (fate.oneIn(60)) {
+      stormMillis = FaultDraw.LONG_ABSENCE_MILLIS + 9000;
+    }
     if (base == null) {
       draw.fleet();
       draw.settings();
@@ -42,14 +46,18 @@ final class ScenarioDraw {
     } else {
       stormMillis = Math.max(1000, base.workload().durationNanos() / 1_000_000 - LIVENESS_MILLIS);
     }
-    if (disaster) {
+    if (disaster || (base == null && inbox && fate.oneIn(4))) {
       draw.set("settings.recover", true);
+    }
+    if (base == null
+        || (base.faults().isEmpty() && !base.settings().values().containsKey("disk_faults"))) {
+      draw.set("settings.disk_faults", disaster ? "noticeable" : "spare_one");
     }
     Scenario drawn = draw.scenario;
     List<Fault> faults = new ArrayList<>(drawn.faults());
     faults.addAll(new FaultDraw(draw.dice, drawn, stormMillis).faults());
     if (disaster) {
-      // With the other disks gone, nobody need be left to notice a rollback.
+      // A disk that could mislead would keep the others from being lost.
       faults.removeIf(fault -> fault.kind() == Fault.Kind.ROLLBACK);
       faults.addAll(Disasters.draw(fate));
       faults.sort(Comparator.comparingLong(Fault::atNanos));
@@ -114,7 +122,9 @@ final class ScenarioDraw {
     set("workload.users", users);
     set("workload.zipf", dice.pick(0.0, 0.9));
     set("workload.clients", dice.pick(1, 2, 3, 4));
-    set("workload.rate", dice.pick(10, 40, 40, 100, 250));
+    set(
+        "workload.rate",
+        stormMillis > FaultDraw.LONG_ABSENCE_MILLIS ? 10 : dice.pick(10, 40, 40, 100, 250));
     set("workload.warmup", dice.pick("0s", "1s", "2s"));
     set("workload.duration", Duration.ofMillis(stormMillis + LIVENESS_MILLIS));
     set("workload.body_bytes", List.of(16, dice.pick(16, 100, 100, 3000)));

@@ -117,7 +117,10 @@ final class Shrinker {
       change(key, null);
     }
     for (String key : new TreeSet<>(best.scenario().settings().values().keySet())) {
-      change("settings." + key, null);
+      // Without that rule, a failure could turn into one that no system can avoid.
+      if (!key.equals("disk_faults")) {
+        change("settings." + key, null);
+      }
     }
   }
 

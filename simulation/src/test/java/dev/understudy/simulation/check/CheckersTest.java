@@ -1,22 +1,34 @@
 package dev.understudy.simulation.check;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Config.Solo;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
+import dev.understudy.workload.history.Request;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each checker is told a short story that is fine, and then one step that is not. */
@@ -24,34 +36,57 @@ class CheckersTest {
   private final World world = new World(1);
   private final Machine machine = world.add("all");
   private final Verdicts verdicts = new Verdicts(world::nanos);
-  private final Checkers checkers = new Checkers(1, 3, Entry::toString, () -> 0, verdicts);
+  private final Checkers checkers =
+      new Checkers(new Rules(1, 3, 1), Entry::toString, world::nanos, verdicts);
+  private final List<Observer> nodes = new ArrayList<>();
   private long forcedAt;
+  private long version;
+  private EntryId floor = EntryId.START;
+  private Solo solo = Solo.FORBIDDEN;
+  private List<Integer> formers = List.of();
+
+  CheckersTest() {
+    for (int node = 0; node < 4; node++) {
+      nodes.add(checkers.observer(node, machine));
+      nodes.get(node).onOpened(life(node));
+    }
+  }
+
+  private static Member life(int node) {
+    return new Member(node, 1, 1);
+  }
 
   private Observer node(int node) {
     world.runFor(Duration.ofMillis(1));
-    return checkers.observer(node, machine);
+    return nodes.get(node);
   }
 
-  private Config configure(long term, int... nodes) {
-    List<Member> members = Arrays.stream(nodes).mapToObj(node -> new Member(node, 1, 1)).toList();
+  /** The first is the primary. Every former vouches. */
+  private Config configure(long term, Integer... members) {
+    version = Math.max(version + 1, term);
     Config config =
         new Config(
             0,
+            version,
             term,
-            term,
-            members.get(0),
-            members,
+            life(members[0]),
+            Arrays.stream(members).map(CheckersTest::life).toList(),
+            List.of(),
+            formers.stream().map(CheckersTest::life).toList(),
             List.of(),
             List.of(),
-            List.of(),
-            List.of(),
-            Config.Evidence.NONE,
+            new Config.Evidence(floor, formers, List.of()),
             false,
             NodeIds.NONE,
-            Config.Solo.FORBIDDEN,
+            solo,
             forcedAt);
-    node(NodeIds.NONE).onConfigured(config);
+    node(0).onConfigured(config);
     return config;
+  }
+
+  private void harm(Integer... harmed) {
+    world.runFor(Duration.ofMillis(1));
+    List.of(harmed).forEach(node -> checkers.disks().onHarm(node, Monitor.Harm.RESTORED));
   }
 
   private void commit(Config config, long index) {
@@ -87,12 +122,108 @@ class CheckersTest {
   @Test
   void aCommitOnOneDisk() {
     commit(configure(1, 0), 1);
-    assertBroken("R7");
+    assertBroken("two machines");
+  }
+
+  @Test
+  void aCommitOnTwoLoopsOfOneMachine() {
+    Config config = configure(1, 0, NodeIds.of(0, 1));
+    checkers.observer(NodeIds.of(0, 1), machine).onLogged(0, 1, 1);
+    node(0).onLogged(0, 1, 1);
+    node(0).onCommitted(config, 1, 1);
+    assertBroken("two machines");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, two machines", "8,"})
+  void goingOnAloneTakesAWait(int seconds, @Nullable String broken) {
+    commit(configure(1, 0, 1), 1);
+    world.runFor(Duration.ofSeconds(seconds));
+    solo = Solo.TAKEN;
+    formers = List.of(1);
+    commit(configure(1, 0), 2);
+    assertBroken(Stream.ofNullable(broken).toArray(String[]::new));
+  }
+
+  @Test
+  void aNewMemberWithoutTheLastCommit() {
+    commit(configure(1, 0, 1), 5);
+    node(2).onLogged(0, 4, 1);
+    configure(1, 0, 1, 2);
+    assertBroken("admission");
+  }
+
+  @Test
+  void aFormerThatDeletesItsCopyOrIsLetGoTooSoon() {
+    commit(configure(1, 0, 1, 2), 5);
+    formers = List.of(2);
+    configure(1, 0, 1);
+    assertBroken();
+    node(2).onRemoved(0);
+    assertBroken("retention");
+    node(3).onReset(0, 5, 1);
+    node(3).onLogged(0, 5, 1);
+    formers = List.of();
+    configure(1, 0, 1, 3);
+    assertBroken("retention", "retention");
+  }
+
+  @Test
+  void aLossIsExcusedOnlyIfEveryDiskThatAcknowledgedItWasHarmed() {
+    writeFiveAndDropNodeTwo();
+    harm(0, 1, 2);
+    goOnFromEntry(4);
+    assertBroken();
+    assertTrue(checkers.hasExcusedLoss());
+  }
+
+  @Test
+  void aDroppedMembersIntactDiskLeavesNoExcuse() {
+    writeFiveAndDropNodeTwo();
+    harm(0, 1);
+    goOnFromEntry(4);
+    assertBroken("P1", "P2");
+  }
+
+  @Test
+  void nothingExcusesALossAtTheFloor() {
+    floor = new EntryId(1, 4);
+    writeFiveAndDropNodeTwo();
+    harm(0, 1, 2);
+    goOnFromEntry(4);
+    assertBroken("P1", "P2");
+  }
+
+  @Test
+  void theLastIntactDiskOfAWriteIsSpared() {
+    commit(writeFiveAndDropNodeTwo(), 6);
+    harm(0);
+    assertFalse(checkers.acknowledgements().canSpare(node -> node == 1, false));
+    assertTrue(checkers.acknowledgements().canSpare(node -> node == 2, false));
+  }
+
+  /** The floor rises, if at all, with the drop. */
+  private Config writeFiveAndDropNodeTwo() {
+    EntryId raised = floor;
+    floor = EntryId.START;
+    commit(configure(1, 0, 1, 2), 5);
+    for (int i = 1; i <= 5; i++) {
+      apply(0, i, i, i);
+    }
+    floor = raised;
+    formers = List.of(2);
+    return configure(1, 0, 1);
+  }
+
+  private void goOnFromEntry(long index) {
+    commit(configure(9, 0, 1), index);
+    open(9, index);
   }
 
   @Test
   void aSuccessorThatLacksCommittedEntries() {
     commit(configure(1, 0, 1, 2), 5);
+    formers = List.of(0);
     commit(configure(2, 1, 2), 5);
     assertBroken("P1");
   }
@@ -100,6 +231,7 @@ class CheckersTest {
   @Test
   void aLeasedReadAfterTheSuccessorCommitted() {
     commit(configure(1, 0, 1, 2), 1);
+    formers = List.of(0);
     Config next = configure(2, 1, 2);
     node(0).onRead(0, 1, 1, true);
     commit(next, 2);
@@ -112,10 +244,12 @@ class CheckersTest {
   @Test
   void oneVersionForTwoConfigurations() {
     configure(1, 0, 1, 2);
+    version = 0;
     configure(1, 0, 1, 2);
     assertBroken();
+    version = 0;
     configure(1, 1, 2);
-    assertBroken("R1");
+    assertBroken("version");
   }
 
   @Test
@@ -182,6 +316,7 @@ class CheckersTest {
     }
     checkers.onLossAccepted(0, keptIndex);
     forcedAt = 9;
+    formers = List.of(1, 2);
     configure(9, 0);
   }
 
@@ -192,37 +327,87 @@ class CheckersTest {
   @Test
   void aDeadMemberIsBlamedOnlyWhileTheManagersCanDropIt() {
     commit(configure(1, 0, 1, 2), 1);
+    pass(20, new Outage(Set.of(2), node -> false, -1));
     assertBroken();
-    checkers.backInTime().judge(new NodeTwoDown(false), Set.of(0));
-    assertBroken();
-    checkers.backInTime().judge(new NodeTwoDown(true), Set.of(0));
+    pass(16, new Outage(Set.of(2), node -> true, -1));
     assertBroken("P4");
   }
 
-  private record NodeTwoDown(boolean hasManagerQuorum) implements Conditions {
+  @Test
+  void faultsElsewhereExcuseNothing() {
+    commit(configure(1, 0, 1, 2), 1);
+    pass(16, new Outage(Set.of(2), node -> node != 3, 3));
+    assertBroken("P4");
+  }
+
+  @Test
+  void rebootedMembersMayWaitForAnAbsentOneButASureOneMayNot() {
+    commit(configure(1, 0, 1, 2), 1);
+    node(1).onStopped();
+    assertBroken();
+    checkers.disks().onBootMemoryLost(0);
+    checkers.disks().onBootMemoryLost(1);
+    pass(20, new Outage(Set.of(1, 2), node -> true, -1));
+    assertBroken();
+    pass(16, new Outage(Set.of(2), node -> true, -1));
+    assertBroken("P4");
+  }
+
+  @Test
+  void aClientsWaitCountsUnlessItWasHindered() {
+    commit(configure(1, 0, 1, 2), 1);
+    pass(20, new Outage(Set.of(), node -> true, -1));
+    Request slow =
+        new Request(0, "id", "unread", "u0", List.of(), 0, world.nanos(), Outcome.OK, 0, null);
+    checkers.backInTime().judge(0, slow, List.of(world.nanos() / 2));
+    assertBroken();
+    checkers.backInTime().judge(0, slow, List.of());
+    assertBroken("P4");
+  }
+
+  private void pass(int seconds, Outage outage) {
+    for (int second = 0; second < seconds; second++) {
+      world.runFor(Duration.ofSeconds(1));
+      checkers.backInTime().look(outage, true, world.nanos());
+    }
+  }
+
+  /** The restless node fails anew all the time. */
+  private record Outage(Set<Integer> down, IntPredicate reachesManagers, int restless)
+      implements Conditions {
     @Override
-    public boolean isIntact(int node) {
-      return node != 2;
+    public List<Integer> nodes() {
+      return List.of(0, 1, 2, 3);
     }
 
     @Override
-    public boolean areAllIntactBut(int node) {
-      return node == 2;
+    public boolean works(int node) {
+      return !isOut(node);
     }
 
     @Override
     public boolean isOut(int node) {
-      return node == 2;
+      return down.contains(node);
     }
 
     @Override
-    public boolean hasHadPlannedStop() {
-      return false;
-    }
-
-    @Override
-    public boolean hasEnoughNodes() {
+    public boolean areLinked(int node, int other) {
       return true;
+    }
+
+    @Override
+    public List<IntPredicate> majorities() {
+      return List.of(reachesManagers);
+    }
+
+    @Override
+    public long failedNanos(int node) {
+      return node == restless ? Long.MAX_VALUE : -1;
+    }
+
+    @Override
+    public long leaderFailedNanos() {
+      return -1;
     }
   }
 }

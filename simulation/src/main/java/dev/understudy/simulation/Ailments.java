@@ -1,0 +1,31 @@
+package dev.understudy.simulation;
+
+import dev.understudy.workload.scenario.Fault;
+
+/** Tells the faults that a process must work through from those that excuse it. */
+final class Ailments {
+  private static final long MILLIS = 1_000_000;
+  private static final long MILD_SYNC_NANOS = 1000 * MILLIS;
+  private static final long MILD_STORE_NANOS = 2 * MILLIS;
+  private static final long MILD_DELAY_NANOS = 20 * MILLIS;
+
+  /** Two such machines lose a fifth of the packets between them. */
+  private static final double MILD_LOSS = 0.1;
+
+  private Ailments() {}
+
+  /** Whether the process runs, and is at worst somewhat slow. Cuts count for its links alone. */
+  static boolean works(Host host) {
+    return host.isRunning() && host.faults.stream().allMatch(Ailments::isMild);
+  }
+
+  private static boolean isMild(Fault fault) {
+    return switch (fault.kind()) {
+      case CUT, CLOCK_JUMP, CLOCK_DRIFT -> true;
+      case SLOW_DISK -> fault.syncNanos() <= MILD_SYNC_NANOS;
+      case SLOW_STORE -> fault.delayNanos() <= MILD_STORE_NANOS;
+      case BAD_NETWORK -> fault.loss() <= MILD_LOSS && fault.delayNanos() <= MILD_DELAY_NANOS;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,89 @@
+package dev.understudy.simulation;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Monitor;
+import dev.understudy.emulator.World;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.simulation.check.Checkers;
+import dev.understudy.workload.scenario.Settings;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+
+/** Tells the checkers what is done to disks, and says when a scenario's rule forbids more. */
+final class Harms {
+  final ManagerDisks managers;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Checkers checkers;
+  private final String rule;
+  private final Map<Machine, Integer> nodeIds = new LinkedHashMap<>();
+
+  Harms(World world, Cluster cluster, Checkers checkers, Settings settings) {
+    this.world = world;
+    this.cluster = cluster;
+    this.checkers = checkers;
+    rule = settings.text("disk_faults", "any");
+    managers = new ManagerDisks(world, cluster.managers);
+    for (int node = 0; node < cluster.nodes.size(); node++) {
+      List<Machine> loops = cluster.nodes.get(node).loops;
+      for (int loop = 0; loop < loops.size(); loop++) {
+        nodeIds.put(loops.get(loop), NodeIds.of(node, loop));
+      }
+    }
+  }
+
+  List<Integer> nodeIds() {
+    return List.copyOf(nodeIds.values());
+  }
+
+  void onHarm(Machine machine, Monitor.Harm harm) {
+    tell(machine, node -> checkers.disks().onHarm(node, harm), id -> managers.onHarm(id, harm));
+  }
+
+  void onBootMemoryLost(Machine machine) {
+    tell(machine, checkers.disks()::onBootMemoryLost, managers::onBootMemoryLost);
+  }
+
+  void onWrittenOff(Host node) {
+    node.loops.forEach(machine -> tell(machine, checkers.disks()::onWrittenOff, id -> {}));
+  }
+
+  /** Whether the scenario lets every copy of a write go, as long as that cannot be overlooked. */
+  boolean allowsDisasters() {
+    return !rule.equals("spare_one");
+  }
+
+  /**
+   * Whether the process's disks may be harmed now.
+   *
+   * @param noticed whether the harm is of a kind that cannot be overlooked
+   */
+  boolean allows(Host host, boolean noticed) {
+    if (rule.equals("any")) {
+      return true;
+    }
+    int manager = cluster.managers.indexOf(host);
+    if (manager >= 0) {
+      return managers.canSpare(manager, cluster.managerLeader());
+    }
+    world.deliverKeyed();
+    return checkers
+        .acknowledgements()
+        .canSpare(node -> cluster.node(node).equals(host), noticed && allowsDisasters());
+  }
+
+  private void tell(Machine machine, IntConsumer ofNode, IntConsumer ofManager) {
+    // What the machine did in the last window came before this.
+    world.deliverKeyed();
+    Integer node = nodeIds.get(machine);
+    int manager = cluster.managers.indexOf(cluster.hostOf(machine));
+    if (node != null) {
+      ofNode.accept(node);
+    } else if (manager >= 0) {
+      ofManager.accept(manager);
+    }
+  }
+}

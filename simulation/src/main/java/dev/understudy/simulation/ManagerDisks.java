@@ -1,0 +1,107 @@
+package dev.understudy.simulation;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Monitor;
+import dev.understudy.emulator.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Which majorities of the managers could decide without risking a forgotten decision: those of sure
+ * managers, or any once every manager is there to be heard.
+ */
+final class ManagerDisks {
+  /** A manager that has been this long with a majority that can decide has caught up with it. */
+  private static final long CATCH_UP_NANOS = 5_000_000_000L;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final World world;
+  private final List<Host> managers;
+  private final int everyone;
+  private final long[] withMajoritySince;
+
+  /** Sets of managers, with a bit for each. */
+  private int rebooted;
+
+  private int harmed;
+
+  /** Damage may lie unread for any time, so no catching up mends it. */
+  private int damaged;
+
+  ManagerDisks(World world, List<Host> managers) {
+    this.world = world;
+    this.managers = managers;
+    everyone = (1 << managers.size()) - 1;
+    withMajoritySince = new long[managers.size()];
+  }
+
+  void onBootMemoryLost(int id) {
+    rebooted |= 1 << id;
+    withMajoritySince[id] = NEVER;
+  }
+
+  void onHarm(int id, Monitor.Harm harm) {
+    harmed |= 1 << id;
+    damaged |= harm == Monitor.Harm.DAMAGED ? 1 << id : 0;
+    withMajoritySince[id] = NEVER;
+  }
+
+  /** Whether each decision would be left on an intact disk, if this manager's were harmed. */
+  boolean canSpare(int id, int leader) {
+    int bad = harmed | damaged | unseated() | 1 << id;
+    return isMajority(everyone & ~bad) || (leader >= 0 && (bad & 1 << leader) == 0);
+  }
+
+  /** The majorities as they are now. To be called several times a second. */
+  List<Integer> review() {
+    int working = 0;
+    for (int id = 0; id < managers.size(); id++) {
+      working |= Ailments.works(managers.get(id)) ? 1 << id : 0;
+    }
+    int intact = working & ~(harmed | damaged | unseated());
+    int usable = working == everyone && areLinked(everyone) ? intact : intact & ~rebooted;
+    List<Integer> majorities = new ArrayList<>();
+    for (int set = usable; set > 0; set = (set - 1) & usable) {
+      if (Integer.bitCount(set) == managers.size() / 2 + 1 && areLinked(set)) {
+        majorities.add(set);
+      }
+    }
+    for (int id = 0; id < managers.size(); id++) {
+      int bit = 1 << id;
+      boolean led = (working & bit) != 0 && !majorities.isEmpty() && areLinked(working);
+      withMajoritySince[id] = led ? Math.min(withMajoritySince[id], world.nanos()) : NEVER;
+      if (withMajoritySince[id] <= world.nanos() - CATCH_UP_NANOS) {
+        rebooted &= ~bit;
+        harmed &= ~bit;
+      }
+    }
+    return majorities;
+  }
+
+  /** Whether the machine reaches every manager of the set. */
+  boolean reaches(Machine machine, int set) {
+    for (int id = 0; id < managers.size(); id++) {
+      if ((set & 1 << id) != 0 && !world.areLinked(machine, managers.get(id).loops.get(0))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean areLinked(int set) {
+    return IntStream.range(0, managers.size())
+        .allMatch(id -> (set & 1 << id) == 0 || reaches(managers.get(id).loops.get(0), set));
+  }
+
+  private boolean isMajority(int set) {
+    return Integer.bitCount(set) > managers.size() / 2;
+  }
+
+  private int unseated() {
+    return IntStream.range(0, managers.size())
+        .map(id -> managers.get(id).unseated ? 1 << id : 0)
+        .sum();
+  }
+}

@@ -1,0 +1,88 @@
+package dev.understudy.simulation.check;
+
+import dev.understudy.protocol.EntryId;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** What each node has stored of each partition. */
+final class Copies {
+  private static final Copy[] NONE = {};
+
+  private final Copy[][] byPartition;
+
+  /** One node's copy of one partition. */
+  static final class Copy {
+    private final int node;
+    private long term;
+    private long index;
+    private long furthestTerm;
+    private long furthestIndex;
+    private long stateIndex;
+
+    /** The start of its log, for as long as it lacks the state up to there. */
+    private @Nullable EntryId gapEnd;
+
+    private Copy(int node) {
+      this.node = node;
+    }
+
+    void onLogged(long newIndex, long newTerm) {
+      term = newTerm;
+      index = newIndex;
+      if (!hasEverSynced(newIndex, newTerm)) {
+        furthestTerm = newTerm;
+        furthestIndex = newIndex;
+      }
+    }
+
+    void onReset(EntryId base) {
+      gapEnd = stateIndex < base.index() ? base : null;
+    }
+
+    void onApplied(long appliedIndex) {
+      stateIndex = appliedIndex;
+      gapEnd = null;
+    }
+
+    /** A full copy may be ahead of the log, which then jumps to it. */
+    void onCopied() {
+      onApplied(Long.MAX_VALUE);
+    }
+
+    void onRemoved() {
+      onApplied(0);
+    }
+
+    boolean hasEverSynced(long entryIndex, long entryTerm) {
+      return furthestTerm > entryTerm || (furthestTerm == entryTerm && furthestIndex >= entryIndex);
+    }
+
+    boolean hasState() {
+      return gapEnd == null;
+    }
+
+    /** Whether this copy holds all that the other lacks before its log. */
+    boolean completes(Copy other) {
+      EntryId end = other.gapEnd;
+      return hasState()
+          && end != null
+          && (term > end.term() || (term == end.term() && index >= end.index()));
+    }
+  }
+
+  Copies(int partitions) {
+    byPartition = new Copy[partitions][];
+    Arrays.fill(byPartition, NONE);
+  }
+
+  Copy of(int partition, int node) {
+    Copy[] copies = byPartition[partition];
+    for (Copy copy : copies) {
+      if (copy.node == node) {
+        return copy;
+      }
+    }
+    byPartition[partition] = Arrays.copyOf(copies, copies.length + 1);
+    return byPartition[partition][copies.length] = new Copy(node);
+  }
+}

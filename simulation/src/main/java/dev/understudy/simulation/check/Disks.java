@@ -1,0 +1,95 @@
+package dev.understudy.simulation.check;
+
+import dev.understudy.emulator.Monitor;
+import dev.understudy.protocol.Member;
+import java.util.HashMap;
+import java.util.Map;
+
+/** What has really happened to each node's disk, whatever the nodes and managers believe of it. */
+public final class Disks {
+  private static final Disk UNTOUCHED = new Disk();
+
+  private final Map<Integer, Disk> disks = new HashMap<>();
+
+  private static final class Disk {
+    final Map<Long, Tally> atBoot = new HashMap<>();
+    Tally now = new Tally(0, 0);
+    Member life = Member.NOBODY;
+    boolean stoppedCleanly;
+    boolean restored;
+
+    /** Damage may lie unread for any time, so it taints later boots too. */
+    boolean damaged;
+  }
+
+  /** How often a disk has been harmed, and how often it has been left without a proof. */
+  private record Tally(int harms, int doubts) {}
+
+  Disks() {}
+
+  void onStarted(int node) {
+    changing(node).stoppedCleanly = false;
+  }
+
+  void onOpened(Member life) {
+    Disk disk = changing(life.node());
+    disk.life = life;
+    disk.atBoot.put(life.boot(), disk.now);
+  }
+
+  void onStopped(int node) {
+    changing(node).stoppedCleanly = true;
+  }
+
+  public void onBootMemoryLost(int node) {
+    Disk disk = changing(node);
+    disk.now = new Tally(disk.now.harms, disk.now.doubts + (disk.stoppedCleanly ? 0 : 1));
+  }
+
+  public void onHarm(int node, Monitor.Harm harm) {
+    onWrittenOff(node);
+    Disk disk = changing(node);
+    disk.restored =
+        harm == Monitor.Harm.RESTORED || (disk.restored && harm != Monitor.Harm.EMPTIED);
+    disk.damaged |= harm == Monitor.Harm.DAMAGED;
+  }
+
+  public void onWrittenOff(int node) {
+    Disk disk = changing(node);
+    disk.now = new Tally(disk.now.harms + 1, disk.now.doubts + 1);
+  }
+
+  /** Whether the disk still holds all that it has synced since that life began. */
+  boolean isIntact(Member life) {
+    Disk disk = of(life.node());
+    Tally then = disk.atBoot.get(life.boot());
+    return then != null && then.harms == disk.now.harms && !disk.damaged;
+  }
+
+  /** Whether it is intact, and every restart since that life can be proven. */
+  boolean isSure(Member life) {
+    Disk disk = of(life.node());
+    return disk.now.equals(disk.atBoot.get(life.boot())) && !disk.damaged;
+  }
+
+  boolean isLatest(Member life) {
+    return of(life.node()).life.equals(life);
+  }
+
+  boolean isDamaged(int node) {
+    return of(node).damaged;
+  }
+
+  /** Whether the disk could pass for whole while it lacks something. */
+  boolean mayMislead(int node) {
+    return of(node).damaged || of(node).restored;
+  }
+
+  private Disk of(int node) {
+    return disks.getOrDefault(node, UNTOUCHED);
+  }
+
+  private Disk changing(int node) {
+    return disks.computeIfAbsent(node, key -> new Disk());
+  }
+}

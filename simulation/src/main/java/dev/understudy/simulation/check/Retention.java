@@ -1,0 +1,81 @@
+package dev.understudy.simulation.check;
+
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Nobody deletes what it held as a member until the full number of replicas has the state, and no
+ * intact disk loses its vote.
+ */
+final class Retention {
+  private final Map<Integer, Set<Integer>> keepers = new HashMap<>();
+  private final Configurations configurations;
+  private final Copies copies;
+  private final Disks disks;
+  private final int replicas;
+  private final Verdicts verdicts;
+
+  Retention(
+      Configurations configurations, Copies copies, Disks disks, int replicas, Verdicts verdicts) {
+    this.configurations = configurations;
+    this.copies = copies;
+    this.disks = disks;
+    this.replicas = replicas;
+    this.verdicts = verdicts;
+  }
+
+  void onConfigured(@Nullable Config before, Config config) {
+    if (before == null) {
+      return;
+    }
+    int partition = config.partition();
+    Set<Integer> keeping = keepers.computeIfAbsent(partition, key -> new TreeSet<>());
+    before.members().forEach(member -> keeping.add(member.node()));
+    if (config.forcedAt() != before.forcedAt()) {
+      keeping.remove(config.primary().node());
+    } else if (before.forcedAt() <= before.evidence().floor().term()) {
+      requireCause(before, config);
+    }
+    if (keeping.retainAll(config.nodes()) && withState(config) < replicas) {
+      verdicts.broken(
+          "retention",
+          partition,
+          "a copy is let go with too few others, from " + before + " to " + config);
+    }
+  }
+
+  void onRemoved(int partition, int node) {
+    Config newest = configurations.of(partition);
+    boolean kept = keepers.getOrDefault(partition, Set.of()).contains(node);
+    // The source of a recovery drops a copy that it cannot use.
+    if (newest != null
+        && (kept || (newest.member(node) != null && newest.forcedAt() != newest.version()))) {
+      verdicts.broken(
+          "retention", partition, NodeIds.processName(node) + " deleted its copy under " + newest);
+    }
+  }
+
+  private void requireCause(Config before, Config config) {
+    for (Member voter : Prospects.voters(before)) {
+      Member former = config.former(voter.node());
+      if (former != null && former.isLost() && disks.isIntact(voter)) {
+        verdicts.broken(
+            "retention",
+            config.partition(),
+            NodeIds.processName(voter.node()) + " is intact, yet lost in " + config);
+      }
+    }
+  }
+
+  private long withState(Config config) {
+    return config.members().stream()
+        .filter(member -> copies.of(config.partition(), member.node()).hasState())
+        .count();
+  }
+}

@@ -1,0 +1,55 @@
+package dev.understudy.simulation.check;
+
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A commit is on two machines, unless one copy is allowed and a write has waited for a second. */
+final class TwoMachines {
+  /** The wait of 8 s, on a clock that may be fast. */
+  private static final long LEAST_WAIT_NANOS = 7_200_000_000L;
+
+  private final long[] committedNanos;
+  private final Rules rules;
+  private final Verdicts verdicts;
+
+  TwoMachines(Rules rules, Verdicts verdicts) {
+    committedNanos = new long[rules.partitions()];
+    this.rules = rules;
+    this.verdicts = verdicts;
+  }
+
+  void onCommitted(Config used, long index, long nanos) {
+    committedNanos[used.partition()] = nanos;
+    if (rules.replicas() > 1 && used.solo() != Config.Solo.TAKEN && !spans(used.members())) {
+      broken(used, "entry " + index + " was committed on one machine");
+    }
+  }
+
+  void onConfigured(@Nullable Config before, Config config, long nanos) {
+    if (config.solo() != Config.Solo.TAKEN || (before != null && before.solo() == config.solo())) {
+      return;
+    }
+    if (rules.minCopies() > 1) {
+      broken(config, "it goes on alone although two copies are required");
+    } else if (nanos - committedNanos[config.partition()] < LEAST_WAIT_NANOS) {
+      broken(config, "it goes on alone before a write has waited");
+    }
+  }
+
+  /** Whether the members are on two machines or more. */
+  static boolean spans(List<Member> members) {
+    for (Member member : members) {
+      if (NodeIds.machine(member.node()) != NodeIds.machine(members.get(0).node())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void broken(Config config, String text) {
+    verdicts.broken("two machines", config.partition(), text + ", under " + config);
+  }
+}
