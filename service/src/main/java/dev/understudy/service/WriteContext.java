@@ -41,7 +41,7 @@ final class WriteContext implements RandomGenerator {
 
   private void checkWriting() {
     if (!writing) {
-      throw new IllegalStateException("only a @Write method may use the clock or random numbers");
+      throw new Misuse("only a @Write method may use the clock or random numbers");
     }
   }
 
