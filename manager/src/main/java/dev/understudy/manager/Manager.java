@@ -1,6 +1,7 @@
 package dev.understudy.manager;
 
 import dev.understudy.env.Environment;
+import dev.understudy.manager.group.ManagerWriteOffs;
 import dev.understudy.manager.link.NodeLinks;
 import dev.understudy.manager.serve.RouteServer;
 import dev.understudy.manager.serve.StatusView;
@@ -21,9 +22,11 @@ import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.raft.Raft;
 import dev.understudy.raft.Replicated;
 import dev.understudy.raft.Seat;
+import dev.understudy.raft.Wait;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One manager process: it applies the group's log, answers from it, and decides while it leads. */
@@ -265,16 +268,39 @@ public final class Manager {
       countMessages(2);
       if (env.nanos() - greetedNanos > OperatorMessage.FRESH_NANOS) {
         channel.close();
-      } else if (leadership == null) {
-        Seat leader = raft.leader();
-        boolean other = leader != null && leader.id() != options.id();
-        channel.send(
-            new OperatorMessage.NotLeader(leader != null && other ? leader.address() : null));
-      } else if (message instanceof OperatorMessage.AskStatus) {
-        leadership.statuses().ask(channel::send);
       } else if (message instanceof OperatorMessage.Request request) {
-        leadership.operations().answer(request, channel::send);
+        if (leadership == null) {
+          channel.send(answerWithoutLeading(request));
+        } else {
+          answer(leadership, request, channel::send);
+        }
       }
+    }
+
+    private void answer(
+        Leadership leading,
+        OperatorMessage.Request request,
+        Consumer<OperatorMessage.Reply> reply) {
+      if (request instanceof OperatorMessage.AskStatus) {
+        leading.statuses().ask(reply::accept);
+      } else if (request instanceof OperatorMessage.WriteOff off && !off.managers().isEmpty()) {
+        new ManagerWriteOffs(raft)
+            .asLeader(off, rest -> leading.operations().answer(off, rest), reply);
+      } else {
+        leading.operations().answer(request, reply);
+      }
+    }
+
+    private OperatorMessage.Reply answerWithoutLeading(OperatorMessage.Request request) {
+      Wait wait = raft.waiting();
+      if (wait != null && request instanceof OperatorMessage.AskStatus) {
+        return new OperatorMessage.Leaderless(wait.explanation(), wait.awaited(), List.of());
+      } else if (wait != null && request instanceof OperatorMessage.WriteOff off) {
+        return new ManagerWriteOffs(raft).whileWaiting(off, wait);
+      }
+      Seat leader = raft.leader();
+      return new OperatorMessage.NotLeader(
+          leader != null && leader.id() != options.id() ? leader.address() : null);
     }
 
     @Override

@@ -45,6 +45,19 @@ final class Applier {
     }
   }
 
+  void forgetCluster() {
+    cluster = 0;
+    state.onCluster(0);
+  }
+
+  /** Empties the state, for a log that starts again. */
+  void clear() {
+    state.reset();
+    appliedIndex = 0;
+    scannedIndex = 0;
+    state.onRestored();
+  }
+
   /** Applies some committed commands, and tells whether more are waiting. */
   boolean applySome(RaftLog log) {
     long start = scannedIndex;

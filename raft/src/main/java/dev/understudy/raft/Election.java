@@ -3,8 +3,6 @@ package dev.understudy.raft;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +32,7 @@ final class Election {
 
   private final Replica replica;
   private final Environment env;
-  private final Set<Long> votes = new TreeSet<>();
+  private Ballot ballot = Ballot.forTrial();
   private Phase phase = Phase.IDLE;
   private @Nullable Timer timer;
   private long timerNanos;
@@ -44,7 +42,7 @@ final class Election {
   private long stoodAtNanos;
   private int failures;
   private boolean excusedForPause;
-  private @Nullable Consumer<RaftMessage> owedVote;
+  private @Nullable Runnable owedVote;
 
   private enum Phase {
     IDLE,
@@ -130,14 +128,15 @@ final class Election {
             ? ask.term() > promises.term()
             : ask.term() == promises.term()
                 && (promises.vote() == 0 || promises.vote() == from.disk());
-    if (loyal || !upToDate || !free) {
-      reply.accept(new RaftMessage.Vote(promises.term(), ask.trial(), false));
+    // One that cannot stand must not refuse, or an election that needs everyone could never be won.
+    if (loyal || !free || (!upToDate && isVoter())) {
+      reply.accept(new RaftMessage.Vote(promises.term(), ask.trial(), false, false));
     } else if (ask.trial()) {
-      reply.accept(new RaftMessage.Vote(ask.term(), true, true));
+      reply.accept(new RaftMessage.Vote(ask.term(), true, true, !upToDate));
     } else {
       phase = Phase.IDLE;
       replica.storage.promise(promises.inTerm(ask.term(), from.disk()));
-      owedVote = reply;
+      owedVote = () -> reply.accept(new RaftMessage.Vote(ask.term(), false, true, !upToDate));
       holdBack();
       onSynced();
     }
@@ -150,7 +149,7 @@ final class Election {
     } else if (vote.trial()
         ? phase == Phase.TRIAL && vote.term() == replica.term() + 1
         : phase == Phase.STANDING && vote.term() == replica.term()) {
-      votes.add(from.disk());
+      ballot.add(from, vote.waived());
       count();
     }
   }
@@ -163,7 +162,7 @@ final class Election {
 
   void onSynced() {
     if (owedVote != null && replica.storage.arePromisesSynced()) {
-      owedVote.accept(new RaftMessage.Vote(replica.term(), false, true));
+      owedVote.run();
       owedVote = null;
       holdBack();
     }
@@ -198,9 +197,13 @@ final class Election {
     }
   }
 
+  private boolean isVoter() {
+    return replica.log.membership().isVoter(replica.id(), replica.disk());
+  }
+
   private boolean mayStand() {
-    return replica.isVouchedFor()
-        && replica.log.membership().isVoter(replica.id(), replica.disk())
+    return !replica.isStartingOver()
+        && isVoter()
         && replica.storage.isHealthy()
         && replica.storage.arePromisesSynced();
   }
@@ -218,13 +221,14 @@ final class Election {
 
   private void canvass(Phase next, long term, boolean invited) {
     phase = next;
-    votes.clear();
-    votes.add(replica.disk());
+    Ballot trial = phase == Phase.TRIAL || invited ? Ballot.forTrial() : ballot;
+    ballot = phase == Phase.TRIAL ? trial : trial.forElection();
+    ballot.add(replica.self(), false);
     RaftLog log = replica.log;
     RaftMessage ask =
         new RaftMessage.AskVote(
             term, log.lastIndex(), log.lastTerm(), next == Phase.TRIAL, invited);
-    for (Seat seat : log.membership().voters()) {
+    for (Seat seat : log.membership().seats()) {
       if (seat.id() != replica.id()) {
         replica.links.send(seat.address(), ask);
       }
@@ -233,9 +237,8 @@ final class Election {
   }
 
   private void count() {
-    if (phase == Phase.IDLE
-        || !mayStand()
-        || !replica.log.membership().isMajority(seat -> votes.contains(seat.disk()))) {
+    Membership membership = replica.log.membership();
+    if (phase == Phase.IDLE || !mayStand() || !ballot.isWon(membership, replica.writtenOff())) {
       return;
     }
     if (phase == Phase.TRIAL) {
@@ -243,7 +246,7 @@ final class Election {
     } else {
       phase = Phase.IDLE;
       failures = 0;
-      replica.lead(env.nanos() - stoodAtNanos);
+      replica.lead(env.nanos() - stoodAtNanos, ballot.electors(membership, replica.writtenOff()));
     }
   }
 

@@ -12,8 +12,13 @@ record Envelope(Sender from, RaftMessage message) {
 
   static final Codec<Envelope> CODEC = Codec.of(Envelope::encode, Envelope::decode);
 
-  /** The cluster is 0 if the sender has joined none. */
-  record Sender(long cluster, int id, Address address, DiskMark mark) {
+  /**
+   * Who speaks.
+   *
+   * @param cluster 0 if it has joined none
+   * @param sure see {@link Trust}
+   */
+  record Sender(long cluster, long epoch, int id, Address address, DiskMark mark, boolean sure) {
     long disk() {
       return mark.disk();
     }
@@ -24,7 +29,7 @@ record Envelope(Sender from, RaftMessage message) {
   }
 
   private void encode(Encoder out) {
-    out.putLong(from.cluster).putVar(from.id);
+    out.putLong(from.cluster).putVar(from.epoch).putVar(from.id).putBoolean(from.sure);
     out.putLong(from.mark.disk()).putLong(from.mark.boot()).putVar(from.mark.sequence());
     ADDRESS.encode(from.address, out);
     RaftMessage.CODEC.encode(message, out);
@@ -32,9 +37,11 @@ record Envelope(Sender from, RaftMessage message) {
 
   private static Envelope decode(Decoder in) {
     long cluster = in.getLong();
+    long epoch = in.getVar();
     int id = in.getVarInt();
+    boolean sure = in.getBoolean();
     DiskMark mark = new DiskMark(in.getLong(), in.getLong(), in.getVar());
-    Sender from = new Sender(cluster, id, ADDRESS.decode(in), mark);
+    Sender from = new Sender(cluster, epoch, id, ADDRESS.decode(in), mark, sure);
     return new Envelope(from, RaftMessage.CODEC.decode(in));
   }
 

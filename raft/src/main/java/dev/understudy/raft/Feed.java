@@ -24,6 +24,14 @@ final class Feed {
   private boolean answered;
   private boolean diskHealthy = true;
   private long claimedDisk;
+  private long boot;
+  private boolean sure;
+  private boolean counts;
+  private int uncountedTicks;
+
+  /** An entry that was made during that run, or 0. */
+  private long confirmingIndex;
+
   private @Nullable Transfer transfer;
 
   Feed(Replica replica, Seat seat, long sentIndex) {
@@ -48,8 +56,31 @@ final class Feed {
     return matchIndex;
   }
 
-  int silentTicks() {
-    return silentTicks;
+  /** The same as {@link #matchIndex}, if it may count towards a commit. */
+  long countedIndex() {
+    return counts ? matchIndex : 0;
+  }
+
+  /** How long it is since the last answer that could count. */
+  int uncountedTicks() {
+    return uncountedTicks;
+  }
+
+  boolean needsConfirmingEntry() {
+    return !sure && confirmingIndex == 0;
+  }
+
+  void setConfirmingIndex(long index) {
+    confirmingIndex = index;
+  }
+
+  /** Tells a doubted manager once it holds all that it can have acknowledged in earlier runs. */
+  void confirmIfDue() {
+    if (!sure
+        && confirmingIndex != 0
+        && Math.min(matchIndex, log.commitIndex()) >= confirmingIndex) {
+      replica.links.send(seat.address(), new RaftMessage.Confirm(boot));
+    }
   }
 
   boolean isResponsive() {
@@ -58,6 +89,10 @@ final class Feed {
 
   /** Whether it can be counted on to store an entry now. */
   boolean isWorking() {
+    return counts && canStore();
+  }
+
+  private boolean canStore() {
     return isResponsive() && diskHealthy && claimedDisk == seat.disk();
   }
 
@@ -71,13 +106,21 @@ final class Feed {
   }
 
   /** Whether an answer counts: only the seat's own disk can speak for it. */
-  boolean accepts(Envelope.Sender from) {
+  boolean accepts(Envelope.Sender from, boolean elector) {
     if (from.address().equals(seat.address())) {
       claimedDisk = from.disk();
     }
     if (!from.holds(seat)) {
       return false;
     }
+    if (from.mark().boot() != boot) {
+      boot = from.mark().boot();
+      matchIndex = 0;
+      confirmingIndex = 0;
+    }
+    sure = from.sure();
+    counts = sure || elector;
+    uncountedTicks = counts ? 0 : uncountedTicks;
     silentTicks = 0;
     answered = true;
     return true;
@@ -110,6 +153,7 @@ final class Feed {
 
   void tick() {
     silentTicks++;
+    uncountedTicks++;
     if (transfer != null) {
       transfer.tick();
     }
@@ -122,7 +166,7 @@ final class Feed {
   /** Sends what the window allows, and tells whether any entries went. */
   boolean pump() {
     if (sentIndex < log.baseIndex()) {
-      if (transfer == null && isWorking() && replica.snapshots.canSend()) {
+      if (transfer == null && canStore() && replica.snapshots.canSend()) {
         transfer = new Transfer();
         transfer.sendMore();
       }

@@ -6,11 +6,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Creates a cluster, only when asked to and only if every listed manager says that it has never
  * been in one. Any manager that holds data, or is merely absent, therefore prevents it. The one
- * with the lowest id acts, so that there is a single founder.
+ * with the lowest id acts, so that there is a single founder. It also decides which cluster a blank
+ * manager may join instead.
  */
 final class Founding {
   private static final long FRESH_NANOS = 1_000_000_000;
@@ -20,7 +23,9 @@ final class Founding {
   private final RaftOptions options;
   private final boolean everUsed;
   private final Map<Address, Answer> answers = new LinkedHashMap<>();
+  private final Set<Long> clustersOfListed = new TreeSet<>();
   private long complainAtNanos;
+  private boolean forbidden;
 
   private record Answer(Seat seat, RaftMessage.Standing standing, long atNanos) {}
 
@@ -32,10 +37,27 @@ final class Founding {
   }
 
   boolean isBlank() {
-    return replica.cluster() == 0 && !everUsed && replica.storage.arePromisesSynced();
+    return replica.cluster() == 0 && !everUsed && !forbidden && replica.storage.arePromisesSynced();
+  }
+
+  /** For the rest of this run, no cluster is created with this manager. */
+  void forbid() {
+    forbidden = true;
+  }
+
+  /**
+   * Its address may once have been a manager's of another cluster, whose leader still calls there.
+   * So it joins only a cluster that one of the managers that it was told of is in.
+   */
+  boolean mayJoin(long cluster) {
+    return clustersOfListed.contains(cluster) || (!options.init() && replica.peers().isEmpty());
   }
 
   void onStanding(Envelope.Sender from, RaftMessage.Standing standing) {
+    // Until it may join, it asks nobody but the listed managers.
+    if (replica.cluster() == 0) {
+      clustersOfListed.add(from.cluster());
+    }
     if (replica.cluster() == 0 && options.managers().contains(from.address())) {
       Seat seat = new Seat(from.id(), from.address(), from.disk(), true);
       answers.put(from.address(), new Answer(seat, standing, replica.env.nanos()));

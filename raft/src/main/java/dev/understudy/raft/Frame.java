@@ -4,6 +4,7 @@ import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * The checksum also covers the frame's position, so a frame is valid only where it was written.
  */
 final class Frame {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
+
+  /** Format 1 ends before the {@link Lineage}, and this many zeros encode an empty one. */
+  private static final int LINEAGE_BYTES = 3;
 
   private static final int MAGIC = 0x54465255;
   private static final int CHECKSUM_AT = 4;
@@ -48,13 +52,14 @@ final class Frame {
         || checksum != checksum(bytes, offset, length, position)) {
       return null;
     }
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IllegalStateException(
-          "this manager directory has format %d, and this release reads format %d"
+          "this manager directory has format %d, and this release reads up to %d"
               .formatted(version, FORMAT_VERSION));
     }
-    return new Found<>(
-        codec.decode(new Decoder(bytes, offset + HEADER_BYTES, length - HEADER_BYTES)), length);
+    byte[] body = Arrays.copyOfRange(bytes, offset + HEADER_BYTES, offset + length);
+    body = version == 1 ? Arrays.copyOf(body, body.length + LINEAGE_BYTES) : body;
+    return new Found<>(codec.decode(new Decoder(body)), length);
   }
 
   private static int checksum(byte[] bytes, int offset, int length, long position) {

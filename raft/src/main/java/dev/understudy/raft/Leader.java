@@ -1,10 +1,10 @@
 package dev.understudy.raft;
 
 import dev.understudy.env.Environment;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,21 +18,28 @@ final class Leader {
   private final Map<Integer, Feed> feeds = new TreeMap<>();
   private final long firstIndex;
   private final long quorumTicks;
+  private final Set<Long> electors;
   private @Nullable Feed successor;
   private int handoverTicks;
   private boolean successorInvited;
   private boolean pumpDue;
   private boolean closed;
 
-  /** The election's length tells how slow the links are, and the first answers may be as slow. */
-  Leader(Replica replica, long electionNanos) {
+  /**
+   * Opens the term.
+   *
+   * @param electionNanos tells how slow the links are, and the first answers may be as slow
+   * @param electors see {@link Ballot#electors}
+   */
+  Leader(Replica replica, long electionNanos, Set<Long> electors) {
+    this.electors = electors;
     this.replica = replica;
     this.log = replica.log;
     this.firstIndex = log.lastIndex() + 1;
     this.quorumTicks = QUORUM_TICKS + Math.min(electionNanos / Replica.TICK_NANOS, QUORUM_TICKS);
     matchFeedsToSeats();
     // No limit applies to this entry, since a full backlog can commit only behind it.
-    append(new LogEntry(replica.term(), LogEntry.Kind.TERM_START, new byte[0]));
+    appendEmpty();
   }
 
   long firstIndex() {
@@ -62,13 +69,7 @@ final class Leader {
     if (isHandingOver() || backlog >= replica.limits.uncommittedBytes()) {
       return Raft.REFUSED;
     }
-    int from = 0;
-    do {
-      int to = from + Math.min(command.length - from, replica.limits.pieceBytes());
-      LogEntry.Kind kind = to == command.length ? LogEntry.Kind.COMMAND : LogEntry.Kind.PART;
-      append(new LogEntry(replica.term(), kind, Arrays.copyOfRange(command, from, to)));
-      from = to;
-    } while (from < command.length);
+    LogEntry.cut(replica.term(), command, replica.limits.pieceBytes()).forEach(this::append);
     return log.lastIndex();
   }
 
@@ -104,8 +105,11 @@ final class Leader {
 
   void onAppended(Envelope.Sender from, RaftMessage.Appended appended) {
     Feed feed = feeds.get(from.id());
-    if (feed != null && feed.accepts(from)) {
+    if (feed != null && feed.accepts(from, isElector(from))) {
       feed.onAppended(appended);
+      if (feed.needsConfirmingEntry() && !isHandingOver()) {
+        feed.setConfirmingIndex(isElector(from) ? firstIndex : appendEmpty());
+      }
       advanceCommit();
       inviteSuccessor();
     }
@@ -113,7 +117,7 @@ final class Leader {
 
   void onInstalled(Envelope.Sender from, RaftMessage.Installed installed) {
     Feed feed = feeds.get(from.id());
-    if (feed != null && feed.accepts(from)) {
+    if (feed != null && feed.accepts(from, isElector(from))) {
       feed.onInstalled(installed);
     }
   }
@@ -122,7 +126,7 @@ final class Leader {
     feeds.values().forEach(Feed::tick);
     Membership membership = log.membership();
     if (!membership.isMajority(this::isInTouch)) {
-      replica.stepDown("a majority of the managers has stopped answering");
+      replica.stepDown("a majority of the managers has stopped answering, or has been rebooted");
       return;
     }
     if (successor != null && ++handoverTicks > HANDOVER_TICKS) {
@@ -136,18 +140,25 @@ final class Leader {
     }
   }
 
-  /** The leader's own disk is just one vote, so a slow one delays nothing. */
+  /**
+   * The leader's own disk is just one vote, so a slow one delays nothing. Whoever counts towards a
+   * commit holds the membership that makes it a voter, so it knows to defend that commit.
+   */
   void advanceCommit() {
     long best = log.commitIndex();
     for (Seat seat : log.membership().seats()) {
       long index = durableAt(seat);
       if (index > best
-          && index >= firstIndex
+          && index >= Math.max(firstIndex, log.membershipIndex())
           && log.membership().isMajority(voter -> durableAt(voter) >= index)) {
         best = index;
       }
     }
     replica.commitThrough(best);
+    feeds.values().forEach(Feed::confirmIfDue);
+    if (Math.min(best, replica.storage.durableIndex()) >= firstIndex) {
+      replica.trust.onConfirmed();
+    }
   }
 
   void close() {
@@ -157,12 +168,28 @@ final class Leader {
 
   private boolean isInTouch(Seat seat) {
     Feed feed = feeds.get(seat.id());
-    return feed == null || feed.silentTicks() <= quorumTicks;
+    return feed == null ? countsItself() : feed.uncountedTicks() <= quorumTicks;
   }
 
   private long durableAt(Seat seat) {
     Feed feed = feeds.get(seat.id());
-    return feed == null ? replica.storage.durableIndex() : feed.matchIndex();
+    if (feed != null) {
+      return feed.countedIndex();
+    }
+    return countsItself() ? replica.storage.durableIndex() : 0;
+  }
+
+  private boolean countsItself() {
+    return replica.trust.isSure() || electors.contains(replica.boot);
+  }
+
+  private boolean isElector(Envelope.Sender from) {
+    return electors.contains(from.mark().boot());
+  }
+
+  private long appendEmpty() {
+    append(new LogEntry(replica.term(), LogEntry.Kind.TERM_START, new byte[0]));
+    return log.lastIndex();
   }
 
   private void inviteSuccessor() {

@@ -19,6 +19,7 @@ record LogBatch(
     long previousIndex,
     long previousTerm,
     List<LogEntry> entries,
-    boolean continued) {
+    boolean continued,
+    Lineage lineage) {
   static final Codec<LogBatch> CODEC = Records.codec(LogBatch.class);
 }

@@ -26,8 +26,11 @@ record Membership(List<Seat> seats) {
     return null;
   }
 
-  List<Seat> voters() {
-    return seats.stream().filter(Seat::voter).toList();
+  /** The seats that may hold something of the log. */
+  List<Seat> everyone(List<Long> writtenOff) {
+    return seats.stream()
+        .filter(seat -> seat.disk() != 0 && !writtenOff.contains(seat.disk()))
+        .toList();
   }
 
   boolean isVoter(int id, long disk) {

@@ -43,6 +43,36 @@ public interface Raft {
   /** The committed membership, in order of id. */
   List<Seat> seats();
 
+  /** 0, or the first term of the group since it was last rebuilt. */
+  long epoch();
+
+  /** Whether this manager, and all that it hears, have had no leader for two seconds. */
+  boolean isLeaderless();
+
+  /** What keeps the group from electing a leader, if this manager can tell. */
+  @Nullable Wait waiting();
+
+  /** Why {@link #writeOff} would refuse, or nothing. Ask the leader, or any while they wait. */
+  String objectionToWritingOff(int id);
+
+  /**
+   * Declares a manager's disk gone for good, unless there is an objection. No election waits for it
+   * any more. If it does come back, it drops its log and joins as a learner. Safe to repeat.
+   */
+  void writeOff(int id);
+
+  /** Leaves a cluster that holds nothing, if it is in one, and creates none during this run. */
+  void abandon();
+
+  /**
+   * Drops the log, and starts a new group whose first command is given. Managers of lower epochs
+   * drop their logs when they hear of it.
+   *
+   * @param epoch above every term of the earlier groups
+   * @param learners the other managers, which are promoted when they have caught up
+   */
+  void refound(long cluster, long epoch, List<Seat> learners, byte[] command);
+
   /** On the leader, whether that manager has answered lately. */
   boolean isReachable(int id);
 

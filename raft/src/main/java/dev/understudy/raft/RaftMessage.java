@@ -19,18 +19,26 @@ sealed interface RaftMessage {
           .with(Append.class)
           .with(Appended.class)
           .with(Install.class)
-          .with(Installed.class);
+          .with(Installed.class)
+          .with(Confirm.class);
 
   /** Asks for a {@link Standing}. It also keeps an idle connection tested. */
   record Probe() implements RaftMessage {}
 
   /**
-   * What a starting manager needs to know of another.
+   * What one manager needs to know of another, apart from the log.
    *
    * @param yourMark the highest mark held of the asker's disk
    * @param blankWith if the sender has never been in a cluster, the managers that it was told of
+   * @param led whether it leads, or follows a leader
    */
-  record Standing(@Nullable DiskMark yourMark, @Nullable List<Address> blankWith, boolean init)
+  record Standing(
+      @Nullable DiskMark yourMark,
+      @Nullable List<Address> blankWith,
+      boolean init,
+      boolean led,
+      boolean diskHealthy,
+      List<Long> writtenOff)
       implements RaftMessage {}
 
   /** Sent for the mark on its envelope. */
@@ -45,8 +53,16 @@ sealed interface RaftMessage {
   record AskVote(long term, long lastIndex, long lastTerm, boolean trial, boolean invited)
       implements RaftMessage {}
 
-  /** A granted vote has the term asked for. A refusal has the voter's own. */
-  record Vote(long term, boolean trial, boolean granted) implements RaftMessage {}
+  /**
+   * A granted vote has the term asked for. A refusal has the voter's own.
+   *
+   * @param waived the sender's log is the better one, but by that log it does not vote. It has been
+   *     heard, and adds nothing to a majority.
+   */
+  record Vote(long term, boolean trial, boolean granted, boolean waived) implements RaftMessage {}
+
+  /** Makes that run of a doubted manager sure. */
+  record Confirm(long boot) implements RaftMessage {}
 
   /** The leader asks a voter to stand at once. */
   record TakeOver(long term) implements RaftMessage {}

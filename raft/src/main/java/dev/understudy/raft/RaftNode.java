@@ -19,6 +19,7 @@ final class RaftNode implements Raft {
   private long announcedTerm;
   private @Nullable Seat announcedLeader;
   private List<Seat> announcedSeats = List.of();
+  private long announcedEpoch;
   private boolean notifyDue;
 
   private RaftNode(Environment env, Replicated state) {
@@ -79,6 +80,56 @@ final class RaftNode implements Raft {
   }
 
   @Override
+  public long epoch() {
+    return replica == null ? 0 : replica.epoch();
+  }
+
+  @Override
+  public boolean isLeaderless() {
+    return replica != null && !replica.isStartingOver() && replica.roll.isLeaderless();
+  }
+
+  @Override
+  public @Nullable Wait waiting() {
+    return replica == null ? null : replica.roll.waiting();
+  }
+
+  @Override
+  public String objectionToWritingOff(int id) {
+    Seat seat = replica == null ? null : replica.log.membership().seat(id);
+    if (replica == null || seat == null) {
+      return "there is no manager:" + id + " in the cluster";
+    } else if (!replica.log.membership().everyone(replica.writtenOff()).contains(seat)) {
+      return "";
+    }
+    Wait wait = waiting();
+    if (wait == null) {
+      return changeSeats(seating -> seating.objectionToWritingOff(seat));
+    } else if (wait.kind() != Wait.Kind.EVIDENCE) {
+      return "a write-off would not help: " + wait.explanation();
+    }
+    return wait.awaited().contains(id) ? "" : "manager:" + id + " answers; " + wait.explanation();
+  }
+
+  @Override
+  public void writeOff(int id) {
+    if (replica != null && objectionToWritingOff(id).isEmpty()) {
+      long disk = Objects.requireNonNull(replica.log.membership().seat(id)).disk();
+      replica.writeOff(disk == 0 ? List.of() : List.of(disk));
+    }
+  }
+
+  @Override
+  public void abandon() {
+    Objects.requireNonNull(replica).abandon();
+  }
+
+  @Override
+  public void refound(long cluster, long epoch, List<Seat> learners, byte[] command) {
+    Objects.requireNonNull(replica).refound(cluster, epoch, learners, command);
+  }
+
+  @Override
   public boolean isReachable(int id) {
     Leader leader = announcedLeadership();
     return leader != null && leader.isReachable(id);
@@ -98,6 +149,11 @@ final class RaftNode implements Raft {
   public boolean transferLeadership(int id) {
     Leader leader = announcedLeadership();
     return leader != null && leader.handOver(id);
+  }
+
+  /** The disk id that it is sure of, or 0. */
+  long sureOfDisk() {
+    return replica != null && replica.trust.isSure() ? replica.disk() : 0;
   }
 
   private String changeSeats(Function<Seating, String> change) {
@@ -141,7 +197,10 @@ final class RaftNode implements Raft {
       announcedTerm = running.term();
       state.onLeading(announcedTerm);
     }
-    if (!Objects.equals(leader(), announcedLeader) || !seats().equals(announcedSeats)) {
+    if (!Objects.equals(leader(), announcedLeader)
+        || !seats().equals(announcedSeats)
+        || epoch() != announcedEpoch) {
+      announcedEpoch = epoch();
       announcedLeader = leader();
       announcedSeats = seats();
       state.onGroupChanged();

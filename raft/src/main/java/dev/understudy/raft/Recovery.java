@@ -31,6 +31,7 @@ final class Recovery {
    */
   record Result(
       Promises promises,
+      Lineage lineage,
       long sequence,
       List<DiskMark> witnessed,
       Snapshot snapshot,
@@ -156,6 +157,7 @@ final class Recovery {
     then.accept(
         new Result(
             promises,
+            last == null ? Lineage.NONE : last.lineage(),
             last == null ? 0 : last.sequence(),
             last == null ? List.of() : last.witnessed(),
             snapshot,

@@ -5,6 +5,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Switchboard;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,14 +27,17 @@ final class Replica implements Links.Listener {
   final Snapshots snapshots;
   final Election election;
   final Follower follower;
+  final Trust trust;
+  final Roll roll;
   private final RaftOptions options;
-  private final RollbackCheck rollbackCheck;
   private final Founding founding;
   private final Runnable notifySoon;
   private @Nullable Leader leader;
   private long announcedSequence;
   private long ticks;
   private long warnedOfCluster;
+  private long abandonedCluster;
+  private boolean startingOver;
 
   /** What a replica is given by the node that hosts it. */
   record Host(
@@ -52,16 +56,18 @@ final class Replica implements Links.Listener {
     this.notifySoon = notifySoon;
     this.boot = Recovery.newId(env);
     this.log = recovered.log();
-    this.storage = new Storage(env, recovered, this::onSynced);
+    this.storage = new Storage(env, recovered, boot, this::onSynced);
     this.links = new Links(env, host.switchboard, this);
     this.snapshots = new Snapshots(this, host.state, recovered.snapshot(), applier.loadedBytes());
     this.election = new Election(this);
     this.follower = new Follower(this);
-    this.rollbackCheck = new RollbackCheck(this, recovered);
+    this.trust = new Trust(this, recovered);
+    this.roll = new Roll(this);
     this.founding = new Founding(this, options, recovered.everUsed());
   }
 
   void start() {
+    trust.readProof();
     links.listen();
     election.holdBack();
     tick();
@@ -91,8 +97,21 @@ final class Replica implements Links.Listener {
     return leader;
   }
 
-  boolean isVouchedFor() {
-    return rollbackCheck.hasPassed();
+  boolean isLed() {
+    return leads() || follower.leader() != null;
+  }
+
+  long epoch() {
+    return storage.lineage().epoch();
+  }
+
+  List<Long> writtenOff() {
+    return storage.lineage().writtenOff();
+  }
+
+  /** While it is, it neither hears nor speaks. */
+  boolean isStartingOver() {
+    return startingOver;
   }
 
   /** The other members, or the managers that we were told of if the log names none. */
@@ -132,9 +151,9 @@ final class Replica implements Links.Listener {
     }
   }
 
-  void lead(long electionNanos) {
+  void lead(long electionNanos, Set<Long> electors) {
     env.log(Environment.Level.INFO, "manager " + id() + " leads term " + term());
-    leader = new Leader(this, electionNanos);
+    leader = new Leader(this, electionNanos, electors);
   }
 
   void stepDown(String reason) {
@@ -150,16 +169,88 @@ final class Replica implements Links.Listener {
   /** Takes a new disk id, so that nothing this manager says counts until it is promoted again. */
   void giveUpSeat(String reason) {
     env.log(Environment.Level.ALARM, "manager " + id() + " rejoins as a learner: " + reason);
+    withdraw(reason);
+    takeNewDisk();
+  }
+
+  void writeOff(List<Long> disks) {
+    storage.setLineage(storage.lineage().writingOff(disks));
+  }
+
+  /** See {@link Raft#abandon}. */
+  void abandon() {
+    founding.forbid();
+    if (cluster() != 0) {
+      abandonedCluster = cluster();
+      startOver(
+          "it leaves an empty cluster",
+          () -> {
+            storage.promise(storage.promises().inCluster(0).inTerm(0, 0));
+            storage.setLineage(storage.lineage().inEpoch(0));
+            applier.forgetCluster();
+          });
+    }
+  }
+
+  /** See {@link Raft#refound}. */
+  void refound(long cluster, long epoch, List<Seat> learners, byte[] command) {
+    startOver(
+        "it founds epoch " + epoch,
+        () -> {
+          storage.promise(storage.promises().inCluster(cluster).inTerm(epoch, 0));
+          storage.setLineage(storage.lineage().inEpoch(epoch));
+          Seat own = new Seat(id(), options.address(), disk(), true);
+          storage.append(new Membership(learners).with(own).toEntry(epoch));
+          LogEntry.cut(epoch, command, limits.pieceBytes()).forEach(storage::append);
+          election.standIn(TICK_NANOS);
+        });
+  }
+
+  /**
+   * Drops the log and the state, which may hold decisions that the group has gone on without. The
+   * snapshot goes first, so that a crash cannot leave it beside the new log.
+   */
+  private void startOver(String reason, Runnable then) {
+    if (startingOver) {
+      return;
+    }
+    env.reached("raft: a manager starts over");
+    env.log(Environment.Level.WARN, "manager " + id() + " drops its log: " + reason);
+    startingOver = true;
+    withdraw(reason);
+    snapshots.erase(
+        () -> {
+          storage.restartAt(Snapshot.NONE);
+          applier.clear();
+          takeNewDisk();
+          then.run();
+          notifySoon();
+          resumeOnceSynced();
+        });
+  }
+
+  private void resumeOnceSynced() {
+    startingOver = !storage.arePromisesSynced();
+    if (startingOver) {
+      env.schedule(TICK_NANOS / 10, this::resumeOnceSynced);
+    }
+  }
+
+  private void withdraw(String reason) {
     stepDown(reason);
-    storage.promise(storage.promises().onDisk(Recovery.newId(env)));
     election.onNewTerm();
     follower.reset();
+  }
+
+  private void takeNewDisk() {
+    storage.promise(storage.promises().onDisk(Recovery.newId(env)));
+    trust.onNewDisk();
   }
 
   @Override
   public Envelope.Sender self() {
     DiskMark mark = new DiskMark(disk(), boot, storage.syncedSequence());
-    return new Envelope.Sender(cluster(), id(), options.address(), mark);
+    return new Envelope.Sender(cluster(), epoch(), id(), options.address(), mark, trust.isSure());
   }
 
   @Override
@@ -174,34 +265,75 @@ final class Replica implements Links.Listener {
   @Override
   public void onMessage(Envelope envelope, Consumer<RaftMessage> reply) {
     Envelope.Sender from = envelope.from();
-    if (isStranger(from)) {
+    if (startingOver || isStranger(from)) {
       return;
     }
     RaftMessage message = envelope.message();
-    if (message instanceof RaftMessage.Probe) {
-      List<Address> blankWith = founding.isBlank() ? options.managers() : null;
-      reply.accept(
-          new RaftMessage.Standing(storage.markOf(from.disk()), blankWith, options.init()));
+    boolean fellow = cluster() != 0 && from.cluster() != 0;
+    if (fellow && from.epoch() > epoch()) {
+      startOver(
+          "the managers have been rebuilt",
+          () -> storage.setLineage(storage.lineage().inEpoch(from.epoch())));
+    } else if (message instanceof RaftMessage.Probe) {
+      reply.accept(standingFor(from));
+    } else if ((fellow && from.epoch() < epoch()) || writtenOff().contains(from.disk())) {
+      // It starts over when a probe of its own is answered.
+      return;
     } else if (message instanceof RaftMessage.Standing standing) {
-      rollbackCheck.onStanding(from, standing);
-      founding.onStanding(from, standing);
-    } else if (!rollbackCheck.hasAnswerFrom(from.id())) {
+      onStanding(from, standing);
+    } else if (cluster() == 0 && !founding.mayJoin(from.cluster())) {
+      warnOf(from);
+    } else if (!trust.mayWorkWith(from.id())) {
       links.send(from.address(), new RaftMessage.Probe());
-    } else if (isVouchedFor()) {
+    } else {
+      if (cluster() == 0) {
+        storage.setLineage(storage.lineage().inEpoch(from.epoch()));
+      }
       onConsensusMessage(from, message, reply);
     }
-    storage.witness(from.mark());
+    storage.witness(from);
+  }
+
+  private RaftMessage.Standing standingFor(Envelope.Sender asker) {
+    return new RaftMessage.Standing(
+        storage.markOf(asker.disk()),
+        founding.isBlank() ? options.managers() : null,
+        options.init(),
+        isLed(),
+        storage.isHealthy(),
+        writtenOff());
+  }
+
+  private void onStanding(Envelope.Sender from, RaftMessage.Standing standing) {
+    writeOff(standing.writtenOff());
+    if (writtenOff().contains(disk())) {
+      startOver("an operator has written it off", () -> {});
+      return;
+    }
+    trust.onStanding(from, standing);
+    founding.onStanding(from, standing);
+    roll.onStanding(from, standing);
   }
 
   private boolean isStranger(Envelope.Sender from) {
-    boolean foreign = cluster() != 0 && from.cluster() != 0 && from.cluster() != cluster();
-    if (foreign && from.cluster() != warnedOfCluster) {
+    boolean foreign =
+        from.cluster() != 0
+            && (cluster() == 0 ? from.cluster() == abandonedCluster : from.cluster() != cluster());
+    if (foreign) {
+      warnOf(from);
+    }
+    return foreign || from.id() == id();
+  }
+
+  private void warnOf(Envelope.Sender from) {
+    // A blank manager's first probes may be answered only after its own leader has called.
+    if (from.cluster() != warnedOfCluster && ticks > PROBE_EVERY_TICKS) {
       warnedOfCluster = from.cluster();
       env.log(
           Environment.Level.WARN,
-          "ignoring the manager at %s, of cluster %016x".formatted(from.address(), from.cluster()));
+          "ignoring the manager at %s, of cluster %016x, which is not the cluster of %s"
+              .formatted(from.address(), from.cluster(), options.managers()));
     }
-    return foreign || from.id() == id();
   }
 
   private void onConsensusMessage(
@@ -225,10 +357,13 @@ final class Replica implements Links.Listener {
       election.onVote(from, vote);
     } else if (message instanceof RaftMessage.TakeOver takeOver && takeOver.term() == term()) {
       election.onTakeOver();
+    } else if (message instanceof RaftMessage.Confirm confirm && confirm.boot() == boot) {
+      trust.onConfirmed();
     }
   }
 
   private void onSynced() {
+    trust.onSynced();
     // The witnesses hear first, so that few acknowledgements rest on a mark that none of them has.
     if (storage.syncedSequence() > announcedSequence) {
       announcedSequence = storage.syncedSequence();
@@ -245,8 +380,15 @@ final class Replica implements Links.Listener {
   private void tick() {
     env.schedule(TICK_NANOS, this::tick);
     links.tick();
+    if (startingOver) {
+      return;
+    }
     election.onTick();
-    if (ticks++ % PROBE_EVERY_TICKS == 0 || cluster() == 0 || !isVouchedFor()) {
+    roll.tick();
+    if (ticks++ % PROBE_EVERY_TICKS == 0
+        || cluster() == 0
+        || !trust.isSure()
+        || roll.isLeaderless()) {
       broadcast(new RaftMessage.Probe());
     }
     if (ticks % SAVE_MARKS_EVERY_TICKS == 0) {

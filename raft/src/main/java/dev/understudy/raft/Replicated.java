@@ -26,7 +26,7 @@ public interface Replicated {
   /** The state is whole again after {@link #reset}. */
   default void onRestored() {}
 
-  /** The cluster's id is known. Comes once in a process's life, before any state. */
+  /** The cluster's id is known. Comes before any state, and with 0 after {@link Raft#abandon}. */
   default void onCluster(long cluster) {}
 
   /** This manager leads, and has applied every command of earlier terms. */
@@ -35,6 +35,6 @@ public interface Replicated {
   /** It no longer leads. Commands that it proposed may yet be applied, or never. */
   default void onDeposed() {}
 
-  /** {@link Raft#leader} or {@link Raft#seats} has changed. */
+  /** {@link Raft#leader}, {@link Raft#seats} or {@link Raft#epoch} has changed. */
   default void onGroupChanged() {}
 }

@@ -53,7 +53,17 @@ final class Seating {
     return "";
   }
 
-  /** Seats a manager that came back with another disk, or promotes one that has caught up. */
+  /** Why the leader will not write that manager off, or nothing. */
+  String objectionToWritingOff(Seat seat) {
+    if (leader.isWorking(seat) || seat.id() == replica.id()) {
+      return "manager:" + seat.id() + " is working; use remove-manager to be rid of it";
+    }
+    return replica.log.membership().without(seat.id()).isMajority(leader::isWorking)
+        ? ""
+        : "without manager:" + seat.id() + ", no majority of the managers would be working";
+  }
+
+  /** Follows a manager whose disk is written off or new, or promotes one that has caught up. */
   void maintain() {
     if (!leader.mayChangeMembership()) {
       return;
@@ -61,7 +71,12 @@ final class Seating {
     Membership membership = replica.log.membership();
     for (Feed feed : leader.feeds()) {
       Seat seat = feed.seat();
-      if (feed.claimedDisk() != seat.disk()) {
+      if (replica.writtenOff().contains(seat.disk())) {
+        leader.changeMembership(
+            membership.with(new Seat(seat.id(), seat.address(), 0, false)),
+            "manager " + seat.id() + " is written off, and is a learner until it is back");
+        return;
+      } else if (feed.claimedDisk() != seat.disk()) {
         leader.changeMembership(
             membership.with(new Seat(seat.id(), seat.address(), feed.claimedDisk(), false)),
             "manager " + seat.id() + " has a new disk, and is a learner until it has caught up");

@@ -1,8 +1,10 @@
 package dev.understudy.raft;
 
+import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
 import java.io.IOException;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +101,27 @@ final class Snapshots {
       writing.abandon();
       writing = null;
     }
+  }
+
+  /** Deletes the file durably, once nothing reads or replaces it. It tries until that works. */
+  void erase(Runnable then) {
+    Runnable again = () -> replica.env.schedule(Replica.TICK_NANOS, () -> erase(then));
+    if (replica.applier.isLoading() || (writing != null && writing.isCommitting())) {
+      again.run();
+      return;
+    } else if (writing != null) {
+      writing.abandon();
+      writing = null;
+    }
+    current = Snapshot.NONE;
+    currentBytes = 0;
+    currentDamaged = false;
+    Disk disk = replica.env.disk();
+    Function<Runnable, Completion> step = next -> failure -> (failure == null ? next : again).run();
+    disk.delete(
+        FILE,
+        Disk.Lane.BULK,
+        step.apply(() -> disk.syncDirectory(Disk.Lane.BULK, step.apply(then))));
   }
 
   private boolean isIdle() {

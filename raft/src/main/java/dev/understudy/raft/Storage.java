@@ -28,6 +28,7 @@ final class Storage {
   private final Runnable onSynced;
   private final List<DiskMark> witnessed;
   private Promises promises;
+  private Lineage lineage;
   private Snapshot snapshot;
   private long sequence;
   private @Nullable Promises syncedPromises;
@@ -44,12 +45,13 @@ final class Storage {
   private long writingSinceNanos;
   private long lastSyncNanos;
 
-  Storage(Environment env, Recovery.Result recovered, Runnable onSynced) {
+  Storage(Environment env, Recovery.Result recovered, long boot, Runnable onSynced) {
     this.env = env;
     this.log = recovered.log();
     this.onSynced = onSynced;
     this.witnessed = new ArrayList<>(recovered.witnessed());
     this.promises = recovered.promises();
+    this.lineage = recovered.lineage().inBoot(boot);
     this.snapshot = recovered.snapshot();
     this.sequence = recovered.sequence();
     requestWrite();
@@ -65,6 +67,23 @@ final class Storage {
 
   long syncedSequence() {
     return syncedSequence;
+  }
+
+  /** Names the disk id that was synced, which need not be the current one. */
+  DiskMark syncedMark() {
+    long disk = syncedPromises == null ? 0 : syncedPromises.disk();
+    return new DiskMark(disk, lineage.boot(), syncedSequence);
+  }
+
+  Lineage lineage() {
+    return lineage;
+  }
+
+  void setLineage(Lineage next) {
+    if (!next.equals(lineage)) {
+      lineage = next;
+      noteChange();
+    }
   }
 
   long durableIndex() {
@@ -105,10 +124,18 @@ final class Storage {
       log.compactThrough(snapshot.index());
       log.commitThrough(durable.index());
     } else {
-      log.restartAt(durable);
-      writtenIndex = 0;
-      durableIndex = 0;
+      restartAt(durable);
     }
+    snapshot = durable;
+    rewriteAtBytes = 0;
+    noteChange();
+  }
+
+  /** Forgets every entry. The file is replaced whole, with whatever else this turn changes. */
+  void restartAt(Snapshot durable) {
+    log.restartAt(durable);
+    writtenIndex = 0;
+    durableIndex = 0;
     snapshot = durable;
     rewriteAtBytes = 0;
     noteChange();
@@ -124,9 +151,12 @@ final class Storage {
   }
 
   /** Remembers another manager's mark, to be stored with the next write or {@link #saveMarks}. */
-  void witness(DiskMark mark) {
+  void witness(Envelope.Sender from) {
+    DiskMark mark = from.mark();
     DiskMark known = markOf(mark.disk());
-    if (mark.sequence() > (known == null ? 0 : known.sequence())) {
+    // What earlier runs synced says nothing against a manager that has been confirmed since.
+    boolean voided = known != null && from.sure() && known.boot() != mark.boot();
+    if (mark.sequence() > (known == null || voided ? 0 : known.sequence())) {
       witnessed.remove(known);
       witnessed.add(mark);
       if (witnessed.size() > KEPT_MARKS) {
@@ -192,7 +222,8 @@ final class Storage {
         previous,
         log.termAt(previous),
         entries,
-        wholeFile && writtenIndex < log.lastIndex());
+        wholeFile && writtenIndex < log.lastIndex(),
+        lineage);
   }
 
   private void rewrite() {

@@ -37,6 +37,13 @@ final class Agreement {
     assertTrue(term < highestTerm || count == committed, "a leader lacks committed commands");
   }
 
+  /** An operator has accepted the loss of the later commands. */
+  void forgetAfter(long count) {
+    digestAtIndex.clear();
+    digestAtCount.keySet().removeIf(later -> later > count);
+    committed = count;
+  }
+
   /** How many commands any manager has applied. */
   long committed() {
     return committed;

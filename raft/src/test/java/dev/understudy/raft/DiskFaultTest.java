@@ -48,6 +48,7 @@ class DiskFaultTest {
       failing.machine.powerLoss();
       failing.start();
       absent.start();
+      group.writeOff(leader);
       group.commit();
     }
   }

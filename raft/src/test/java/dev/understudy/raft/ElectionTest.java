@@ -100,7 +100,7 @@ class ElectionTest {
     Group.Manager leader = group.awaitLeader();
     List<Group.Manager> followers = group.followers();
     long before = group.agreement.committed();
-    followers.forEach(follower -> follower.machine.powerLoss());
+    followers.forEach(follower -> follower.machine.kill());
     for (int i = 0; i < 100; i++) {
       leader.propose(1000);
     }

@@ -2,6 +2,7 @@ package dev.understudy.raft;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
@@ -18,8 +19,9 @@ import java.util.random.RandomGenerator;
 
 /**
  * One seed: 40 s of random faults and membership changes under load, then a minority stays down for
- * good and the rest must commit and catch up. One disk at a time is lost, damaged or rolled back,
- * since a group that loses a majority of them promises nothing.
+ * good and the rest must commit and catch up, after a write-off if one of them is doubted. One disk
+ * at a time is lost, damaged or rolled back, since a group that loses a majority of them promises
+ * nothing.
  */
 final class FaultRun {
   private final RandomGenerator random;
@@ -80,9 +82,23 @@ final class FaultRun {
         manager.machine.powerLoss();
       }
     }
+    // The first commit may be of a command that the others had stored before they went down.
+    if (!group.commitsWithin(Group.PATIENCE) || !group.commitsWithin(Group.PATIENCE)) {
+      writeOffTheRest(survivors.stream().map(group::get).toList());
+    }
     group.commit();
     group.commit();
     group.awaitAllCaughtUp();
+  }
+
+  private void writeOffTheRest(List<Group.Manager> survivors) {
+    assertTrue(survivors.stream().anyMatch(each -> each.raft.sureOfDisk() == 0), "needless wait");
+    for (Group.Manager survivor : survivors) {
+      Wait wait = survivor.raft.waiting();
+      if (wait != null) {
+        wait.awaited().forEach(survivor.raft::writeOff);
+      }
+    }
   }
 
   private void offerLoad() {
@@ -109,10 +125,11 @@ final class FaultRun {
         leader.raft.remove(seat.id());
       }
       settled &= wanted.contains(seat.id()) && seat.voter() && seat.disk() != lostDisk;
+      Group.Manager holder = group.get(seat.id());
+      settled &= holder.machine.isRunning() && holder.raft.sureOfDisk() == seat.disk();
     }
     if (settled && leader.tally.count == group.agreement.committed()) {
       unsettled = false;
-      backups.clear();
     }
   }
 
@@ -187,18 +204,15 @@ final class FaultRun {
     }
   }
 
-  /** Only a witness can expose a rollback, so the others first get to hear the victim's mark. */
+  /** To an image of any age, with a reboot or without, whoever has heard of it since. */
   private void rollBack(Group.Manager victim) {
-    if (!unsettled && backups.containsKey(victim.id)) {
-      repairAll();
-      world.runFor(ofSeconds(5));
-      if (mayLoseDiskOf(victim)) {
-        unsettled = true;
-        lostDisk = group.seat(victim.id).disk();
-        victim.machine.rollback(backups.get(victim.id));
-        victim.start();
-        world.runFor(ofMillis(200));
-      }
+    Drive.Snapshot backup = backups.get(victim.id);
+    if (backup != null && mayLoseDiskOf(victim)) {
+      unsettled = true;
+      lostDisk = 0;
+      Machine machine = victim.machine;
+      boolean reboot = random.nextInt(4) > 0;
+      stop(victim, reboot ? () -> machine.rollback(backup) : () -> machine.restore(backup));
     }
   }
 

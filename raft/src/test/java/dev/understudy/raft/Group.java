@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Managers in an emulated world, watched by an {@link Agreement}. */
 final class Group {
@@ -33,7 +34,7 @@ final class Group {
     final int id = managers.size();
     final Machine machine = world.add("manager" + id);
     Environment env;
-    Raft raft;
+    RaftNode raft;
     Tally tally;
 
     void start() {
@@ -153,6 +154,14 @@ final class Group {
         () ->
             seat(old.id()) != null && seat(old.id()).voter() && seat(old.id()).disk() != old.disk(),
         PATIENCE);
+  }
+
+  /** Waits until a running manager says that the group waits for that one, and writes it off. */
+  void writeOff(Manager gone) {
+    Wait wait = new Wait(Wait.Kind.EVIDENCE, List.of(gone.id));
+    Predicate<Manager> waits = m -> m.machine.isRunning() && wait.equals(m.raft.waiting());
+    world.await(() -> managers.stream().anyMatch(waits), PATIENCE);
+    managers.stream().filter(waits).findFirst().orElseThrow().raft.writeOff(gone.id);
   }
 
   long reached(String branch) {

@@ -53,7 +53,7 @@ class KnownDefectsTest {
       long term = Math.max(higher.raft.term(), doomed.raft.term());
       group.world.await(
           () -> Math.max(higher.raft.term(), doomed.raft.term()) > term, Group.PATIENCE);
-      doomed.machine.powerLoss();
+      doomed.machine.kill();
       group.world.runFor(ofMillis(20));
       doomed.start();
     }
@@ -62,7 +62,7 @@ class KnownDefectsTest {
     assertEquals(firstTerm, longer.raft.term());
 
     // A restart, so that no heartbeat still under way brings back the higher term.
-    longer.machine.powerLoss();
+    longer.machine.kill();
     group.world.runFor(ofSeconds(2));
     longer.start();
     longer.machine.rejoin();
@@ -76,7 +76,7 @@ class KnownDefectsTest {
     Group.Manager leader = group.awaitLeader();
     List<Group.Manager> followers = group.followers();
     long before = group.agreement.committed();
-    followers.forEach(follower -> follower.machine.powerLoss());
+    followers.forEach(follower -> follower.machine.kill());
     int accepted = 0;
     while (leader.propose(100) != Raft.REFUSED) {
       accepted++;

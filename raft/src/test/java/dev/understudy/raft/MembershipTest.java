@@ -10,6 +10,8 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.env.Address;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
   @Test
@@ -52,6 +54,20 @@ class MembershipTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBlankManagerOfAnotherClusterIsNotTakenInAtASeatsAddress(boolean init) {
+    Group group = Group.running(1, 3);
+    Group.Manager recycled = group.followers().get(0);
+    Seat seat = group.seat(recycled.id);
+    List<Address> own = List.of(seat.address(), group.addMachine().machine.address());
+    recycled.machine.wipe();
+    recycled.start(new RaftOptions(recycled.id, seat.address(), own, init));
+    group.world.runFor(ofSeconds(5));
+    assertEquals(0, recycled.raft.cluster());
+    assertEquals(seat, group.seat(recycled.id));
+  }
+
   @Test
   void aSingleManagerGrowsToThreeAndLeaves() {
     Group group = Group.running(1, 1);
@@ -75,7 +91,7 @@ class MembershipTest {
     Group.Manager leader = group.awaitLeader();
     Group.Manager sleeper = group.followers().get(0);
     Group.Manager replaced = group.followers().get(1);
-    sleeper.machine.powerLoss();
+    sleeper.machine.kill();
     Group.Manager added = group.addMachine();
     added.start();
     leader.raft.add(added.id, added.machine.address());
