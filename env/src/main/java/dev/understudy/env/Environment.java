@@ -50,6 +50,21 @@ public interface Environment {
     offload(work, then);
   }
 
+  /**
+   * Leaves the work that is running to finish by itself, and goes on with the rest on a new thread.
+   * The caller must keep that work from returning meanwhile. Emulated work is never seen running.
+   *
+   * @return what interrupts the thread that was left
+   */
+  default Runnable replaceWorker() {
+    throw new UnsupportedOperationException();
+  }
+
+  /** The share of the heap that long-lived objects take, from 0 to 1. The emulator says 0. */
+  default double heapShare() {
+    return 0;
+  }
+
   Network network();
 
   Disk disk();

@@ -31,7 +31,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   private final NettyNetwork network;
   private final @Nullable LaneDisk disk;
   private final MappedMemory bootMemory;
-  private final ExecutorService worker;
+  private final Worker worker;
   private final ExecutorService bulkWorker;
 
   private RealEnvironment(RuntimeOptions options, @Nullable Storage storage) {
@@ -39,7 +39,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     network = new NettyNetwork(loop, options);
     disk = storage == null ? null : new LaneDisk(loop, storage);
     bootMemory = openBootMemory(options);
-    worker = loop.newHelper("worker");
+    worker = new Worker(options.name() + "-worker");
     bulkWorker = loop.newHelper("copies");
   }
 
@@ -154,6 +154,16 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   @Override
   public <T> void offloadBulk(Supplier<T> work, Consumer<T> then) {
     runOn(bulkWorker, work, then);
+  }
+
+  @Override
+  public Runnable replaceWorker() {
+    return worker.replaceThread()::interrupt;
+  }
+
+  @Override
+  public double heapShare() {
+    return Heap.longLivedShare();
   }
 
   private <T> void runOn(Executor helper, Supplier<T> work, Consumer<T> then) {

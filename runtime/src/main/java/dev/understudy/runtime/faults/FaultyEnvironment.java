@@ -127,6 +127,16 @@ public final class FaultyEnvironment implements Environment {
   }
 
   @Override
+  public Runnable replaceWorker() {
+    return real.replaceWorker();
+  }
+
+  @Override
+  public double heapShare() {
+    return real.heapShare();
+  }
+
+  @Override
   public Network network() {
     return network;
   }

@@ -1,0 +1,58 @@
+package dev.understudy.runtime;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Runs tasks in order on one thread, which starts with the first and can be replaced. */
+final class Worker implements Executor {
+  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final ThreadFactory threads;
+  private volatile @Nullable Thread current;
+
+  Worker(String name) {
+    threads = new DefaultThreadFactory(name, true);
+  }
+
+  @Override
+  public synchronized void execute(Runnable task) {
+    tasks.add(task);
+    if (current == null) {
+      startThread();
+    }
+  }
+
+  /** Returns the present thread. It ends with its task, which must not end before this returns. */
+  synchronized Thread replaceThread() {
+    Thread left = Objects.requireNonNull(current);
+    startThread();
+    return left;
+  }
+
+  private void startThread() {
+    Thread next = threads.newThread(this::serve);
+    current = next;
+    next.start();
+  }
+
+  /** Ends the thread after the tasks given so far. */
+  synchronized void shutdown() {
+    if (current != null) {
+      tasks.add(() -> current = null);
+    }
+  }
+
+  private void serve() {
+    while (Thread.currentThread().equals(current)) {
+      try {
+        tasks.take().run();
+      } catch (InterruptedException ignored) {
+        // A service's method may leave its thread's flag set.
+      }
+    }
+  }
+}
