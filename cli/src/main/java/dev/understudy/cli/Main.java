@@ -57,7 +57,7 @@ public final class Main {
     commands.put("add-manager", OperatorCommands.AddManager.class);
     commands.put("remove-manager", OperatorCommands.RemoveManager.class);
     commands.put("write-off", OperatorCommands.WriteOff.class);
-    commands.put("recover", OperatorCommands.Recover.class);
+    commands.put("recover", RecoverCommand.class);
     commands.put("incident", IncidentCommand.class);
     commands.put("replay", ReplayCommand.class);
     commands.put("sim", SimCommand.class);

@@ -8,7 +8,6 @@ import dev.understudy.cli.support.Operations;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
-import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.Request;
 import dev.understudy.workload.scenario.Machine;
 import java.util.ArrayList;
@@ -134,40 +133,6 @@ final class OperatorCommands {
           .map(Machine::index)
           .distinct()
           .toList();
-    }
-  }
-
-  @Command(
-      name = "recover",
-      description =
-          "Says what forcing a partition with no intact copy back into service would lose, and on a second call does it.")
-  static final class Recover implements Callable<Integer> {
-    @Mixin private ClusterOptions cluster = new ClusterOptions();
-
-    @Parameters(paramLabel = "PARTITION", description = "Its number, as `status` shows it.")
-    private int partition;
-
-    @Option(
-        names = "--accept-loss",
-        paramLabel = "VERSION",
-        description = "Go ahead, if the partition is still as the first call described it.")
-    private long version;
-
-    @Mixin private OutputOptions output = new OutputOptions();
-
-    @Override
-    public Integer call() {
-      try (Operations operations = cluster.operations()) {
-        Recovery recovery =
-            operations.ask(new OperatorMessage.Recover(partition, version), Recovery.class);
-        String next =
-            recovery.done()
-                ? "Partition " + partition + " is recovered."
-                : "Nothing has changed. To go ahead, repeat the command with --accept-loss "
-                    + recovery.version();
-        System.out.println(output.json() ? Json.line(recovery) : recovery.loss() + "\n" + next);
-        return version != 0 && !recovery.done() ? 1 : 0;
-      }
     }
   }
 }

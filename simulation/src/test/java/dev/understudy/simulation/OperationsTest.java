@@ -161,11 +161,12 @@ class OperationsTest {
       story.run(Story.LIMIT);
       assertEquals(1, operator.status().unavailable());
 
+      long before = story.config().version();
       Recovery plan = operator.ask(new OperatorMessage.Recover(0, 0), Recovery.class);
       assertEquals(stale, plan.source());
       assertTrue(plan.loss().contains("ends at entry 2"), plan.loss());
       assertRefused(operator, new OperatorMessage.Recover(0, plan.version() - 1), "has changed");
-      assertEquals(plan.version(), story.config().version());
+      assertEquals(before, story.config().version());
 
       assertTrue(
           operator.ask(new OperatorMessage.Recover(0, plan.version()), Recovery.class).done());

@@ -29,6 +29,7 @@ public final class Operations {
   private final Raft raft;
   private final StatusView view;
   private final Recoveries recoveries;
+  private final WriteOffs writeOffs;
 
   public Operations(ClusterState state, Agenda agenda, Fleet fleet, Planner planner, Raft raft) {
     this.state = state;
@@ -38,6 +39,7 @@ public final class Operations {
     this.raft = raft;
     view = new StatusView(state, raft, fleet, planner.slots());
     recoveries = new Recoveries(state, agenda, fleet, planner, view);
+    writeOffs = new WriteOffs(state, agenda, fleet, planner, view);
   }
 
   public StatusView view() {
@@ -73,7 +75,11 @@ public final class Operations {
       reply.accept(seating(raft.remove(remove.id()), gone, remove.id(), "removed"));
     } else if (request instanceof OperatorMessage.Recover recover
         && exists(recover.partition(), reply)) {
-      recoveries.start(recover, reply);
+      recoveries.recover(recover, reply);
+    } else if (request instanceof OperatorMessage.RecoverAll recover && exists(0, reply)) {
+      recoveries.recoverAll(recover, reply);
+    } else if (request instanceof OperatorMessage.WriteOff writeOff && exists(0, reply)) {
+      writeOffs.answer(writeOff, reply);
     }
   }
 

@@ -11,18 +11,17 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.protocol.operations.OperatorMessage.RecoveryOfAll;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.report.ReportMessage;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Forced recovery: asks the live nodes what they hold, says what would be lost, and only then acts.
@@ -30,27 +29,19 @@ import java.util.function.Consumer;
 final class Recoveries {
   private static final long INSPECTION_NANOS = 500_000_000L;
 
+  /** More would make a batch long enough to start an election. */
+  private static final int MAX_AT_ONCE = 10_000;
+
+  /** The managers may be trying another primary just when a partition is forced. */
+  private static final int FORCE_ATTEMPTS = 3;
+
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
   private final Planner planner;
   private final StatusView view;
-  private final Set<Inspection> inspections = new LinkedHashSet<>();
-
-  /** The latest dry run of each partition, which is all that an operator has agreed to. */
-  private final Map<Integer, Offer> offers = new HashMap<>();
-
-  /** An empty start ends at entry 0 of term 0. */
-  private record Offer(long version, long lastTerm, long lastIndex) {}
-
-  private static final class Inspection {
-    final Config config;
-    final Map<Member, ReportMessage.Holding> holdings = new LinkedHashMap<>();
-
-    Inspection(Config config) {
-      this.config = config;
-    }
-  }
+  private final Offers offers = new Offers();
+  private final List<Map<Integer, Inspection>> inspecting = new ArrayList<>();
 
   Recoveries(ClusterState state, Agenda agenda, Fleet fleet, Planner planner, StatusView view) {
     this.state = state;
@@ -60,82 +51,153 @@ final class Recoveries {
     this.view = view;
   }
 
-  void start(OperatorMessage.Recover request, Consumer<Reply> reply) {
+  void recover(OperatorMessage.Recover request, Consumer<Reply> reply) {
     int partition = request.partition();
     Config config = state.config(partition);
     long accepted = request.acceptLossAt();
     if (accepted != 0 && config.forcedAt() > accepted) {
       int source = config.primary().node();
-      reply.accept(new Recovery(partition, accepted, true, source, "It has been recovered."));
-    } else if (view.isLed(config)) {
+      reply.accept(new Recovery(partition, accepted, true, source, 0, "It has been recovered."));
+    } else if (accepted == 0 ? !view.isUnavailable(config) : view.isServing(config)) {
       reply.accept(new Refused("partition " + partition + " has a live primary"));
-    } else if (accepted != 0 && accepted != config.version()) {
-      reply.accept(changed(partition));
     } else {
-      Inspection inspection = new Inspection(config);
-      inspections.add(inspection);
+      run(
+          List.of(partition),
+          accepted,
+          (found, version) -> reply.accept(outcome(found.get(0), version, accepted != 0)));
+    }
+  }
+
+  void recoverAll(OperatorMessage.RecoverAll request, Consumer<Reply> reply) {
+    long accepted = request.acceptLossAt();
+    List<Integer> partitions =
+        accepted == 0
+            ? view.unavailable().stream().limit(MAX_AT_ONCE).map(Config::partition).toList()
+            : offers.partitionsAt(accepted);
+    if (accepted != 0 && partitions.isEmpty()) {
+      reply.accept(new Refused("the leading manager knows no such dry run; repeat it"));
+    } else {
+      run(
+          partitions,
+          accepted,
+          (found, version) -> reply.accept(summary(found, version, accepted)));
+    }
+  }
+
+  void onHolding(NodeView node, ReportMessage.Holding holding) {
+    for (Map<Integer, Inspection> inspections : inspecting) {
+      Inspection inspection = inspections.get(holding.partition());
+      if (inspection != null && node.health().isAlive()) {
+        inspection.holdings.put(node.life(), holding);
+      }
+    }
+  }
+
+  private Reply outcome(Inspection found, long version, boolean accepted) {
+    int partition = found.config.partition();
+    if (hostOf(found).equals(Member.NOBODY)) {
+      return new Refused("no live node can take partition " + partition);
+    }
+    return accepted && !isRecovered(found, version)
+        ? new Refused("partition " + partition + " has changed since the dry run; repeat it")
+        : describe(found, version);
+  }
+
+  private RecoveryOfAll summary(List<Inspection> found, long version, long accepted) {
+    List<Inspection> open = found.stream().filter(each -> !isRecovered(each, version)).toList();
+    List<Inspection> stuck =
+        open.stream()
+            .filter(each -> accepted == 0 || !view.isServing(state.config(each.config.partition())))
+            .toList();
+    return new RecoveryOfAll(
+        version,
+        found.size() - open.size(),
+        stuck.size(),
+        (int) stuck.stream().filter(each -> each.source().isEmpty()).count(),
+        accepted == 0 ? Math.max(0, view.unavailable().size() - found.size()) : 0,
+        Wait.names(stuck.stream().flatMap(each -> each.absent().stream()).toList(), ", "),
+        stuck.stream()
+            .sorted(Comparator.comparing(each -> each.source().isPresent()))
+            .limit(OperatorMessage.MAX_PAGE)
+            .map(each -> describe(each, version))
+            .toList());
+  }
+
+  private Recovery describe(Inspection found, long version) {
+    return new Recovery(
+        found.config.partition(),
+        version,
+        isRecovered(found, version),
+        found.source().map(Member::node).orElse(NodeIds.NONE),
+        found.best().lastIndex(),
+        found.loss());
+  }
+
+  private boolean isRecovered(Inspection found, long version) {
+    return state.config(found.config.partition()).forcedAt() > version;
+  }
+
+  /** Inspects the partitions, and then makes a dry run or carries out the one that is accepted. */
+  private void run(
+      List<Integer> partitions, long accepted, ObjLongConsumer<List<Inspection>> then) {
+    Map<Integer, Inspection> inspections = new TreeMap<>();
+    inspecting.add(inspections);
+    for (int partition : partitions) {
+      Config config = state.config(partition);
+      inspections.put(partition, new Inspection(config));
       for (int node : config.nodes()) {
         NodeLink link = fleet.link(fleet.view(node));
         if (link != null) {
           link.send(new ReportMessage.Inspect(partition));
         }
       }
-      agenda.after(INSPECTION_NANOS, () -> conclude(inspection, accepted != 0, reply));
     }
+    List<Inspection> found = List.copyOf(inspections.values());
+    agenda.after(
+        INSPECTION_NANOS,
+        () -> {
+          inspecting.remove(inspections);
+          if (accepted == 0) {
+            planner.afterFreshCommit(() -> then.accept(found, offer(found)));
+          } else {
+            force(found, accepted, FORCE_ATTEMPTS, () -> then.accept(found, accepted));
+          }
+        });
   }
 
-  void onHolding(NodeView node, ReportMessage.Holding holding) {
-    for (Inspection inspection : inspections) {
-      if (inspection.config.partition() == holding.partition() && node.health().isAlive()) {
-        inspection.holdings.put(node.life(), holding);
-      }
-    }
+  private long offer(List<Inspection> found) {
+    found.forEach(each -> offers.add(state.version(), each));
+    return state.version();
   }
 
-  private void conclude(Inspection inspection, boolean act, Consumer<Reply> reply) {
-    inspections.remove(inspection);
-    Config config = inspection.config;
-    Optional<Map.Entry<Member, ReportMessage.Holding>> best =
-        inspection.holdings.entrySet().stream()
-            .filter(each -> each.getValue().usable())
-            .max(
-                Map.Entry.comparingByValue(
-                    Comparator.comparingLong(ReportMessage.Holding::lastTerm)
-                        .thenComparingLong(ReportMessage.Holding::lastIndex)));
-    Member host = best.map(Map.Entry::getKey).orElseGet(() -> emptyHost(inspection));
-    if (host.equals(Member.NOBODY)) {
-      reply.accept(new Refused("no live node can take partition " + config.partition()));
+  private void force(List<Inspection> found, long accepted, int attempts, Runnable then) {
+    List<Inspection> due = found.stream().filter(each -> mayForce(each, accepted)).toList();
+    if (due.isEmpty() || attempts == 0) {
+      then.run();
       return;
     }
-    int source = best.isPresent() ? host.node() : NodeIds.NONE;
-    String loss =
-        best.map(each -> lossAfter(each.getKey(), each.getValue()))
-                .orElse("No live node has a usable copy: it would start EMPTY, losing every write.")
-            + absentees(inspection);
-    Recovery outcome = new Recovery(config.partition(), config.version(), act, source, loss);
-    Offer offer =
-        best.map(Map.Entry::getValue)
-            .map(held -> new Offer(config.version(), held.lastTerm(), held.lastIndex()))
-            .orElse(new Offer(config.version(), 0, 0));
-    if (!act) {
-      offers.put(config.partition(), offer);
-      reply.accept(outcome);
-    } else if (!offer.equals(offers.get(config.partition()))) {
-      // The version stays the same when a node that is no member stops, or is slow to answer.
-      reply.accept(changed(config.partition()));
-    } else {
-      planner.force(
-          config.partition(),
-          config.version(),
-          host,
-          done -> reply.accept(done ? outcome : changed(config.partition())));
+    for (Inspection each : due) {
+      int partition = each.config.partition();
+      planner.force(partition, state.config(partition).version(), hostOf(each), done -> {});
     }
+    planner.afterCommit(() -> force(due, accepted, attempts - 1, then));
   }
 
-  /** One of the partition's own nodes if it can be, or else the emptiest. */
-  private Member emptyHost(Inspection inspection) {
-    return inspection.holdings.keySet().stream()
-        .findFirst()
+  private boolean mayForce(Inspection found, long accepted) {
+    Config config = state.config(found.config.partition());
+    Offers.Offer offer = offers.find(accepted, config.partition());
+    return offer != null
+        && offer.standsFor(config)
+        && offer.isMetBy(found.best())
+        && !isRecovered(found, accepted)
+        && !view.isServing(config);
+  }
+
+  /** For an empty start, one of the partition's own nodes if it can be, or else the emptiest. */
+  private Member hostOf(Inspection found) {
+    return found
+        .source()
+        .or(() -> found.holdings.keySet().stream().findFirst())
         .or(
             () ->
                 fleet.views().stream()
@@ -143,30 +205,5 @@ final class Recoveries {
                     .min(Comparator.comparingInt(node -> node.entry().partitionCount()))
                     .map(NodeView::life))
         .orElse(Member.NOBODY);
-  }
-
-  private static String lossAfter(Member source, ReportMessage.Holding holding) {
-    return "It would go on from the copy on "
-        + NodeIds.processName(source.node())
-        + ", whose log ends at entry "
-        + holding.lastIndex()
-        + ". Every write acknowledged after that entry would be lost.";
-  }
-
-  private static String absentees(Inspection inspection) {
-    List<String> absent =
-        inspection.config.nodes().stream()
-            .filter(node -> inspection.holdings.keySet().stream().noneMatch(m -> m.node() == node))
-            .map(NodeIds::processName)
-            .toList();
-    return absent.isEmpty()
-        ? ""
-        : " No answer came from "
-            + String.join(", ", absent)
-            + ", which may hold more; whatever is there would be discarded.";
-  }
-
-  private static Refused changed(int partition) {
-    return new Refused("partition " + partition + " has changed since the dry run; repeat it");
   }
 }

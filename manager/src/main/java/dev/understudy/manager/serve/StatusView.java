@@ -1,5 +1,6 @@
 package dev.understudy.manager.serve;
 
+import dev.understudy.manager.decide.Awaited;
 import dev.understudy.manager.decide.CopySlots;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
@@ -32,6 +33,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the cluster, in time that follows its nodes and its troubles, not its partitions. */
@@ -55,11 +57,9 @@ public final class StatusView {
   /** The count is of the messages that this manager has handled. */
   public OperatorMessage.Status status(long messages) {
     List<NodeStatus> nodes = state.entries().stream().map(this::node).toList();
-    List<Config> unsettled =
-        state.isLaidOut()
-            ? Arrays.stream(state.unsettled()).mapToObj(state::config).toList()
-            : List.of();
-    List<Config> unavailable = unsettled.stream().filter(config -> !isLed(config)).toList();
+    List<Config> unsettled = unsettled();
+    List<Config> unavailable = unavailable();
+    List<Wait> waits = unavailable.stream().map(config -> Wait.of(config, state)).toList();
     Set<Integer> inDoubt = new TreeSet<>();
     unavailable.forEach(config -> inDoubt.add(config.primary().node()));
     int replicas = state.hasPlan() ? state.plan().replicas() : 0;
@@ -100,7 +100,43 @@ public final class StatusView {
             .toList(),
         copies.stream().limit(SAMPLE).toList(),
         hotPartitions(),
-        warnings(unavailable.size(), alone));
+        machinesOf(waits.stream()).limit(OperatorMessage.MAX_PAGE).toList(),
+        warnings(waits, (int) unsettled.stream().filter(this::lacksSecondMachine).count(), alone));
+  }
+
+  List<Config> unavailable() {
+    return unsettled().stream().filter(this::isUnavailable).toList();
+  }
+
+  boolean isUnavailable(Config config) {
+    return !isLed(config) || (!isServing(config) && !Awaited.by(config, state).isNobody());
+  }
+
+  /** The machines that a write-off would stop partitions waiting for. */
+  List<Integer> awaitedForEvidence() {
+    Stream<Wait> waits = unavailable().stream().map(config -> Wait.of(config, state));
+    return machinesOf(waits.filter(Wait::isForEvidence)).toList();
+  }
+
+  private static Stream<Integer> machinesOf(Stream<Wait> waits) {
+    return Wait.machines(waits.flatMap(wait -> wait.absent().stream()).toList());
+  }
+
+  private List<Config> unsettled() {
+    return state.isLaidOut()
+        ? Arrays.stream(state.unsettled()).mapToObj(state::config).toList()
+        : List.of();
+  }
+
+  /** Whether its writes wait until another machine is up, as they must with min_copies = 2. */
+  private boolean lacksSecondMachine(Config config) {
+    return state.plan().minCopies() > 1
+        && !isUnavailable(config)
+        && config.learners().isEmpty()
+        && !Member.spanTwoMachines(
+            config.members().stream()
+                .filter(each -> state.entry(each.node()).record().health().isAlive())
+                .toList());
   }
 
   OperatorMessage.Nodes nodes(OperatorMessage.AskNodes ask) {
@@ -145,7 +181,7 @@ public final class StatusView {
   }
 
   /** Whether the appointed life is a live member. */
-  boolean isLed(Config config) {
+  private boolean isLed(Config config) {
     NodeEntry entry = state.find(config.primary().node());
     return entry != null
         && config.member(config.primary().node()) != null
@@ -154,23 +190,13 @@ public final class StatusView {
   }
 
   private String note(Config config) {
-    if (isLed(config)) {
-      int missing = state.plan().replicas() - config.completeMembers();
-      return missing <= 0
-          ? ""
-          : config.alone() ? "writes are saved on one disk" : missing + " of its replicas missing";
-    } else if (config.primary().node() != NodeIds.NONE
-        && config.member(config.primary().node()) == null) {
-      return "a former member is taking over from the stand-in";
+    int missing = state.plan().replicas() - config.completeMembers();
+    if (isUnavailable(config)) {
+      return Wait.of(config, state).describe();
+    } else if (missing <= 0) {
+      return "";
     }
-    List<String> awaited =
-        config.members().stream()
-            .filter(member -> member.boot() != Member.LOST)
-            .map(member -> NodeIds.processName(member.node()))
-            .toList();
-    return awaited.isEmpty()
-        ? "no member has an intact copy"
-        : "waiting for " + String.join(" or ", awaited);
+    return config.alone() ? "writes are saved on one disk" : missing + " of its replicas missing";
   }
 
   /** A report counts only while its connection lasts. */
@@ -179,7 +205,7 @@ public final class StatusView {
     return view == null || fleet == null || fleet.link(view) == null ? null : view.report();
   }
 
-  private boolean isServing(Config config) {
+  boolean isServing(Config config) {
     ReportMessage.Report report = reportOf(config.primary().node());
     return report != null
         && isLed(config)
@@ -264,7 +290,7 @@ public final class StatusView {
     return hottest.stream().sorted(byLoad.reversed()).toList();
   }
 
-  private List<String> warnings(int unavailable, int alone) {
+  private List<String> warnings(List<Wait> waits, int lackingMachine, int alone) {
     List<String> warnings = new ArrayList<>();
     if (!state.hasPlan()) {
       warnings.add("no manager has been told to create the cluster");
@@ -275,8 +301,17 @@ public final class StatusView {
               + state.plan().expectedNodes()
               + " nodes have registered");
     }
-    if (unavailable > 0) {
-      warnings.add(unavailable + " partitions have no live primary");
+    for (Wait.Cause cause : Wait.Cause.values()) {
+      List<Wait> alike = waits.stream().filter(wait -> wait.cause() == cause).toList();
+      if (!alike.isEmpty()) {
+        Wait all = new Wait(cause, alike.stream().flatMap(wait -> wait.absent().stream()).toList());
+        warnings.add(alike.size() + " partitions are unavailable: " + all.describe());
+      }
+    }
+    if (lackingMachine > 0) {
+      warnings.add(
+          lackingMachine
+              + " partitions take no writes until a second machine is up, as min_copies is 2");
     }
     if (alone > 0) {
       warnings.add(alone + " partitions save writes on ONE disk");

@@ -403,6 +403,11 @@ public final class ClusterState {
     return enabledSchema;
   }
 
+  /** That of the latest batch. */
+  public long version() {
+    return version;
+  }
+
   public long schemaVersion() {
     return schemaVersion;
   }

@@ -64,6 +64,9 @@ public sealed interface OperatorMessage {
    */
   record Recover(int partition, long acceptLossAt) implements Request {}
 
+  /** The same for every unavailable partition. Answered with a {@link RecoveryOfAll}. */
+  record RecoverAll(long acceptLossAt) implements Request {}
+
   /**
    * Declares absent machines and managers gone for good. Answered with {@link Progress}.
    *
@@ -99,7 +102,7 @@ public sealed interface OperatorMessage {
    * @param partitions 0 until the expected nodes have registered
    * @param serving partitions whose primary has said that it serves, and is not known to be down
    * @param underReplicated partitions with fewer members than they should have
-   * @param unavailable partitions with no live primary
+   * @param unavailable partitions with no live primary, or one that waits for absent nodes
    * @param alone partitions that take writes on one disk although they should have more
    * @param leader the leading manager's id
    * @param reconfigurations changes to partitions since the cluster was laid out
@@ -107,6 +110,7 @@ public sealed interface OperatorMessage {
    * @param messages those that this manager has received and sent, other than Raft's
    * @param copiesWaiting full copies that are due and have not been admitted
    * @param repairSeconds an estimate for all running and waiting copies, or -1
+   * @param awaitedMachines the absent machines that unavailable partitions wait for
    */
   record Status(
       long cluster,
@@ -135,6 +139,7 @@ public sealed interface OperatorMessage {
       List<PartitionStatus> underReplicatedPartitions,
       List<CopyStatus> copies,
       List<PartitionLoad> hotPartitions,
+      List<Integer> awaitedMachines,
       List<String> warnings)
       implements Reply {}
 
@@ -179,10 +184,32 @@ public sealed interface OperatorMessage {
   /**
    * What a forced recovery would do, or has done.
    *
+   * @param version identifies the dry run
    * @param source the node whose copy is used, or {@link NodeIds#NONE} to start empty
+   * @param lastIndex the last entry that is kept
    * @param loss what is given up, in sentences
    */
-  record Recovery(int partition, long version, boolean done, int source, String loss)
+  record Recovery(
+      int partition, long version, boolean done, int source, long lastIndex, String loss)
+      implements Reply {}
+
+  /**
+   * What a forced recovery of every unavailable partition would do, or has done.
+   *
+   * @param remaining those of the dry run that are still unavailable
+   * @param empty those of the remaining that have no usable copy
+   * @param leftOut those that were too many for one dry run
+   * @param silent the names of their nodes that gave no answer
+   * @param sample the first of the remaining, starting with the empty
+   */
+  record RecoveryOfAll(
+      long version,
+      int recovered,
+      int remaining,
+      int empty,
+      int leftOut,
+      String silent,
+      List<Recovery> sample)
       implements Reply {}
 
   Codec<OperatorMessage> CODEC =
@@ -208,5 +235,7 @@ public sealed interface OperatorMessage {
           .with(Recovery.class)
           .with(WriteOff.class)
           .with(RebuildManagers.class)
-          .with(Leaderless.class);
+          .with(Leaderless.class)
+          .with(RecoverAll.class)
+          .with(RecoveryOfAll.class);
 }
