@@ -126,6 +126,9 @@ final class ReplayCommand implements Callable<Integer> {
 
   private static Map<String, @Nullable Object> withOutcome(
       Map<String, @Nullable Object> line, Signature method, Replay.Outcome outcome) {
+    if (outcome.differs()) {
+      line.put("runs_differently_now", true);
+    }
     if (outcome.status() != Status.OK) {
       line.put("not_applied", outcome.status());
       return line;

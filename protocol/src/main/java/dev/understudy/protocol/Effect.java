@@ -4,6 +4,7 @@ import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Records;
+import java.util.Arrays;
 
 /**
  * What became of a write on the primary, for a service on a store. Replicas apply this, and do not
@@ -43,6 +44,14 @@ public record Effect(Kind kind, byte[] result, byte[] bytes, int offset, int len
 
   public Status status() {
     return kind.status;
+  }
+
+  /** Whether the other has the same result and changes. */
+  public boolean matches(Effect other) {
+    return kind == other.kind
+        && Arrays.equals(result, other.result)
+        && Arrays.equals(
+            bytes, offset, offset + length, other.bytes, other.offset, other.offset + other.length);
   }
 
   @SuppressWarnings("EnumOrdinal")

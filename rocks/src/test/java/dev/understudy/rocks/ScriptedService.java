@@ -15,7 +15,8 @@ import java.util.zip.CRC32C;
 
 /**
  * A service whose command is a seed for a few random operations on its store. Its result is a
- * checksum of all that it saw, so equal results mean equal behaviour.
+ * checksum of all that it saw, so equal results mean equal behaviour. A longer command ends in an
+ * error.
  */
 final class ScriptedService implements Service {
   private static final String[] GROUPS = {"", "a", "a\0", "ab", "é", "\uD800", "\uD801", "big"};
@@ -83,6 +84,9 @@ final class ScriptedService implements Service {
     } catch (ArithmeticException thrownOnPurpose) {
       seen.update(1);
     }
+    if (command.length > Long.BYTES) {
+      throw new AssertionError("what the write changed is dropped");
+    }
     return Rows.key(seen.getValue());
   }
 
@@ -98,8 +102,10 @@ final class ScriptedService implements Service {
       random.nextBytes(value);
       rows.put(key, value);
       Arrays.fill(value, (byte) 7);
-    } else if (choice < 65) {
+    } else if (choice < 64) {
       rows.delete(key);
+    } else if (choice < 65) {
+      deleteRange(rows, random, key, key(random, group));
     } else if (choice < 80) {
       byte[] value = rows.get(key);
       seen.update(value == null ? new byte[] {9} : value);
@@ -109,6 +115,18 @@ final class ScriptedService implements Service {
       rows.descend(key(random, group), key, watcher(seen, random.nextInt(40)));
     } else {
       throw new ArithmeticException("what the write changed so far stays");
+    }
+  }
+
+  /** Often fills the range first, since a short one is deleted row by row. */
+  private static void deleteRange(Rows rows, Random random, byte[] from, byte[] to) {
+    if (from.length == Long.BYTES) {
+      for (int left = random.nextInt(400); left > 0; left--) {
+        rows.put(Rows.key(random.nextInt(3000)), new byte[random.nextInt(600)]);
+      }
+      rows.deleteRange(from, Rows.key(Rows.number(from) + random.nextInt(1000)));
+    } else {
+      rows.deleteRange(from, to);
     }
   }
 

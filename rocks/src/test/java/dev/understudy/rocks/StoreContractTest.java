@@ -7,16 +7,21 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
 import dev.understudy.rocks.EngineRig.Kind;
+import dev.understudy.service.Dropped;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +39,43 @@ class StoreContractTest {
     try (EngineRig rig = new EngineRig(kind, directory)) {
       applyAndCompare(rig, 6000);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPrimaryRunsAheadOfItsCommitsAndABackupNeedsOnlyItsEntries(Kind kind) {
+    try (EngineRig primary = new EngineRig(kind, directory.resolve("primary"));
+        EngineRig backup = new EngineRig(kind, directory.resolve("backup"))) {
+      Random random = new Random(1);
+      ArrayDeque<Entry> uncommitted = new ArrayDeque<>();
+      for (long index = 1; index <= 3000 || !uncommitted.isEmpty(); ) {
+        // The lead over the commit point swells and shrinks.
+        if (index <= 3000 && random.nextInt(1 + (int) (index % 100)) >= uncommitted.size()) {
+          uncommitted.add(
+              runAndCompare(primary, EngineRig.entry(index++), random.nextInt(50) == 0));
+        } else {
+          Entry committed = uncommitted.remove();
+          primary.state.apply(committed, null);
+          backup.state.apply(Entry.view(Entries.of(committed).at(committed.index())), null);
+        }
+      }
+      primary.await(then -> primary.state.run(EngineRig.entry(3001), then::accept));
+      primary.state.endTerm();
+      applyAndCompare(primary, 0);
+      applyAndCompare(backup, 0);
+    }
+  }
+
+  private Entry runAndCompare(EngineRig primary, Entry plain, boolean failing) {
+    byte[] command = Arrays.copyOf(plain.write().command(), Long.BYTES + (failing ? 1 : 0));
+    Entry draft = new Entry(1, plain.index(), 0, 0, new Write(7, plain.index(), 0, 0, command));
+    Entry ran = primary.await(then -> primary.state.run(draft, then));
+    if (failing) {
+      assertTrue(Dropped.is(ran.effect().result()));
+    } else {
+      assertArrayEquals(ScriptedService.run(model, command), ran.effect().result(), ran.toString());
+    }
+    return ran;
   }
 
   @ParameterizedTest

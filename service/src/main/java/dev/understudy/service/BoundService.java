@@ -50,6 +50,11 @@ public final class BoundService implements Service {
     return description;
   }
 
+  /** Whether the service asks for a write's time or randomness. */
+  public boolean usesContext() {
+    return factory.usesContext();
+  }
+
   @Override
   public boolean usesStore() {
     return factory.usesStore();
@@ -120,11 +125,6 @@ public final class BoundService implements Service {
         context.end();
       }
       return result;
-    }
-
-    @Override
-    public int warm() {
-      return instance.getClass() == implementation ? 1 : 0;
     }
 
     @Override

@@ -18,6 +18,16 @@ public final class Dropped {
     return Results.threw(ServiceException.DROPPED, detail);
   }
 
+  /** Whether a result is one of those. */
+  public static boolean is(byte[] result) {
+    try {
+      Results.open(result);
+      return false;
+    } catch (ServiceException thrown) {
+      return thrown.wasDropped();
+    }
+  }
+
   /** Whether what a {@link StateMachine} has just returned stands for too long a result. */
   public static boolean isOverlong(byte[] result) {
     return result == OVERLONG;

@@ -18,11 +18,6 @@ public interface StateMachine {
     return write(Arrays.copyOfRange(bytes, offset, offset + length), wallMillis, seed);
   }
 
-  /** Reads what every call touches into the processor's cache. The caller must keep the sum. */
-  default int warm() {
-    return 0;
-  }
-
   byte[] read(byte[] command);
 
   /** Writes the heap state. State in the store is not part of it. */

@@ -156,6 +156,8 @@ public final class TypedMethod {
       result.writer().write(value, out);
     } catch (BufferOverflowException overlong) {
       return Dropped.OVERLONG;
+    } catch (IllegalArgumentException bad) {
+      throw new Misuse("the result cannot be sent: " + bad.getMessage());
     }
     return out.length() > dev.understudy.protocol.Write.MAX_COMMAND_BYTES
         ? Dropped.OVERLONG

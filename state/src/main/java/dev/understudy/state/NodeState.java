@@ -1,7 +1,9 @@
 package dev.understudy.state;
 
 import dev.understudy.protocol.CopyProgress;
+import dev.understudy.state.work.Ailment;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The applied state of all of a node's partitions. It also serves copies to other nodes.
@@ -28,6 +30,9 @@ public interface NodeState {
 
   /** For how long the oldest piece of work has made no progress. */
   long stalledNanos();
+
+  /** What a call has done to this process that only a restart mends, if anything. */
+  @Nullable Ailment ailment();
 
   /** Reports how long a live write took to commit or sync, which sets the pace of copies. */
   void observeWriteLatency(long nanos);

@@ -13,6 +13,7 @@ import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.memory.MemoryEngine;
+import dev.understudy.state.work.Ailment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class NodeStates implements NodeState {
 
   final Copies copies;
   final Environment env;
+  final boolean usesStore;
   private final int idWindowMillis;
   private final Map<Integer, PartitionHandle> partitions = new HashMap<>();
   private final List<Listener> listeners = new ArrayList<>(1);
@@ -67,6 +69,7 @@ public final class NodeStates implements NodeState {
       Observer observer) {
     this.env = env;
     this.log = log;
+    usesStore = service.usesStore();
     idWindowMillis = settings.idWindowMillis();
     Host host = new Host(env, service, settings, observer, new EngineEvents());
     engine = diskStore == null ? new MemoryEngine(host) : new DiskEngine(host, diskStore);
@@ -124,6 +127,11 @@ public final class NodeStates implements NodeState {
   @Override
   public long stalledNanos() {
     return engine.stalledNanos();
+  }
+
+  @Override
+  public @Nullable Ailment ailment() {
+    return engine.ailment();
   }
 
   @Override

@@ -29,6 +29,7 @@ final class PartitionHandle implements PartitionState {
 
   private boolean shelved;
   private int erasures;
+  private long lastCallIndex;
 
   PartitionHandle(NodeStates node, int partition, @Nullable Position durable) {
     this.node = node;
@@ -58,7 +59,42 @@ final class PartitionHandle implements PartitionState {
 
   @Override
   public void apply(Entry entry, @Nullable Answer answer) {
+    if (node.usesStore && entry.write() != null && entry.effect() == null) {
+      lastCallIndex = entry.index();
+    }
     live().apply(entry, answer);
+    if (entry.write() == null) {
+      saveCalls();
+    }
+  }
+
+  /**
+   * The first release logged calls for every replica to run. They must not run again, since by then
+   * the service may have changed.
+   */
+  private void saveCalls() {
+    if (exists()
+        && Objects.requireNonNull(durable).index() < lastCallIndex
+        && lastCallIndex < appliedIndex()) {
+      checkpoint();
+    }
+  }
+
+  @Override
+  public boolean canRunAfter(long index) {
+    return exists() && live().canRunAfter(index);
+  }
+
+  @Override
+  public void run(Entry draft, Consumer<Entry> then) {
+    live().run(draft, then);
+  }
+
+  @Override
+  public void endTerm() {
+    if (live != null) {
+      live.endTerm();
+    }
   }
 
   @Override
@@ -204,6 +240,7 @@ final class PartitionHandle implements PartitionState {
   private void close() {
     LiveState ended = live;
     live = null;
+    lastCallIndex = 0;
     shelved = false;
     node.log.removeShelved(partition);
     if (ended != null) {
@@ -235,6 +272,9 @@ final class PartitionHandle implements PartitionState {
     // A copy may be ahead of the log, which asks again when it wants to drop entries.
     if (position.isIn(log)) {
       log.checkpointed(position.index());
+    }
+    if (position.index() < lastCallIndex) {
+      node.env.schedule(RETRY_NANOS, this::saveCalls);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.machine.Position;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,23 @@ public interface PartitionState {
    */
   void apply(Entry entry, @Nullable Answer answer);
 
-  /** Runs a read after everything given so far. */
+  /** Whether a term whose entries follow that index may give its writes to {@link #run} now. */
+  boolean canRunAfter(long index);
+
+  /**
+   * Completes the entry that a primary will log next. A store service runs the write here, and
+   * later calls see its changes although they are not committed. Callbacks come in order, and none
+   * comes once the term or the state has ended.
+   */
+  void run(Entry draft, Consumer<Entry> then);
+
+  /** Forgets the writes that have run and are not applied. A successor may still commit them. */
+  void endTerm();
+
+  /**
+   * Runs a read after everything given so far. It is answered once all that it saw has been given
+   * to {@link #apply}, or with {@code NOT_PRIMARY} if the term ends first.
+   */
   void read(byte[] command, Answer answer);
 
   /** Null unless this is a heap service's state, and it exists. */

@@ -1,5 +1,6 @@
 package dev.understudy.state;
 
+import dev.understudy.state.calls.CallLimits;
 import dev.understudy.state.copy.CopySettings;
 
 /**
@@ -13,9 +14,13 @@ import dev.understudy.state.copy.CopySettings;
  *     read take up to half as much again.
  */
 public record StateSettings(
-    long ballastBytes, int idWindowMillis, long writeBackBytes, CopySettings copy) {
+    long ballastBytes,
+    int idWindowMillis,
+    long writeBackBytes,
+    CopySettings copy,
+    CallLimits calls) {
   public static final StateSettings DEFAULTS =
-      new StateSettings(0, 300_000, 48 << 20, CopySettings.DEFAULTS);
+      new StateSettings(0, 300_000, 48 << 20, CopySettings.DEFAULTS, CallLimits.DEFAULTS);
 
   private static final int LONGEST_WINDOW_MILLIS = 86_400_000;
 
@@ -29,18 +34,22 @@ public record StateSettings(
   }
 
   public StateSettings withBallastBytes(long bytes) {
-    return new StateSettings(bytes, idWindowMillis, writeBackBytes, copy);
+    return new StateSettings(bytes, idWindowMillis, writeBackBytes, copy, calls);
   }
 
   public StateSettings withIdWindowMillis(int millis) {
-    return new StateSettings(ballastBytes, millis, writeBackBytes, copy);
+    return new StateSettings(ballastBytes, millis, writeBackBytes, copy, calls);
   }
 
   public StateSettings withWriteBackBytes(long bytes) {
-    return new StateSettings(ballastBytes, idWindowMillis, bytes, copy);
+    return new StateSettings(ballastBytes, idWindowMillis, bytes, copy, calls);
   }
 
   public StateSettings withCopy(CopySettings settings) {
-    return new StateSettings(ballastBytes, idWindowMillis, writeBackBytes, settings);
+    return new StateSettings(ballastBytes, idWindowMillis, writeBackBytes, settings, calls);
+  }
+
+  public StateSettings withCalls(CallLimits limits) {
+    return new StateSettings(ballastBytes, idWindowMillis, writeBackBytes, copy, limits);
   }
 }

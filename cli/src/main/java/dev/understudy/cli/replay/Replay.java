@@ -1,11 +1,13 @@
 package dev.understudy.cli.replay;
 
 import dev.understudy.cli.support.Failure;
+import dev.understudy.cli.support.Waiting;
 import dev.understudy.log.LogSettings;
 import dev.understudy.log.NodeLog;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.log.SharedLog;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
 import dev.understudy.rocks.RocksStore;
@@ -13,11 +15,13 @@ import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
+import dev.understudy.service.Dropped;
 import dev.understudy.service.Service;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.StoreChoice;
+import dev.understudy.state.calls.CallLimits;
 import dev.understudy.state.disk.DiskEngine;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
@@ -25,6 +29,7 @@ import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.memory.MemoryEngine;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -47,8 +52,13 @@ public final class Replay implements AutoCloseable {
   private volatile CompletableFuture<?> pending = new CompletableFuture<>();
   private volatile @Nullable Throwable fatal;
 
-  /** What an entry or a read came to. */
-  public record Outcome(Status status, byte[] result) {}
+  /**
+   * What an entry or a read came to.
+   *
+   * @param differs whether this version of the service does something else than the log holds. The
+   *     result, and the state that follows, are then the log's.
+   */
+  public record Outcome(Status status, byte[] result, boolean differs) {}
 
   /** Starts from the empty state if the whole log is there, and otherwise from the stored one. */
   public Replay(ScratchCopy copy, Service service, int partition) {
@@ -59,7 +69,8 @@ public final class Replay implements AutoCloseable {
     store = onDisk ? new RocksStore(copy.directory().resolve("store")) : null;
     log = openLog(copy.node(), partition);
 
-    Host host = new Host(env, service, StateSettings.DEFAULTS, Observer.NONE, new Watch());
+    StateSettings settings = StateSettings.DEFAULTS.withCalls(CallLimits.NO_TIME_LIMIT);
+    Host host = new Host(env, service, settings, Observer.NONE, new Watch());
     Engine engine =
         onLoop(() -> store == null ? new MemoryEngine(host) : new DiskEngine(host, store));
     TreeMap<Integer, Position> stored = await(engine::open);
@@ -112,7 +123,8 @@ public final class Replay implements AutoCloseable {
         if (last) {
           beforeChosenWrite(entry);
         }
-        watcher.accept(entry, call(answer -> state.apply(entry, answer)));
+        boolean differs = runsDifferently(entry, last);
+        watcher.accept(entry, call(answer -> state.apply(entry, answer), differs));
         if (last) {
           return true;
         }
@@ -122,17 +134,42 @@ public final class Replay implements AutoCloseable {
   }
 
   /**
+   * Runs a write as its primary did. One that was dropped may never return, so it must be chosen.
+   */
+  private boolean runsDifferently(Entry entry, boolean chosen) {
+    Effect logged = entry.effect();
+    if (logged != null && logged.kind() != Effect.Kind.RAN) {
+      return false;
+    }
+    boolean runs = logged != null && (chosen || !Dropped.is(logged.result()));
+    boolean same = logged != null && runs && logged.matches(run(entry));
+    if (!same) {
+      env.execute(state::endTerm);
+    }
+    return runs && !same;
+  }
+
+  private Effect run(Entry entry) {
+    while (!onLoop(() -> state.canRunAfter(entry.index() - 1))) {
+      // The stored state is still loading.
+      Waiting.millis(10);
+    }
+    return Objects.requireNonNull(this.<Entry>await(then -> state.run(entry, then)).effect());
+  }
+
+  /**
    * The place for a breakpoint: every earlier entry has been applied, and the service's next call
    * is this one.
    */
   static void beforeChosenWrite(@SuppressWarnings("unused") Entry entry) {}
 
   public Outcome read(byte[] command) {
-    return call(answer -> state.read(command, answer));
+    return call(answer -> state.read(command, answer), false);
   }
 
-  private Outcome call(Consumer<PartitionState.Answer> work) {
-    return await(then -> work.accept((status, result) -> then.accept(new Outcome(status, result))));
+  private Outcome call(Consumer<PartitionState.Answer> work, boolean differs) {
+    return await(
+        then -> work.accept((status, result) -> then.accept(new Outcome(status, result, differs))));
   }
 
   private <T> T onLoop(Supplier<T> value) {

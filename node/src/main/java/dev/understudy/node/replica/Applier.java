@@ -1,6 +1,7 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.log.PartitionLog;
+import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Decoder;
@@ -42,6 +43,10 @@ final class Applier {
       readBack = List.of();
     }
     replica.uncacheThrough(Math.min(state.appliedIndex(), commitIndex));
+    Primary primary = replica.primary();
+    if (primary != null) {
+      primary.writes.runWaiting();
+    }
   }
 
   private boolean canApply() {
@@ -66,7 +71,7 @@ final class Applier {
     long index = state.appliedIndex() + 1;
     long offset = readBack.isEmpty() ? -1 : index - readBack.get(0).index();
     if (offset >= 0 && offset < readBack.size()) {
-      state.apply(readBack.get((int) offset), replica.answerFor(index));
+      apply(readBack.get((int) offset));
       return true;
     }
     Entries run = log.cached(index);
@@ -74,7 +79,7 @@ final class Applier {
       replica.node.warmer.warm(run.bytes());
       Decoder in = run.at(index);
       do {
-        state.apply(Entry.view(in), replica.answerFor(index));
+        apply(Entry.view(in));
         // Applying can call back, and so apply further entries from within.
       } while (in.remaining() > 0 && state.appliedIndex() == index++ && canApply());
     } else if (!reading && index > log.baseIndex()) {
@@ -82,6 +87,18 @@ final class Applier {
       log.read(index, READ_BYTES, this::onRead);
     }
     return run != null;
+  }
+
+  /**
+   * The outcome of a write that has run is in its entry, so its caller need not wait for the rows.
+   */
+  private void apply(Entry entry) {
+    PartitionState.Answer answer = replica.answerFor(entry.index());
+    Effect effect = entry.effect();
+    state.apply(entry, effect == null ? answer : null);
+    if (effect != null && answer != null) {
+      answer.accept(effect.status(), effect.result());
+    }
   }
 
   private void onRead(List<Entry> entries) {

@@ -136,8 +136,12 @@ final class Reads {
     @Override
     public void accept(Status status, byte[] result) {
       primary.share.giveBack(weight);
-      replica.node.reads++;
-      caller.answer(request.tag(), status, result);
+      if (status == Status.NOT_PRIMARY) {
+        caller.redirect(request.tag(), replica.partition, status);
+      } else {
+        replica.node.reads++;
+        caller.answer(request.tag(), status, result);
+      }
     }
   }
 }

@@ -8,7 +8,10 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.PartitionState;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that a primary has taken and not yet answered. */
@@ -21,11 +24,23 @@ final class Writes {
 
   private final Primary primary;
   private final Replica replica;
-  private long lastLoggedMillis;
+  private final Runnable logRan = this::logRan;
+  private long lastNumberedMillis;
 
-  // One linked queue, whose logged writes come before those that are not yet.
+  /**
+   * The index of the last entry that was given to the state, or 0 until it can take this term's.
+   */
+  private long lastNumberedIndex;
+
+  /** Entries that the state has completed and that are not yet logged, or null if there is none. */
+  private @Nullable List<Entry> ran;
+
+  private final Consumer<Entry> onRan = this::onRan;
+  private long lastLoggedIndex;
+
+  // One linked queue, whose numbered writes come before those that are not yet.
   private @Nullable Taken oldest;
-  private @Nullable Taken firstUnlogged;
+  private @Nullable Taken firstUnnumbered;
   private @Nullable Taken newest;
 
   Writes(Primary primary) {
@@ -51,41 +66,75 @@ final class Writes {
       newest.next = taken;
     }
     newest = taken;
-    if (firstUnlogged == null) {
-      firstUnlogged = taken;
-      replica.node.parts.env().atEndOfTurn(this::logWaiting);
+    if (firstUnnumbered == null) {
+      firstUnnumbered = taken;
+    }
+    runWaiting();
+  }
+
+  void onLeading() {
+    lastNumberedMillis = replica.node.parts.clock().turnNanos() / 1_000_000;
+    runWaiting();
+  }
+
+  /** Runs the writes that came while the term was starting, once earlier terms' are applied. */
+  void runWaiting() {
+    if (firstUnnumbered == null || !primary.isLeading()) {
+      return;
+    }
+    if (lastNumberedIndex == 0) {
+      if (!replica.state.canRunAfter(primary.firstIndex() - 1)) {
+        return;
+      }
+      lastNumberedIndex = replica.log.lastIndex();
+    }
+    while (firstUnnumbered != null) {
+      Taken taken = firstUnnumbered;
+      firstUnnumbered = taken.next;
+      run(taken.numbered(lastNumberedIndex + 1));
     }
   }
 
-  /** Logs the writes that came while the term was starting. */
-  void onLeading() {
-    lastLoggedMillis = replica.node.parts.clock().turnNanos() / 1_000_000;
-    logWaiting();
+  private void run(Write write) {
+    NodeClock clock = replica.node.parts.clock();
+    long nowMillis = clock.turnNanos() / 1_000_000;
+    long elapsedMillis = nowMillis - lastNumberedMillis;
+    lastNumberedMillis = nowMillis;
+    replica.state.run(
+        new Entry(primary.term, ++lastNumberedIndex, clock.wallMillis(), elapsedMillis, write),
+        onRan);
+  }
+
+  private void onRan(Entry entry) {
+    if (ran == null) {
+      ran = new ArrayList<>();
+      replica.node.parts.env().atEndOfTurn(logRan);
+    }
+    ran.add(entry);
   }
 
   /** A turn's writes share a run, so that every later step visits the partition once for all. */
-  private void logWaiting() {
-    NodeClock clock = replica.node.parts.clock();
-    Encoder out = replica.node.scratch();
-    while (firstUnlogged != null && primary.isLeading()) {
-      long nowMillis = clock.turnNanos() / 1_000_000;
-      long wallMillis = clock.wallMillis();
-      long first = replica.log.lastIndex() + 1;
-      long next = first;
-      out.clear();
-      Taken taken = firstUnlogged;
-      for (; taken != null && out.length() < Entries.FULL_BYTES; taken = taken.next) {
-        Write write = taken.numbered(next);
-        new Entry(primary.term, next++, wallMillis, nowMillis - lastLoggedMillis, write)
-            .encode(out);
-        lastLoggedMillis = nowMillis;
+  private void logRan() {
+    List<Entry> entries = Objects.requireNonNull(ran);
+    ran = null;
+    for (int next = 0; next < entries.size() && primary.isLeading(); ) {
+      long first = entries.get(next).index();
+      if (first != replica.log.lastIndex() + 1) {
+        throw new IllegalStateException(
+            "entry " + first + " cannot follow " + replica.log.lastIndex());
       }
-      firstUnlogged = taken;
-      primary.append(new Entries(primary.term, first, (int) (next - first), out.toBytes()));
+      Encoder out = replica.node.scratch();
+      out.clear();
+      int count = 0;
+      for (; next < entries.size() && out.length() < Entries.FULL_BYTES; count++) {
+        entries.get(next++).encode(out);
+      }
+      lastLoggedIndex = first + count - 1;
+      primary.append(new Entries(primary.term, first, count, out.toBytes()));
     }
   }
 
-  /** When the oldest logged write was taken, or 0 if there is none. */
+  /** When the oldest numbered write was taken, or 0 if there is none. */
   long oldestNanos() {
     return oldest == null || oldest.index == 0 ? 0 : oldest.takenNanos;
   }
@@ -96,10 +145,12 @@ final class Writes {
 
   /** Sends everyone elsewhere. The next primary may still commit a write that was logged. */
   void abandon() {
-    firstUnlogged = null;
+    firstUnnumbered = null;
+    replica.state.endTerm();
     while (oldest != null) {
       Taken taken = remove(oldest);
-      taken.redirect(taken.index == 0 ? Status.NOT_PRIMARY : Status.UNCERTAIN);
+      boolean logged = taken.index != 0 && taken.index <= lastLoggedIndex;
+      taken.redirect(logged ? Status.UNCERTAIN : Status.NOT_PRIMARY);
     }
   }
 
@@ -121,7 +172,7 @@ final class Writes {
     private @Nullable Write write;
     private @Nullable Taken next;
 
-    /** 0 until it is logged. */
+    /** 0 until it is numbered. */
     private long index;
 
     Taken(Caller caller, WriteRequest request, int weight, long takenNanos) {
@@ -132,7 +183,7 @@ final class Writes {
       this.takenNanos = takenNanos;
     }
 
-    /** Gives up the write, whose bytes the log holds from now on. */
+    /** Gives up the write, whose bytes its entry holds from now on. */
     Write numbered(long newIndex) {
       Write given = Objects.requireNonNull(write);
       write = null;

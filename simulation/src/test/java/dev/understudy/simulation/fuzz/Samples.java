@@ -1,6 +1,7 @@
 package dev.understudy.simulation.fuzz;
 
 import dev.understudy.emulator.SeededRandom;
+import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
@@ -47,6 +48,8 @@ final class Samples {
       return bytes;
     } else if (named == Write.class) {
       return new Write(number(), number(), number(), number(), (byte[]) of(byte[].class));
+    } else if (named == Entry.class) {
+      return entry(number(), number());
     } else if (named == Entries.class) {
       return run();
     } else if (named.isEnum()) {
@@ -85,13 +88,24 @@ final class Samples {
     return (long) of(long.class);
   }
 
+  private Entry entry(long term, long index) throws ReflectiveOperationException {
+    Write write = random.nextBoolean() ? (Write) of(Write.class) : null;
+    Entry entry = new Entry(term, index, number(), number(), write);
+    if (write != null && random.nextBoolean()) {
+      byte[] changes = (byte[]) of(byte[].class);
+      Effect.Kind kind = (Effect.Kind) of(Effect.Kind.class);
+      entry =
+          entry.withEffect(new Effect(kind, (byte[]) of(byte[].class), changes, 0, changes.length));
+    }
+    return random.nextBoolean() ? entry : entry.withNote((byte[]) of(byte[].class));
+  }
+
   private Entries run() throws ReflectiveOperationException {
     long term = number();
     long index = number();
     List<Entry> entries = new ArrayList<>();
     for (int left = 1 + random.nextInt(4); left > 0; left--) {
-      Write write = random.nextBoolean() ? (Write) of(Write.class) : null;
-      entries.add(new Entry(term, index++, number(), number(), write));
+      entries.add(entry(term, index++));
     }
     return Entries.of(entries).get(0);
   }

@@ -4,9 +4,11 @@ import dev.understudy.api.Rows;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.Groups;
-import dev.understudy.state.rows.RowCursor;
+import dev.understudy.state.rows.Layer;
+import dev.understudy.state.rows.LayeredRows;
 import dev.understudy.state.rows.RowSource;
 import dev.understudy.state.rows.Slabs;
+import dev.understudy.state.rows.Slot;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,7 @@ final class CachedRows implements Groups {
   private final Slabs slabs;
   private final int area;
   private final long tableSeed;
-  private GroupTable changes;
+  private Layer changes;
 
   /** For some groups, the highest key that the store has. */
   private GroupTable highestStored;
@@ -47,8 +49,8 @@ final class CachedRows implements Groups {
     tableSeed = engine.tableSeed;
     this.area = area;
     this.stored = stored;
-    changes = new GroupTable(tableSeed);
-    changes.use(slabs);
+    changes = new Layer(tableSeed);
+    changes.slots.use(slabs);
     highestStored = new GroupTable(tableSeed);
     hot = new HotRows(tableSeed);
   }
@@ -63,16 +65,21 @@ final class CachedRows implements Groups {
 
   /** Whether a read of that row would not go to the store. */
   boolean isOnHeap(byte[] name, byte[] key) {
-    return changes.rows(name).contains(key) || hot.group(name).contains(key);
+    return changes.slots.rows(name).contains(key) || hot.group(name).contains(key);
   }
 
   /** Adds the changes to a batch, in key order, which the store takes much faster. */
   void addChangesTo(DiskStore.Batch batch) {
-    RowSource source = changes.freeze();
+    changes.giveRangesTo(
+        (name, from, end) -> {
+          byte[] group = Keys.group(area, name);
+          batch.deleteRange(Keys.row(group, from), Keys.row(group, end));
+        });
+    RowSource source = changes.slots.freeze();
     try {
       source.giveTo(new Writer(batch));
     } finally {
-      changes.thaw();
+      changes.slots.thaw();
     }
   }
 
@@ -83,9 +90,9 @@ final class CachedRows implements Groups {
 
   /** Gives their room back to the slabs. */
   void dropChanges() {
-    changes.clear();
-    changes = new GroupTable(tableSeed);
-    changes.use(slabs);
+    changes.slots.clear();
+    changes = new Layer(tableSeed);
+    changes.slots.use(slabs);
     highestStored = new GroupTable(tableSeed);
   }
 
@@ -150,25 +157,26 @@ final class CachedRows implements Groups {
     return new Group(name);
   }
 
-  private final class Group implements Rows {
-    private final byte[] name;
-    private GroupTable table;
-    private GroupTable.Group changed;
+  private final class Group extends LayeredRows {
     private int gets;
 
     Group(byte[] name) {
-      this.name = name;
-      table = changes;
-      changed = table.rows(name);
+      super(name, changes);
+    }
+
+    @Override
+    protected Layer layer() {
+      return changes;
     }
 
     @Override
     public byte @Nullable [] get(byte[] key) {
       gets++;
-      byte[] change = changed().get(key);
-      if (change != null) {
-        return Slot.value(change);
-      }
+      return super.get(key);
+    }
+
+    @Override
+    protected byte @Nullable [] getBelow(byte[] key) {
       GroupTable.Group hotGroup = hot.group(name);
       byte[] kept = hotGroup.get(key);
       if (kept != null) {
@@ -186,17 +194,18 @@ final class CachedRows implements Groups {
     }
 
     @Override
-    public void put(byte[] key, byte[] value) {
-      changed().put(key, Slot.of(value));
+    public void delete(byte[] key) {
+      if (!stored || (slots().contains(key) && isAboveStored(key))) {
+        slots().delete(key);
+      } else {
+        super.delete(key);
+      }
     }
 
     @Override
-    public void delete(byte[] key) {
-      if (!stored || (changed().contains(key) && isAboveStored(key))) {
-        changed().delete(key);
-      } else {
-        changed().put(key, Slot.of(null));
-      }
+    public void deleteRange(byte[] from, byte[] to) {
+      hot.group(name).deleteRange(from, to);
+      super.deleteRange(from, to);
     }
 
     /** A busy queue's rows come and go between write-backs, and the store need never see them. */
@@ -222,74 +231,21 @@ final class CachedRows implements Groups {
     }
 
     @Override
-    public void ascend(byte[] from, byte[] to, Visitor visitor) {
-      visit(from, to, false, visitor);
-    }
-
-    @Override
-    public void descend(byte[] from, byte[] to, Visitor visitor) {
-      visit(from, to, true, visitor);
-    }
-
-    private void visit(byte[] from, byte[] to, boolean descending, Visitor visitor) {
-      if (Arrays.compareUnsigned(from, to) > 0) {
+    protected void scanBelow(byte[] from, byte[] end, boolean descending, Visitor visitor) {
+      if (!stored) {
         return;
       }
-      Merge merge = new Merge(changed().cursor(descending ? to : from, descending), visitor);
-      if (stored) {
-        byte[] group = Keys.group(area, name);
-        scanStored(
-            Keys.row(group, from),
-            DiskStore.after(Keys.row(group, to)),
-            descending,
-            (row, value) -> merge.stored(Arrays.copyOfRange(row, group.length, row.length), value));
-        lookAhead.onScan(descending, merge.storedRows);
-      }
-      merge.changesThrough(descending ? from : to);
-    }
-
-    /** A handle that a service keeps too long behaves as it does in the memory store. */
-    private GroupTable.Group changed() {
-      if (table != changes) {
-        table = changes;
-        changed = table.rows(name);
-      }
-      return changed;
-    }
-  }
-
-  /** Shows a visitor the stored rows with the changes in their places. */
-  private static final class Merge {
-    private final RowCursor changes;
-    private final Rows.Visitor visitor;
-    private boolean wanted = true;
-    int storedRows;
-
-    Merge(RowCursor changes, Rows.Visitor visitor) {
-      this.changes = changes;
-      this.visitor = visitor;
-    }
-
-    boolean stored(byte[] key, byte[] value) {
-      storedRows++;
-      boolean replaced = changesThrough(key);
-      if (wanted && !replaced) {
-        wanted = visitor.visit(key, value);
-      }
-      return wanted;
-    }
-
-    /** Visits the changes up to a key, and returns whether that key had one. */
-    boolean changesThrough(byte[] key) {
-      int order = -1;
-      while (wanted && order < 0 && changes.hasRow() && (order = changes.compareTo(key)) <= 0) {
-        byte[] value = Slot.value(changes.value());
-        if (value != null) {
-          wanted = visitor.visit(changes.key(), value);
-        }
-        changes.advance();
-      }
-      return order == 0;
+      byte[] group = Keys.group(area, name);
+      int[] rows = {0};
+      scanStored(
+          Keys.row(group, from),
+          Keys.row(group, end),
+          descending,
+          (row, value) -> {
+            rows[0]++;
+            return visitor.visit(Arrays.copyOfRange(row, group.length, row.length), value);
+          });
+      lookAhead.onScan(descending, rows[0]);
     }
   }
 }

@@ -3,17 +3,19 @@ package dev.understudy.state.disk;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
 import dev.understudy.state.DiskStore;
+import dev.understudy.state.calls.CallHost;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Slabs;
+import dev.understudy.state.work.Ailment;
+import dev.understudy.state.work.Backpressure;
+import dev.understudy.state.work.WorkQueue;
 import java.io.IOException;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,9 @@ public final class DiskEngine implements Engine {
   final WorkQueue queue;
   final Flusher flusher;
   final long tableSeed;
+  final CallHost callHost;
+  final Backpressure busy;
+  final Backpressure behind;
 
   /** For the worker only. */
   final WriteBack writeBack;
@@ -44,8 +49,6 @@ public final class DiskEngine implements Engine {
   /** Every partition that may have something in the store, other than an unfinished import. */
   private final TreeMap<Integer, DiskState> states = new TreeMap<>();
 
-  private final LinkedHashSet<DiskState> toldToWait = new LinkedHashSet<>();
-  private final LinkedHashSet<DiskState> heldBack = new LinkedHashSet<>();
   private int storeLife;
   private boolean full;
   private long fullSinceNanos;
@@ -58,8 +61,11 @@ public final class DiskEngine implements Engine {
     env = host.env();
     tableSeed = env.random().nextLong();
     writeBack = new WriteBack(store, host.settings().writeBackBytes());
-    lookAhead = new LookAhead(host.service(), store);
-    queue = new WorkQueue(env, writeBack, lookAhead, this::onBatch);
+    lookAhead = new LookAhead(store);
+    queue = new WorkQueue(env, host.settings().calls().timeNanos(), new AroundBatches());
+    callHost = new CallHost(host, queue, tableSeed);
+    busy = new Backpressure(this::isSaturated);
+    behind = new Backpressure(queue::isLong);
     flusher = new Flusher(this);
   }
 
@@ -164,21 +170,9 @@ public final class DiskEngine implements Engine {
     return full ? env.nanos() - fullSinceNanos : queue.stalledNanos();
   }
 
-  /** Whoever is told to wait hears when the wait is over. */
-  boolean isBusy(DiskState asking) {
-    boolean busy = isSaturated();
-    if (busy) {
-      toldToWait.add(asking);
-    }
-    return busy;
-  }
-
-  boolean isBehind(DiskState asking) {
-    boolean behind = queue.isLong();
-    if (behind) {
-      heldBack.add(asking);
-    }
-    return behind;
+  @Override
+  public @Nullable Ailment ailment() {
+    return queue.ailment();
   }
 
   /** Changes when a damaged store is replaced. */
@@ -205,39 +199,61 @@ public final class DiskEngine implements Engine {
     if (!flusher.isRunning() && (report.flushDue() || env.rarely("disk store flushes early"))) {
       flusher.flush();
     }
-    wake(toldToWait, this::isSaturated);
-    wake(heldBack, queue::isLong);
-  }
-
-  /** One at a time, so that those who must wait again go to the back. */
-  private static void wake(LinkedHashSet<DiskState> waiting, BooleanSupplier mustWait) {
-    for (int left = waiting.size(); left > 0 && !mustWait.getAsBoolean(); left--) {
-      DiskState next = waiting.iterator().next();
-      waiting.remove(next);
-      next.onReady();
-    }
+    busy.wake();
+    behind.wake();
   }
 
   private void recover(DiskStore.Failure failure) {
     recovering = true;
-    Runnable mend = failure.isDamage() ? writeBack::startOver : writeBack::retry;
-    Runnable mendOnWorker =
-        () ->
-            queue.add(
-                () -> {
-                  mend.run();
-                  return mend;
-                },
-                unused -> recovering = false);
     if (failure.isDamage()) {
       storeLife++;
       for (DiskState state : List.copyOf(states.values())) {
         state.onDamaged("the disk store is damaged: " + failure.getMessage());
       }
-      mendOnWorker.run();
+      startOver();
     } else {
       env.reached("disk store takes no writes");
-      env.schedule(RETRY_NANOS, mendOnWorker);
+      env.schedule(RETRY_NANOS, () -> mend(writeBack::retry));
+    }
+  }
+
+  /** A call that runs aside may have the old store open. */
+  private void startOver() {
+    queue.add(
+        () -> store,
+        unused -> {
+          if (queue.hasCallsAside()) {
+            env.schedule(RETRY_NANOS, this::startOver);
+          } else {
+            mend(writeBack::startOver);
+          }
+        });
+  }
+
+  private void mend(Runnable work) {
+    queue.add(
+        () -> {
+          work.run();
+          return work;
+        },
+        unused -> recovering = false);
+  }
+
+  private final class AroundBatches implements WorkQueue.Batches {
+    @Override
+    public void begin(long nanos) {
+      writeBack.beforeBatch(nanos);
+    }
+
+    @Override
+    public void lookAhead(List<WorkQueue.Task> tasks, int next) {
+      lookAhead.before(tasks, next);
+    }
+
+    @Override
+    public Runnable end() {
+      WriteBack.Report report = writeBack.afterBatch();
+      return () -> onBatch(report);
     }
   }
 }

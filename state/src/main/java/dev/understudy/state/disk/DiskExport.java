@@ -50,6 +50,7 @@ final class DiskExport implements Snapshots.Export {
       Consumer<Snapshots.@Nullable Export> then) {
     int life = engine.storeLife();
     engine.queue.add(
+        stored.track,
         () ->
             Outcome.<DiskExport>of(
                 () ->

@@ -1,32 +1,30 @@
 package dev.understudy.state.disk;
 
-import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.Write;
-import dev.understudy.state.DiskStore;
 import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
-import dev.understudy.state.machine.Machine;
 import dev.understudy.state.machine.Position;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The loop's side of one partition's state in the disk store. All work goes to the worker. */
 final class DiskState implements LiveState {
-  private static final byte[] NOTHING = {};
 
   private final DiskEngine engine;
   private final int partition;
   private final StoredPartition stored;
+  private final StoreCalls calls;
+  private final Runnable onReady = this::onReady;
   private long appliedIndex;
   private Position durable;
-  private boolean closed;
 
   DiskState(DiskEngine engine, int area, Position position) {
     this.engine = engine;
     partition = Keys.partitionOf(area);
     stored = new StoredPartition(this, area, position, engine);
+    calls = new StoreCalls(engine.callHost, partition, stored.track, stored);
     appliedIndex = position.index();
     durable = position;
   }
@@ -42,23 +40,38 @@ final class DiskState implements LiveState {
 
   @Override
   public boolean isBusy() {
-    return engine.isBusy(this);
+    return engine.busy.holdsBack(onReady);
   }
 
   @Override
   public boolean isBehind() {
-    return engine.isBehind(this);
+    return engine.behind.holdsBack(onReady);
   }
 
   @Override
   public void apply(Entry entry, @Nullable Answer answer) {
     appliedIndex = entry.index();
-    engine.queue.add(new Call(entry, NOTHING, answer));
+    calls.apply(entry, answer);
+  }
+
+  @Override
+  public boolean canRunAfter(long index) {
+    return appliedIndex >= index;
+  }
+
+  @Override
+  public void run(Entry draft, Consumer<Entry> then) {
+    calls.run(draft, then);
+  }
+
+  @Override
+  public void endTerm() {
+    calls.endTerm();
   }
 
   @Override
   public void read(byte[] command, Answer answer) {
-    engine.queue.add(new Call(null, command, answer));
+    calls.read(command, answer);
   }
 
   @Override
@@ -66,7 +79,8 @@ final class DiskState implements LiveState {
     if (appliedIndex == durable.index()) {
       onDurable(durable);
     } else {
-      engine.queue.add(() -> engine.writeBack.writeBack(stored), unused -> engine.flusher.flush());
+      engine.queue.add(
+          stored.track, () -> engine.writeBack.writeBack(stored), unused -> engine.flusher.flush());
     }
   }
 
@@ -77,110 +91,31 @@ final class DiskState implements LiveState {
 
   @Override
   public void close() {
-    closed = true;
-    engine.queue.add(() -> engine.writeBack.forget(stored));
+    calls.close();
+    engine.queue.add(stored.track, () -> engine.writeBack.forget(stored));
+  }
+
+  /** Any thread may ask. */
+  boolean isClosed() {
+    return calls.isClosed();
   }
 
   void onDurable(Position position) {
-    if (!closed) {
+    if (!isClosed()) {
       durable = position;
       engine.host.events().onDurable(partition, position, 0);
     }
   }
 
-  void onReady() {
-    if (!closed) {
+  private void onReady() {
+    if (!isClosed()) {
       engine.host.events().onReady(partition);
     }
   }
 
   void onDamaged(String reason) {
-    if (!closed) {
+    if (!isClosed()) {
       engine.host.events().onDamaged(partition, reason);
-    }
-  }
-
-  /** A write, or else a read. */
-  private final class Call implements WorkQueue.Task {
-    private final @Nullable Entry entry;
-    private final byte[] command;
-    private final @Nullable Answer answer;
-    private @Nullable Status status;
-    private byte[] result = NOTHING;
-    private @Nullable String damage;
-
-    Call(@Nullable Entry entry, byte[] command, @Nullable Answer answer) {
-      this.entry = entry;
-      this.command = command;
-      this.answer = answer;
-    }
-
-    @Override
-    public void announce() {
-      Write write = entry == null ? null : entry.write();
-      if (write == null) {
-        engine.lookAhead.fetch(stored, command, 0, command.length, true);
-      } else {
-        engine.lookAhead.fetch(stored, write.bytes(), write.offset(), write.length(), false);
-      }
-    }
-
-    @Override
-    public void run() {
-      try {
-        if (stored.damage == null) {
-          call(stored.machine());
-        }
-      } catch (DiskStore.Failure failure) {
-        if (!failure.isDamage()) {
-          // The write is half applied, but what is stored is sound. A restart replays the log.
-          throw failure;
-        }
-        stored.damage = "a read of the disk store failed: " + failure.getMessage();
-        engine.writeBack.forget(stored);
-      }
-      damage = stored.damage;
-    }
-
-    private void call(Machine machine) {
-      Write write = entry == null ? null : entry.write();
-      if (write != null && write.length() > 0) {
-        engine.lookAhead.onCall(write.bytes()[write.offset()]);
-      } else if (command.length > 0) {
-        engine.lookAhead.onCall(command[0]);
-      }
-      int readsBefore = stored.storeReads();
-      result = entry == null ? machine.read(command) : machine.apply(entry);
-      stored.requireReadsSucceeded();
-      status = entry == null ? Status.OK : machine.status();
-      engine.writeBack.onCalled(stored);
-      if (entry != null) {
-        engine.writeBack.onApplied(stored, entry.weightBytes(), stored.storeReads() - readsBefore);
-      }
-    }
-
-    @Override
-    public void finish() {
-      if (damage != null) {
-        onDamaged(damage);
-      }
-      if (status == null || closed) {
-        if (answer != null) {
-          answer.accept(entry == null ? Status.NOT_PRIMARY : Status.UNCERTAIN, NOTHING);
-        }
-        return;
-      }
-      if (entry != null) {
-        engine.host.observer().onApplied(partition, entry, status, result);
-      }
-      if (answer != null) {
-        answer.accept(status, result);
-      }
-    }
-
-    @Override
-    public int weightBytes() {
-      return 256 + (entry == null ? command.length : entry.weightBytes());
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.understudy.state.disk;
 
 import dev.understudy.state.rows.GroupTable;
+import dev.understudy.state.rows.Slot;
 
 /**
  * Small rows of one partition that were read from the disk store lately, as the store has them.

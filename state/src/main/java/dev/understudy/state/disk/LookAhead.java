@@ -1,7 +1,10 @@
 package dev.understudy.state.disk;
 
-import dev.understudy.service.Service;
 import dev.understudy.state.DiskStore;
+import dev.understudy.state.calls.Request;
+import dev.understudy.state.calls.StoreCalls;
+import dev.understudy.state.work.WorkQueue;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,20 +12,21 @@ import org.jspecify.annotations.Nullable;
  * so it would otherwise wait for the disk on each miss in turn.
  *
  * <p>A call's group is guessed from its key, and its rows from what the last call of that method
- * read. A wrong guess only wastes time. It belongs to the worker.
+ * read. A wrong guess only wastes time. It belongs to the worker, and a call that runs aside can
+ * only spoil a guess.
  */
 final class LookAhead {
   /** How far it looks. */
-  static final int CALLS = 64;
+  private static final int CALLS = 64;
 
   private static final int MOST_ROWS = 100;
 
-  private final Service service;
   private final DiskStore store;
 
   /** By a command's first byte, which is part of its method's number. */
   private final @Nullable Habit[] habits = new Habit[256];
 
+  private int fetchedUpTo;
   private Habit running = new Habit();
 
   /** What the calls of one method ask of the store. */
@@ -32,28 +36,40 @@ final class LookAhead {
     boolean descending;
   }
 
-  LookAhead(Service service, DiskStore store) {
-    this.service = service;
+  LookAhead(DiskStore store) {
     this.store = store;
   }
 
-  boolean isWorthwhile() {
-    return store.isCold();
+  /** Starts fetching for the calls behind one that is about to run. */
+  void before(List<WorkQueue.Task> tasks, int next) {
+    fetchedUpTo = next == 0 ? 0 : fetchedUpTo;
+    if (next % (CALLS / 4) == 0 && store.isCold()) {
+      int end = Math.min(tasks.size(), next + CALLS);
+      for (fetchedUpTo = Math.max(fetchedUpTo, next + 1); fetchedUpTo < end; fetchedUpTo++) {
+        if (tasks.get(fetchedUpTo) instanceof StoreCalls.Job job && job.isAtHand()) {
+          fetch(job);
+        }
+      }
+    }
   }
 
-  /** Starts fetching for a command that will run soon. */
-  void fetch(StoredPartition partition, byte[] bytes, int offset, int length, boolean read) {
-    byte[] name = service.likelyGroup(bytes, offset, length);
+  private void fetch(StoreCalls.Job job) {
+    Request request = job.request();
+    if (request == null) {
+      return;
+    }
+    StoredPartition partition = (StoredPartition) job.backing();
+    byte[] name = job.likelyGroup();
     CachedRows rows = partition.rows();
     if (name.length == 0 || !rows.isStored()) {
       return;
     }
-    Habit habit = habitOf(bytes[offset]);
+    Habit habit = habitOf(request.bytes()[request.offset()]);
     byte[] group = Keys.group(partition.area, name);
     if (habit.firstKey != null && !rows.isOnHeap(name, habit.firstKey)) {
       store.readAhead(Keys.row(group, habit.firstKey));
     }
-    if (read && habit.scannedRows > 0) {
+    if (!request.isWrite() && habit.scannedRows > 0) {
       store.readAhead(group, Keys.afterGroup(group), habit.descending, habit.scannedRows);
     }
   }

@@ -1,19 +1,24 @@
 package dev.understudy.state.disk;
 
+import dev.understudy.protocol.Entry;
 import dev.understudy.state.DiskStore;
+import dev.understudy.state.calls.Request;
+import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.machine.Machine;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.work.Track;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** The worker's side of one partition's state. Only its constructor runs on the loop. */
-final class StoredPartition {
+/** The worker's side of one partition's state. Its constructor runs on the loop. */
+final class StoredPartition implements StoreCalls.Backing {
   private static final byte[] NO_IDS = {};
 
   /** The loop's side, which the worker only passes back. */
   final DiskState state;
 
   final int area;
+  final Track track = new Track();
   private final DiskEngine engine;
   private Position written;
   private @Nullable CachedRows rows;
@@ -32,7 +37,9 @@ final class StoredPartition {
   long chargedHotBytes;
 
   /** Why the state is of no more use, if it is not. */
-  @Nullable String damage;
+  private @Nullable String damage;
+
+  private int readsBeforeEntry;
 
   StoredPartition(DiskState state, int area, Position written, DiskEngine engine) {
     this.state = state;
@@ -46,7 +53,8 @@ final class StoredPartition {
     return written;
   }
 
-  Machine machine() {
+  @Override
+  public Machine machine() {
     if (machine == null) {
       byte[] ids = written.index() == 0 ? NO_IDS : engine.store.get(Keys.ids(area));
       if (ids == null) {
@@ -57,15 +65,52 @@ final class StoredPartition {
     return machine;
   }
 
-  int storeReads() {
-    return rows == null ? 0 : rows.storeReads;
+  @Override
+  public void beforeCall(Request request) {
+    if (request.length() > 0) {
+      engine.lookAhead.onCall(request.bytes()[request.offset()]);
+    }
   }
 
-  /** A service that catches everything would go on without a row, and differ from its peers. */
-  void requireReadsSucceeded() {
+  @Override
+  public void afterCall(boolean dropped) {
+    // A service that catches everything would go on without a row.
     if (rows != null && rows.failure != null) {
       throw rows.failure;
     }
+    if (dropped) {
+      // Its stack may have overflowed in the middle of a change to these.
+      clearHotRows();
+    }
+    engine.writeBack.onCalled(this);
+    readsBeforeEntry = rows().storeReads;
+  }
+
+  @Override
+  public void afterApplying(Entry entry) {
+    int reads = rows().storeReads - readsBeforeEntry;
+    readsBeforeEntry = rows().storeReads;
+    engine.writeBack.onApplied(this, entry.weightBytes(), reads);
+  }
+
+  @Override
+  public void onFailure(DiskStore.Failure failure) {
+    if (!failure.isDamage()) {
+      // An entry may be half applied, but what is stored is sound. A restart replays the log.
+      throw failure;
+    }
+    damage = "a read of the disk store failed: " + failure.getMessage();
+    engine.writeBack.forget(this);
+  }
+
+  @Override
+  public @Nullable String damage() {
+    return damage;
+  }
+
+  @Override
+  public void onDamaged(String reason) {
+    state.onDamaged(reason);
   }
 
   long hotBytes() {

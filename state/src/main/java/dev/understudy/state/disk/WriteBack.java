@@ -5,6 +5,7 @@ import dev.understudy.state.machine.Position;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +84,8 @@ final class WriteBack {
       warm.add(partition);
       hotBytes += bytes - partition.chargedHotBytes;
       partition.chargedHotBytes = bytes;
-      while (hotBytes > limitBytes / 2) {
-        cool(warm.iterator().next());
+      while (hotBytes > limitBytes / 2 && firstAtHand(warm) != null) {
+        cool(Objects.requireNonNull(firstAtHand(warm)));
       }
     }
   }
@@ -92,8 +93,9 @@ final class WriteBack {
   /** Bounds the heap, and the part of the log that a restart has to replay. */
   Report afterBatch() {
     long agedBytes = 0;
-    while (failure == null && !changed.isEmpty()) {
-      StoredPartition oldest = changed.iterator().next();
+    for (StoredPartition oldest = firstAtHand(changed);
+        failure == null && oldest != null;
+        oldest = firstAtHand(changed)) {
       boolean aged =
           appliedBytes - oldest.changedAt
               > (nowNanos - oldest.changedNanos > AGED_NANOS ? limitBytes / 8 : 2 * limitBytes);
@@ -107,8 +109,22 @@ final class WriteBack {
     return new Report(flushDue, failure != null && memoryBytes > 2 * limitBytes, failure);
   }
 
+  private static @Nullable StoredPartition firstAtHand(LinkedHashSet<StoredPartition> partitions) {
+    for (StoredPartition partition : partitions) {
+      if (!partition.track.isAside()) {
+        return partition;
+      }
+    }
+    return null;
+  }
+
   /** Returns whether the store now has all of the partition's changes. */
   boolean writeBack(StoredPartition partition) {
+    if (partition.state.isClosed()) {
+      // Its area may have been erased while this waited behind a slow call.
+      forget(partition);
+      return false;
+    }
     if (partition.changedAt >= 0 && failure == null) {
       if (write(partition::addChangesTo)) {
         partition.onWrittenBack();
@@ -118,7 +134,7 @@ final class WriteBack {
         cool(partition);
       }
     }
-    return partition.changedAt < 0 && partition.damage == null;
+    return partition.changedAt < 0 && partition.damage() == null;
   }
 
   /** Drops a partition's changes and hot rows. */

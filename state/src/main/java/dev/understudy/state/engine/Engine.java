@@ -3,8 +3,10 @@ package dev.understudy.state.engine;
 import dev.understudy.env.Completion;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.work.Ailment;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One way to keep the states of all partitions of a loop. */
 public interface Engine {
@@ -31,4 +33,7 @@ public interface Engine {
 
   /** As {@link NodeState#stalledNanos}. */
   long stalledNanos();
+
+  /** As {@link NodeState#ailment}. */
+  @Nullable Ailment ailment();
 }

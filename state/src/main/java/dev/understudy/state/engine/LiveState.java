@@ -22,6 +22,16 @@ public interface LiveState {
 
   void apply(Entry entry, @Nullable Answer answer);
 
+  default boolean canRunAfter(long index) {
+    return true;
+  }
+
+  default void run(Entry draft, Consumer<Entry> then) {
+    then.accept(draft);
+  }
+
+  default void endTerm() {}
+
   void read(byte[] command, Answer answer);
 
   default @Nullable Rerun rerun() {

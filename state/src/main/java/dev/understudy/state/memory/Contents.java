@@ -1,5 +1,6 @@
 package dev.understudy.state.memory;
 
+import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.Machine;
 import dev.understudy.state.machine.Position;
@@ -9,7 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Everything in one partition's state in memory. It belongs to one thread at a time. */
-final class Contents implements Supplier<GroupTable> {
+final class Contents implements Supplier<GroupTable>, StoreCalls.Backing {
   private static final byte[] NO_IDS = {};
 
   final Machine machine;
@@ -30,6 +31,11 @@ final class Contents implements Supplier<GroupTable> {
   }
 
   @Override
+  public Machine machine() {
+    return machine;
+  }
+
+  @Override
   public GroupTable get() {
     if (table == null) {
       table = new GroupTable(tableSeed);
@@ -40,7 +46,7 @@ final class Contents implements Supplier<GroupTable> {
     return table;
   }
 
-  /** Hands these contents to the loop that has those slabs, which must {@link #end} them. */
+  /** Hands these contents to the worker that has those slabs, which must {@link #end} them. */
   Contents keptIn(Slabs shared) {
     slabs = shared;
     if (table != null) {

@@ -2,20 +2,25 @@ package dev.understudy.state.memory;
 
 import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
+import dev.understudy.state.calls.CallHost;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Slabs;
+import dev.understudy.state.work.Ailment;
+import dev.understudy.state.work.Backpressure;
+import dev.understudy.state.work.WorkQueue;
 import java.io.IOException;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps each partition's state on the heap, applies entries on the loop, and makes the state
- * durable as a checkpoint file. It serves the memory store, and heap services.
+ * Keeps each partition's state on the heap, and makes the state durable as a checkpoint file. It
+ * serves the memory store, and heap services.
  */
 public final class MemoryEngine implements Engine {
   private static final int SAVES_AT_ONCE = 2;
@@ -25,9 +30,17 @@ public final class MemoryEngine implements Engine {
   final ApplyBatch applies;
   final CheckpointFiles files;
   final Turns saves = new Turns(SAVES_AT_ONCE);
+  final Turns smallFreezes = new Turns(Pack.SLOTS);
   final Turns loads = new Turns(LOADS_AT_ONCE);
+
+  /** For the worker only. */
   final Slabs slabs = new Slabs();
+
   final long tableSeed;
+  final WorkQueue queue;
+  final CallHost callHost;
+  final Backpressure busy;
+  final Backpressure behind;
   private boolean failing;
 
   public MemoryEngine(Host host) {
@@ -35,6 +48,10 @@ public final class MemoryEngine implements Engine {
     applies = new ApplyBatch(host);
     files = new CheckpointFiles(host.env());
     tableSeed = host.env().random().nextLong();
+    queue = new WorkQueue(host.env(), host.settings().calls().timeNanos(), new AroundBatches());
+    callHost = new CallHost(host, queue, tableSeed);
+    busy = new Backpressure(queue::isFull);
+    behind = new Backpressure(queue::isLong);
   }
 
   @Override
@@ -62,10 +79,14 @@ public final class MemoryEngine implements Engine {
     files.packs.syncRemovals(done);
   }
 
-  /** Entries are applied within their turn, so none pile up here. */
   @Override
   public boolean isSaturated() {
-    return false;
+    return queue.isFull();
+  }
+
+  @Override
+  public @Nullable Ailment ailment() {
+    return queue.ailment();
   }
 
   /** A slow checkpoint holds up no write; the log speaks for the disk. */
@@ -84,5 +105,22 @@ public final class MemoryEngine implements Engine {
                   .formatted(partition, failure.getMessage()));
     }
     failing = failure != null;
+  }
+
+  private final class AroundBatches implements WorkQueue.Batches {
+    private final Prefetch prefetch = new Prefetch();
+
+    @Override
+    public void lookAhead(List<WorkQueue.Task> tasks, int next) {
+      prefetch.before(tasks, next);
+    }
+
+    @Override
+    public Runnable end() {
+      return () -> {
+        busy.wake();
+        behind.wake();
+      };
+    }
   }
 }

@@ -4,11 +4,15 @@ import dev.understudy.env.Completion;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.work.Track;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +25,13 @@ final class MemoryState implements LiveState {
   private long appliedIndex;
   private Position durable;
   private long checkpointBytes;
+  private long unsavedBytes;
   private @Nullable Contents contents;
+
+  /** Null for a heap service, and until the contents have loaded. */
+  private @Nullable StoreCalls calls;
+
+  private final Runnable onReady = this::onReady;
 
   /** Work that came while the state was busy. It is null exactly when the state is not. */
   private @Nullable ArrayDeque<Runnable> held;
@@ -36,7 +46,7 @@ final class MemoryState implements LiveState {
   MemoryState(MemoryEngine engine, int partition, Position position) {
     this(engine, partition, position, null, 0);
     if (position.index() == 0) {
-      contents = new Contents(engine.host, engine.tableSeed).keptIn(engine.slabs);
+      keep(new Contents(engine.host, engine.tableSeed));
     } else {
       held = new ArrayDeque<>(0);
       engine.loads.take(this::load);
@@ -51,10 +61,25 @@ final class MemoryState implements LiveState {
       long checkpointBytes) {
     this.engine = engine;
     this.partition = partition;
-    this.contents = contents == null ? null : contents.keptIn(engine.slabs);
+    if (contents != null) {
+      keep(contents);
+    }
     this.checkpointBytes = checkpointBytes;
     appliedIndex = position.index();
     durable = position;
+  }
+
+  private void keep(Contents whole) {
+    contents = whole.keptIn(engine.slabs);
+    if (engine.host.service().usesStore()) {
+      calls = new StoreCalls(engine.callHost, partition, new Track(), whole);
+    }
+  }
+
+  private void onReady() {
+    if (!closed) {
+      engine.host.events().onReady(partition);
+    }
   }
 
   @Override
@@ -64,22 +89,53 @@ final class MemoryState implements LiveState {
 
   @Override
   public boolean isBusy() {
-    return held != null;
+    return held != null || engine.busy.holdsBack(onReady);
+  }
+
+  @Override
+  public boolean isBehind() {
+    return engine.behind.holdsBack(onReady);
+  }
+
+  @Override
+  public boolean canRunAfter(long index) {
+    return !engine.host.service().usesStore() || (held == null && appliedIndex >= index);
+  }
+
+  @Override
+  public void run(Entry draft, Consumer<Entry> then) {
+    if (calls == null) {
+      then.accept(draft);
+    } else {
+      calls.run(draft, then);
+    }
+  }
+
+  @Override
+  public void endTerm() {
+    if (calls != null) {
+      calls.endTerm();
+    }
   }
 
   @Override
   public void apply(Entry entry, @Nullable Answer answer) {
     appliedIndex = entry.index();
+    unsavedBytes += entry.weightBytes();
     if (held != null) {
       held.add(() -> applyNow(entry, answer));
-    } else if (contents != null) {
-      engine.applies.add(this, contents, entry, answer);
+    } else if (contents != null && calls == null) {
+      engine.applies.add(this, entry, answer);
     } else {
       applyNow(entry, answer);
     }
   }
 
   void applyNow(Entry entry, @Nullable Answer answer) {
+    if (calls != null) {
+      calls.apply(entry, answer);
+      return;
+    }
     Status status = Status.UNCERTAIN;
     byte[] result = NOTHING;
     if (contents != null) {
@@ -105,6 +161,8 @@ final class MemoryState implements LiveState {
   private void readNow(byte[] command, Answer answer) {
     if (contents == null) {
       answer.accept(Status.NOT_PRIMARY, NOTHING);
+    } else if (calls != null) {
+      calls.read(command, answer);
     } else {
       answer.accept(Status.OK, contents.machine.read(command));
     }
@@ -116,8 +174,33 @@ final class MemoryState implements LiveState {
       engine.host.events().onDurable(partition, durable, checkpointBytes);
     } else if (!checkpointing) {
       checkpointing = true;
-      engine.saves.take(() -> freeze(this::save, this::onNotFrozen));
+      boolean small = calls != null && checkpointBytes + unsavedBytes < SaveQueue.LARGE_BYTES;
+      unsavedBytes = 0;
+      if (small) {
+        engine.smallFreezes.take(this::saveSmall);
+      } else {
+        engine.saves.take(() -> freeze(this::save, failure -> onNotFrozen(failure, engine.saves)));
+      }
     }
+  }
+
+  /**
+   * Freezing takes a trip to the worker, which many must make together if they are to share a file.
+   */
+  private void saveSmall() {
+    freeze(
+        frozen ->
+            engine.saves.take(
+                () -> {
+                  engine.smallFreezes.release();
+                  if (closed) {
+                    frozen.release().run();
+                    onNotFrozen(new IOException("the state was dropped"), engine.saves);
+                  } else {
+                    save(frozen);
+                  }
+                }),
+        failure -> onNotFrozen(failure, engine.smallFreezes));
   }
 
   private void save(Frozen frozen) {
@@ -133,9 +216,9 @@ final class MemoryState implements LiveState {
     engine.files.save(partition, frozen, engine.saves::release, saved);
   }
 
-  private void onNotFrozen(IOException failure) {
+  private void onNotFrozen(IOException failure, Turns taken) {
     onSaveEnded(failure);
-    engine.saves.release();
+    taken.release();
   }
 
   private void onSaveEnded(@Nullable IOException failure) {
@@ -156,9 +239,11 @@ final class MemoryState implements LiveState {
   public void close() {
     engine.applies.finish();
     closed = true;
-    if (contents != null) {
-      contents.end();
+    if (contents != null && calls != null) {
+      calls.close();
+      engine.queue.add(calls.track, contents::end);
     }
+    calls = null;
     contents = null;
     resume();
   }
@@ -176,8 +261,8 @@ final class MemoryState implements LiveState {
   private void freezeNow(Consumer<Frozen> then, Consumer<IOException> failed) {
     if (contents == null) {
       failed.accept(new IOException("the state was dropped"));
-    } else if (engine.host.service().usesStore()) {
-      Frozen.of(engine.host, partition, contents, then, failed);
+    } else if (calls != null) {
+      freezeRows(contents, calls.track, then, failed);
     } else {
       if (held == null) {
         held = new ArrayDeque<>(0);
@@ -190,6 +275,26 @@ final class MemoryState implements LiveState {
           frozen -> onReturned(() -> then.accept(frozen), failed),
           failure -> onReturned(() -> failed.accept(failure), failed));
     }
+  }
+
+  private void freezeRows(
+      Contents whole, Track track, Consumer<Frozen> then, Consumer<IOException> failed) {
+    engine.queue.add(
+        track,
+        () -> {
+          List<Frozen> made = new ArrayList<>(1);
+          Frozen.of(engine.host, partition, whole, made::add, unused -> {});
+          return made.get(0);
+        },
+        frozen -> {
+          Runnable release = () -> engine.queue.add(track, frozen.release());
+          if (closed) {
+            release.run();
+            failed.accept(new IOException("the state was dropped"));
+          } else {
+            then.accept(new Frozen(frozen.snapshot(), frozen.estimatedBytes(), release));
+          }
+        });
   }
 
   private void onReturned(Runnable next, Consumer<IOException> failed) {
@@ -210,9 +315,7 @@ final class MemoryState implements LiveState {
         next.run();
       } else {
         held = null;
-        if (!closed) {
-          engine.host.events().onReady(partition);
-        }
+        onReady();
       }
     }
   }
@@ -228,7 +331,7 @@ final class MemoryState implements LiveState {
           public void onLoaded(Contents loaded, long fileBytes) {
             engine.loads.release();
             if (!closed) {
-              contents = loaded.keptIn(engine.slabs);
+              keep(loaded);
               checkpointBytes = fileBytes;
               engine.host.events().onDurable(partition, durable, fileBytes);
               resume();

@@ -14,7 +14,7 @@ import java.util.function.BiConsumer;
 final class SaveQueue {
   static final int PACK_BYTES = 4 << 20;
 
-  private static final int LARGE_BYTES = 512 << 10;
+  static final int LARGE_BYTES = 512 << 10;
 
   private final Environment env;
   private final BiConsumer<List<Job>, Runnable> writer;

@@ -53,6 +53,11 @@ public final class Changes {
     begin(DELETE_RANGE, name, from).putBytes(to);
   }
 
+  /** Whether the last change was in that group, so that its name need not be logged again. */
+  public boolean isIn(byte[] name) {
+    return Arrays.equals(name, group);
+  }
+
   public Effect toEffect(byte[] result) {
     return new Effect(Effect.Kind.RAN, result, out.array(), 0, out.length());
   }
@@ -127,7 +132,7 @@ public final class Changes {
   }
 
   private Encoder begin(int kind, byte[] name, byte[] key) {
-    if (!Arrays.equals(name, group)) {
+    if (!isIn(name)) {
       group = name;
       out.putByte(GROUP).putBytes(name);
     }

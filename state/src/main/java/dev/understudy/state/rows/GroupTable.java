@@ -351,6 +351,17 @@ public final class GroupTable implements Groups {
       }
     }
 
+    @Override
+    public void deleteRange(byte[] from, byte[] to) {
+      Object group = group();
+      if (group != null && PagedGroup.locate(group, to) - PagedGroup.locate(group, from) > 1) {
+        paged()
+            .remove(
+                PagedGroup.locate(group, from) + 1, PagedGroup.locate(group, to), GroupTable.this);
+      }
+      Rows.super.deleteRange(from, to);
+    }
+
     private void mergeIfSmall(int position) {
       PagedGroup paged = paged();
       paged.mergeIfSmall(position, GroupTable.this);

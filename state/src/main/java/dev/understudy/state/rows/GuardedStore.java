@@ -4,6 +4,7 @@ import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.api.Text;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.service.Misuse;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Store} that a service sees. Its rules are here, so that all stores share them. */
@@ -61,8 +62,7 @@ public final class GuardedStore implements Store {
 
   private void requireWritable() {
     if (!writable) {
-      throw new IllegalStateException(
-          "only a write method may change the store, and not from inside a visitor");
+      throw new Misuse("only a write method may change the store, and not from inside a visitor");
     }
   }
 
@@ -102,6 +102,13 @@ public final class GuardedStore implements Store {
       requireWritable();
       requireAtMost(key.length, MAX_KEY_BYTES, "a key");
       rows.delete(key);
+    }
+
+    @Override
+    public void deleteRange(byte[] from, byte[] to) {
+      requireWritable();
+      requireAtMost(Math.max(from.length, to.length), MAX_KEY_BYTES, "a key");
+      rows.deleteRange(from, to);
     }
 
     @Override

@@ -83,6 +83,13 @@ final class PagedGroup {
     split(position, false, table);
   }
 
+  /** Removes the pages from one position up to another. */
+  void remove(int from, int to, GroupTable table) {
+    pages.subList(from, to).forEach(table::drop);
+    pages.subList(from, to).clear();
+    floors.subList(from, to).clear();
+  }
+
   /** Joins a nearly empty page with a neighbour if they fit. */
   void mergeIfSmall(int position, GroupTable table) {
     Page page = pages.get(position);

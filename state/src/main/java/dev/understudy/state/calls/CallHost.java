@@ -1,0 +1,57 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.env.Environment;
+import dev.understudy.state.engine.Host;
+import dev.understudy.state.work.WorkQueue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What the calls of all of a loop's partitions share. Any thread may use its counts. */
+public final class CallHost {
+  /** Less than this is bounded well enough by the number of requests that a node takes. */
+  static final int UNCOUNTED_BYTES = 1024;
+
+  final Host host;
+  final WorkQueue queue;
+  final CallLimits limits;
+  final long tableSeed;
+
+  /** Results that have not been sent, and changes that have not been applied. */
+  final AtomicLong openBytes = new AtomicLong();
+
+  /** What the calls that are running have read, in whole steps. */
+  final AtomicLong readBytes = new AtomicLong();
+
+  /** The calls that were revoked and still run. Another like them would only strand a thread. */
+  final List<StoreCall> strays = new ArrayList<>(0);
+
+  private long warnedNanos;
+  private int unwarned;
+
+  public CallHost(Host host, WorkQueue queue, long tableSeed) {
+    this.host = host;
+    this.queue = queue;
+    this.tableSeed = tableSeed;
+    limits = host.settings().calls();
+  }
+
+  /** Past half of the limit, the rest is kept for partitions that hold nothing. */
+  boolean hasRoom(long partitionOpenBytes) {
+    return openBytes.get() < limits.readBytes() / (partitionOpenBytes == 0 ? 1 : 2);
+  }
+
+  /** Tells the operator of a dropped call, at most once a second. It is for the loop. */
+  void warn(String message) {
+    Environment env = host.env();
+    env.reached("a call is dropped");
+    if (warnedNanos != 0 && env.nanos() - warnedNanos < 1_000_000_000) {
+      unwarned++;
+      return;
+    }
+    String earlier = unwarned == 0 ? "" : " (" + unwarned + " more were dropped before it)";
+    env.log(Environment.Level.WARN, message + earlier);
+    warnedNanos = env.nanos();
+    unwarned = 0;
+  }
+}

@@ -1,0 +1,174 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
+import dev.understudy.service.Dropped;
+import dev.understudy.state.machine.Machine;
+import dev.understudy.state.work.Invocation;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one partition's calls in one term. It keeps the writes that have run until they are applied,
+ * so that later calls see their changes and their ids. It belongs to the worker.
+ */
+final class Runner {
+  private static final Effect NO_ROOM = new Effect(Effect.Kind.REFUSED, new byte[0]);
+
+  final CallHost shared;
+  private final int partition;
+  private final ArrayDeque<Entry> pending = new ArrayDeque<>(0);
+  private final Map<Id, byte[]> pendingResults = new HashMap<>();
+
+  /** This partition's part of the host's. The loop takes off the results that it sends. */
+  private final AtomicLong openBytes = new AtomicLong();
+
+  private @Nullable Instance instance;
+  private volatile boolean abandoned;
+
+  private record Id(long client, long sequence) {
+    Id(Write write) {
+      this(write.client(), write.sequence());
+    }
+  }
+
+  Runner(CallHost shared, int partition) {
+    this.shared = shared;
+    this.partition = partition;
+  }
+
+  /** Says, from the loop, that the term is over. */
+  void abandon() {
+    abandoned = true;
+  }
+
+  boolean isAbandoned() {
+    return abandoned;
+  }
+
+  /** The outcome of a request that must not run, or null if it may. */
+  @Nullable Effect screen(Machine machine, Request request) {
+    if (request.isWrite()) {
+      byte[] first = pending.isEmpty() ? null : pendingResults.get(new Id(request.write()));
+      Effect known =
+          first != null
+              ? new Effect(Effect.Kind.REPEATED, first)
+              : machine.preview(request.write(), request.entry().wallMillis());
+      if (known != null) {
+        return known;
+      }
+    }
+    if (!shared.strays.isEmpty()) {
+      shared.strays.removeIf(StoreCall::hasReturned);
+      if (shared.strays.stream().anyMatch(stray -> stray.request().hasCommandOf(request))) {
+        return dropped(
+            request, "was not run, since the same call has overrun its time and still runs");
+      }
+    }
+    return shared.hasRoom(openBytes.get()) ? null : NO_ROOM;
+  }
+
+  StoreCall prepare(Machine machine, Request request) {
+    if (instance == null) {
+      instance =
+          new Instance(
+              shared.host.service(), new Uncommitted(machine.rows(), pending, shared.tableSeed));
+    }
+    return new StoreCall(this, instance, request);
+  }
+
+  /** The outcome of a call that has failed, of which nothing is kept. */
+  Effect drop(StoreCall call, Throwable failure) {
+    instance = null;
+    if (!call.hasReturned()) {
+      shared.strays.add(call);
+    }
+    return failure instanceof StoreCall.Crowded
+        ? NO_ROOM
+        : dropped(call.request(), causeOf(failure));
+  }
+
+  static String causeOf(Throwable failure) {
+    if (failure instanceof Invocation.Breach) {
+      return String.valueOf(failure.getMessage());
+    }
+    return failure instanceof StackOverflowError ? "overflowed its stack" : "threw " + failure;
+  }
+
+  private Effect dropped(Request request, String cause) {
+    String changes = request.isWrite() ? "; it changed nothing" : "";
+    return new Effect(Effect.Kind.RAN, Dropped.result(methodOf(request) + " " + cause + changes));
+  }
+
+  /** Returns the entry of a write. If it ran, later calls see it. */
+  Entry keep(Request request, Effect effect) {
+    Entry entry = request.entry().withEffect(effect);
+    if (effect.kind() == Effect.Kind.RAN) {
+      pending.add(entry);
+      pendingResults.put(new Id(request.write()), effect.result());
+      open(sizeOf(entry));
+      if (instance != null) {
+        instance.rows.onRan(entry);
+      }
+    }
+    return entry;
+  }
+
+  /** The index of the last write that a call could see and that is not yet applied, or 0. */
+  long lastPendingIndex() {
+    return pending.isEmpty() ? 0 : pending.getLast().index();
+  }
+
+  /** An entry whose write ran here has been applied. */
+  void onApplied(long index) {
+    Entry oldest = pending.remove();
+    if (oldest.index() != index) {
+      throw new IllegalStateException("entry " + index + " was applied before " + oldest.index());
+    }
+    pendingResults.remove(new Id(Objects.requireNonNull(oldest.write())));
+    close(sizeOf(oldest));
+    if (instance != null) {
+      instance.rows.onApplied();
+    }
+  }
+
+  void end() {
+    pending.forEach(entry -> close(sizeOf(entry)));
+  }
+
+  /** Counts a result or a change that stays in memory until {@link #close}. */
+  void open(int bytes) {
+    if (bytes > CallHost.UNCOUNTED_BYTES) {
+      openBytes.addAndGet(bytes);
+      shared.openBytes.addAndGet(bytes);
+    }
+  }
+
+  /** Any thread may call it. */
+  void close(int bytes) {
+    if (bytes > CallHost.UNCOUNTED_BYTES) {
+      openBytes.addAndGet(-bytes);
+      shared.openBytes.addAndGet(-bytes);
+    }
+  }
+
+  private static int sizeOf(Entry entry) {
+    Effect effect = Objects.requireNonNull(entry.effect());
+    return effect.length() + effect.result().length;
+  }
+
+  /** Any thread may call it. */
+  String nameOf(Request request) {
+    String name = "The call " + methodOf(request) + " in partition " + partition;
+    return request.isWrite() ? name + ", request " + request.write() + "," : name;
+  }
+
+  private String methodOf(Request request) {
+    return shared.host.service().methodOf(request.bytes(), request.offset(), request.length());
+  }
+}

@@ -1,0 +1,198 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.api.Rows;
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Write;
+import dev.understudy.service.Dropped;
+import dev.understudy.state.calls.Instance.CallRows;
+import dev.understudy.state.rows.Changes;
+import dev.understudy.state.work.Invocation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call's use of its store. Its changes are only recorded, so that they can be dropped, and an
+ * error that passes through here fails it even if the service catches that.
+ */
+final class StoreCall extends Invocation {
+  /** What a row costs beyond its key and value, in the log or in a list. */
+  private static final int ROW_BYTES = 8;
+
+  private static final int READ_STEP_BYTES = 1 << 20;
+
+  /** Each deleted range slows the disk store's reads for a while, so short ones go row by row. */
+  private static final int SHORT_RANGE_ROWS = 64;
+
+  private static final byte[] NOTHING = {};
+
+  private final Runner runner;
+  private final Instance instance;
+  private final Request request;
+  private final @Nullable Changes changes;
+  private long changedBytes;
+  private long readBytes;
+  private long chargedReadBytes;
+  private byte[] result = NOTHING;
+  private volatile boolean returned;
+
+  /** Other calls are using the memory that this one needs, so it may be tried again. */
+  static final class Crowded extends Breach {
+    private static final long serialVersionUID = 1;
+
+    Crowded() {
+      super("found no room beside other calls");
+    }
+  }
+
+  StoreCall(Runner runner, Instance instance, Request request) {
+    this.runner = runner;
+    this.instance = instance;
+    this.request = request;
+    changes = request.isWrite() ? new Changes(request.write()) : null;
+  }
+
+  @Override
+  protected void body() {
+    try {
+      result =
+          request.isWrite()
+              ? instance.write(this, request.entry(), request.write())
+              : instance.read(this, request.bytes());
+      if (Dropped.isOverlong(result)) {
+        throw new Breach("returned over " + (Write.MAX_COMMAND_BYTES >> 20) + " MiB");
+      }
+    } finally {
+      returned = true;
+      if (chargedReadBytes > 0) {
+        runner.shared.readBytes.addAndGet(-chargedReadBytes);
+      }
+    }
+  }
+
+  @Override
+  protected String name() {
+    return runner.nameOf(request);
+  }
+
+  @Override
+  protected boolean isAbandoned() {
+    return runner.isAbandoned();
+  }
+
+  boolean hasReturned() {
+    return returned;
+  }
+
+  Request request() {
+    return request;
+  }
+
+  /** The outcome of a call that has not failed. */
+  Effect effect() {
+    return changes == null ? new Effect(Effect.Kind.RAN, result) : changes.toEffect(result);
+  }
+
+  byte @Nullable [] get(CallRows group, byte[] key) {
+    try {
+      enter();
+      byte[] value = group.latest().get(key);
+      countRead(key.length + (value == null ? 0 : value.length));
+      return value;
+    } catch (Error error) {
+      failure = failure == null ? error : failure;
+      throw error;
+    } finally {
+      inState = false;
+    }
+  }
+
+  void scan(CallRows group, byte[] from, byte[] to, boolean descending, Rows.Visitor visitor) {
+    Rows.Visitor outsideState =
+        (key, value) -> {
+          countRead(key.length + value.length);
+          inState = false;
+          boolean wanted = visitor.visit(key, value);
+          enter();
+          return wanted;
+        };
+    try {
+      enter();
+      if (descending) {
+        group.latest().descend(from, to, outsideState);
+      } else {
+        group.latest().ascend(from, to, outsideState);
+      }
+    } catch (Error error) {
+      failure = failure == null ? error : failure;
+      throw error;
+    } finally {
+      inState = false;
+    }
+  }
+
+  /** Puts a value, or deletes the row if there is none. */
+  void change(CallRows group, byte[] key, byte @Nullable [] value) {
+    try {
+      enter();
+      if (value == null) {
+        record(group, key.length).delete(group.name, key);
+      } else {
+        record(group, key.length + value.length).put(group.name, key, value);
+      }
+    } catch (Error error) {
+      failure = failure == null ? error : failure;
+      throw error;
+    } finally {
+      inState = false;
+    }
+  }
+
+  void deleteRange(CallRows group, byte[] from, byte[] to) {
+    try {
+      enter();
+      List<byte[]> keys = new ArrayList<>();
+      group
+          .latest()
+          .ascend(from, to, (key, value) -> keys.add(key) && keys.size() <= SHORT_RANGE_ROWS);
+      if (keys.size() > SHORT_RANGE_ROWS) {
+        record(group, from.length + to.length).deleteRange(group.name, from, to);
+      } else {
+        keys.forEach(key -> record(group, key.length).delete(group.name, key));
+      }
+    } catch (Error error) {
+      failure = failure == null ? error : failure;
+      throw error;
+    } finally {
+      inState = false;
+    }
+  }
+
+  /** Counts a change, and returns where it is to be recorded. */
+  private Changes record(CallRows group, int bytes) {
+    Changes made = Objects.requireNonNull(changes);
+    changedBytes += ROW_BYTES + bytes + (made.isIn(group.name) ? 0 : ROW_BYTES + group.name.length);
+    if (changedBytes > Effect.MAX_CHANGE_BYTES) {
+      throw new Breach("changed over " + (Effect.MAX_CHANGE_BYTES >> 20) + " MiB of rows");
+    }
+    instance.rows.onChanged(made, group.bit);
+    return made;
+  }
+
+  private void countRead(int bytes) {
+    readBytes += ROW_BYTES + bytes;
+    long uncharged = readBytes - chargedReadBytes;
+    if (uncharged > READ_STEP_BYTES) {
+      long limit = runner.shared.limits.readBytes();
+      if (readBytes > limit) {
+        throw new Breach("read over " + (limit >> 20) + " MiB of rows");
+      }
+      long ofAllCalls = runner.shared.readBytes.addAndGet(uncharged);
+      chargedReadBytes = readBytes;
+      if (ofAllCalls > limit + limit / 2) {
+        throw new Crowded();
+      }
+    }
+  }
+}

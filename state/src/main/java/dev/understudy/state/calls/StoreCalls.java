@@ -1,0 +1,423 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.machine.Machine;
+import dev.understudy.state.rows.Changes;
+import dev.understudy.state.work.Invocation;
+import dev.understudy.state.work.Track;
+import dev.understudy.state.work.WorkQueue;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The loop's side of a store service's partition, whichever store has its rows. It sends entries
+ * and calls to the worker, and holds a read's answer until all that it could see is committed.
+ */
+public final class StoreCalls {
+  private static final byte[] NOTHING = {};
+  private static final int JOB_BYTES = 256;
+  private static final int SHOWN_FRAMES = 6;
+
+  public final Track track;
+  private final CallHost shared;
+  private final int partition;
+  private final Backing backing;
+  private final ArrayDeque<Read> held = new ArrayDeque<>(0);
+  private @Nullable Runner runner;
+
+  /** The term of the writes that the runner has been given, or 0. */
+  private long runnerTerm;
+
+  private long appliedIndex;
+  private volatile boolean closed;
+
+  /** Where the rows are. All but {@link #onDamaged} is called on the worker. */
+  public interface Backing {
+    Machine machine();
+
+    default void beforeCall(Request request) {}
+
+    default void afterCall(boolean dropped) {}
+
+    default void afterApplying(Entry entry) {}
+
+    /** A read of the disk has failed. */
+    default void onFailure(DiskStore.Failure failure) {
+      throw failure;
+    }
+
+    /** Why the state is of no more use, if it is not. */
+    default @Nullable String damage() {
+      return null;
+    }
+
+    default void onDamaged(String reason) {}
+  }
+
+  public StoreCalls(CallHost shared, int partition, Track track, Backing backing) {
+    this.shared = shared;
+    this.partition = partition;
+    this.track = track;
+    this.backing = backing;
+  }
+
+  /** As {@link PartitionState#apply}. */
+  public void apply(Entry entry, @Nullable Answer answer) {
+    appliedIndex = entry.index();
+    if (entry.write() != null && entry.term() != runnerTerm) {
+      dismissRunner();
+    }
+    shared.queue.add(new Apply(entry, answer));
+    Effect effect = entry.effect();
+    if (effect != null) {
+      shared.host.observer().onApplied(partition, entry, effect.status(), effect.result());
+    } else if (entry.write() == null) {
+      shared.host.observer().onApplied(partition, entry, Status.OK, NOTHING);
+    }
+    while (!held.isEmpty() && held.element().sawIndex <= appliedIndex) {
+      held.remove().send();
+    }
+  }
+
+  /** As {@link PartitionState#run}. */
+  public void run(Entry draft, Consumer<Entry> then) {
+    runnerTerm = draft.term();
+    Write write = draft.write();
+    if (write == null) {
+      shared.queue.add(track, () -> draft, then);
+    } else {
+      shared.queue.add(new Run(runner(), Request.toWrite(draft, write), then));
+    }
+  }
+
+  public void read(byte[] command, Answer answer) {
+    shared.queue.add(new Read(runner(), Request.toRead(command), answer));
+  }
+
+  /** As {@link PartitionState#endTerm}. */
+  public void endTerm() {
+    if (runner != null) {
+      runner.abandon();
+    }
+    dismissRunner();
+    for (Read read = held.poll(); read != null; read = held.poll()) {
+      read.send();
+    }
+  }
+
+  /** Work that has not begun is left undone. */
+  public void close() {
+    closed = true;
+    endTerm();
+  }
+
+  /** Any thread may ask. */
+  public boolean isClosed() {
+    return closed;
+  }
+
+  private Runner runner() {
+    if (runner == null) {
+      runner = new Runner(shared, partition);
+    }
+    return runner;
+  }
+
+  private void dismissRunner() {
+    if (runner != null) {
+      shared.queue.add(track, runner::end);
+      runner = null;
+    }
+    runnerTerm = 0;
+  }
+
+  /** Work on this partition's state. What is public is for fetching ahead. */
+  public abstract class Job implements WorkQueue.Task {
+    private @Nullable String damage;
+
+    public final Backing backing() {
+      return backing;
+    }
+
+    /** Whether the worker may touch the state now. */
+    public final boolean isAtHand() {
+      return !closed && !track.isAside();
+    }
+
+    /** The write that it applies or runs, if any. */
+    public abstract @Nullable Write write();
+
+    /** What the service will run, if anything. */
+    public abstract @Nullable Request request();
+
+    /** A guess at the first group that it will use, or an empty name. */
+    public byte[] likelyGroup() {
+      Request request = request();
+      return request == null
+          ? NOTHING
+          : shared.host.service().likelyGroup(request.bytes(), request.offset(), request.length());
+    }
+
+    abstract @Nullable Invocation begin(Machine machine);
+
+    void end() {}
+
+    abstract void report();
+
+    @Override
+    public final Track track() {
+      return track;
+    }
+
+    @Override
+    public final @Nullable Invocation run() {
+      try {
+        return closed || backing.damage() != null ? null : begin(backing.machine());
+      } catch (DiskStore.Failure failure) {
+        backing.onFailure(failure);
+        return null;
+      } finally {
+        damage = backing.damage();
+      }
+    }
+
+    @Override
+    public final void conclude() {
+      try {
+        end();
+      } catch (DiskStore.Failure failure) {
+        backing.onFailure(failure);
+        damage = backing.damage();
+      }
+    }
+
+    @Override
+    public final void finish() {
+      if (damage != null) {
+        backing.onDamaged(damage);
+      }
+      report();
+    }
+  }
+
+  private final class Apply extends Job {
+    private final Entry entry;
+    private final @Nullable Answer answer;
+    private final @Nullable Runner ranBy = runner;
+    private @Nullable Status status;
+    private byte[] result = NOTHING;
+
+    Apply(Entry entry, @Nullable Answer answer) {
+      this.entry = entry;
+      this.answer = answer;
+    }
+
+    @Override
+    public @Nullable Write write() {
+      return entry.write();
+    }
+
+    /** Only the logs of the first release hold writes that have yet to run. */
+    @Override
+    public @Nullable Request request() {
+      Write write = entry.write();
+      return write == null || entry.effect() != null ? null : Request.toWrite(entry, write);
+    }
+
+    @Override
+    public byte[] likelyGroup() {
+      Effect effect = entry.effect();
+      return effect == null ? super.likelyGroup() : Changes.firstGroup(effect);
+    }
+
+    @Override
+    @Nullable Invocation begin(Machine machine) {
+      Request request = request();
+      if (request != null) {
+        backing.beforeCall(request);
+      }
+      result = machine.apply(entry);
+      if (request != null) {
+        backing.afterCall(false);
+      }
+      backing.afterApplying(entry);
+      Effect effect = entry.effect();
+      if (ranBy != null && effect != null && effect.kind() == Effect.Kind.RAN) {
+        ranBy.onApplied(entry.index());
+      }
+      status = machine.status();
+      return null;
+    }
+
+    @Override
+    void report() {
+      Status outcome = closed ? null : status;
+      if (outcome != null && entry.write() != null && entry.effect() == null) {
+        shared.host.observer().onApplied(partition, entry, outcome, result);
+      }
+      if (answer != null) {
+        answer.accept(
+            outcome == null ? Status.UNCERTAIN : outcome, outcome == null ? NOTHING : result);
+      }
+    }
+
+    @Override
+    public int weightBytes() {
+      return JOB_BYTES + entry.weightBytes();
+    }
+  }
+
+  private abstract class Call extends Job {
+    final Runner by;
+    final Request request;
+    private @Nullable StoreCall call;
+    private @Nullable String warning;
+
+    Call(Runner by, Request request) {
+      this.by = by;
+      this.request = request;
+    }
+
+    /** Takes the outcome, on the worker. It does not come if the term or the state has ended. */
+    abstract void onOutcome(Effect effect);
+
+    abstract void deliver();
+
+    @Override
+    public final boolean isCall() {
+      return true;
+    }
+
+    @Override
+    public final @Nullable Write write() {
+      return request.isWrite() ? request.write() : null;
+    }
+
+    @Override
+    public final Request request() {
+      return request;
+    }
+
+    @Override
+    final @Nullable Invocation begin(Machine machine) {
+      if (by.isAbandoned()) {
+        return null;
+      }
+      Effect instead = by.screen(machine, request);
+      if (instead != null) {
+        onOutcome(instead);
+        return null;
+      }
+      backing.beforeCall(request);
+      call = by.prepare(machine, request);
+      return call;
+    }
+
+    @Override
+    final void end() {
+      StoreCall ended = Objects.requireNonNull(call);
+      call = null;
+      Throwable failure = ended.failure();
+      backing.afterCall(failure != null);
+      if (by.isAbandoned()) {
+        // It may have been revoked for that alone, and can be tried on the next primary.
+        return;
+      }
+      onOutcome(failure == null ? ended.effect() : by.drop(ended, failure));
+      if (failure != null && !(failure instanceof StoreCall.Crowded)) {
+        StringBuilder text = new StringBuilder(by.nameOf(request));
+        text.append(" was dropped: it ").append(Runner.causeOf(failure));
+        Arrays.stream(failure.getStackTrace())
+            .limit(SHOWN_FRAMES)
+            .forEach(frame -> text.append("\n\tat ").append(frame));
+        warning = text.toString();
+      }
+    }
+
+    @Override
+    final void report() {
+      if (warning != null) {
+        shared.warn(warning);
+      }
+      deliver();
+    }
+
+    /**
+     * The node has bounded the bytes of its requests, and a slow partition's must not fill the
+     * queue.
+     */
+    @Override
+    public final int weightBytes() {
+      return 0;
+    }
+  }
+
+  private final class Run extends Call {
+    private final Consumer<Entry> then;
+    private @Nullable Entry ran;
+
+    Run(Runner by, Request request, Consumer<Entry> then) {
+      super(by, request);
+      this.then = then;
+    }
+
+    @Override
+    void onOutcome(Effect effect) {
+      ran = by.keep(request, effect);
+    }
+
+    @Override
+    void deliver() {
+      if (ran != null && !by.isAbandoned()) {
+        then.accept(ran);
+      }
+    }
+  }
+
+  private final class Read extends Call {
+    private final Answer answer;
+    private Status status = Status.NOT_PRIMARY;
+    private byte[] result = NOTHING;
+    long sawIndex;
+
+    Read(Runner by, Request request, Answer answer) {
+      super(by, request);
+      this.answer = answer;
+    }
+
+    @Override
+    void onOutcome(Effect effect) {
+      status = effect.status();
+      result = effect.result();
+      sawIndex = by.lastPendingIndex();
+      by.open(result.length);
+    }
+
+    @Override
+    void deliver() {
+      if (sawIndex <= appliedIndex || by.isAbandoned()) {
+        send();
+      } else {
+        held.add(this);
+      }
+    }
+
+    void send() {
+      by.close(result.length);
+      if (closed || sawIndex > (by.isAbandoned() ? 0 : appliedIndex)) {
+        // By now another primary's entry may have been applied at that index.
+        answer.accept(Status.NOT_PRIMARY, NOTHING);
+      } else {
+        answer.accept(status, result);
+      }
+    }
+  }
+}

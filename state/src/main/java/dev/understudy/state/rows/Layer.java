@@ -1,0 +1,62 @@
+package dev.understudy.state.rows;
+
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes that lie over other rows: a {@link Slot} for each row that was put or deleted, and under
+ * those, the ranges that were deleted.
+ */
+public final class Layer {
+  private static final int RANGE_BYTES = 128;
+
+  public final GroupTable slots;
+
+  /** By group, the end of each range by its start. A range excludes its end, and no two touch. */
+  private @Nullable TreeMap<byte[], TreeMap<byte[], byte[]>> ranges;
+
+  private long rangeBytes;
+
+  /** Takes a deleted range, with {@code from <= key < end}. */
+  public interface RangeTaker {
+    void take(byte[] name, byte[] from, byte[] end);
+  }
+
+  public Layer(long tableSeed) {
+    slots = new GroupTable(tableSeed);
+  }
+
+  public long memoryBytes() {
+    return slots.memoryBytes() + rangeBytes;
+  }
+
+  public void giveRangesTo(RangeTaker taker) {
+    if (ranges != null) {
+      ranges.forEach(
+          (name, ofGroup) -> ofGroup.forEach((from, end) -> taker.take(name, from, end)));
+    }
+  }
+
+  @Nullable TreeMap<byte[], byte[]> rangesOf(byte[] name) {
+    return ranges == null ? null : ranges.get(name);
+  }
+
+  void addRange(byte[] name, byte[] from, byte[] end) {
+    if (ranges == null) {
+      ranges = new TreeMap<>(Words::compare);
+    }
+    TreeMap<byte[], byte[]> ofGroup =
+        ranges.computeIfAbsent(name, unused -> new TreeMap<>(Words::compare));
+    byte[] low = from;
+    byte[] high = end;
+    for (var touched = ofGroup.floorEntry(high);
+        touched != null && Words.compare(touched.getValue(), low) >= 0;
+        touched = ofGroup.floorEntry(high)) {
+      ofGroup.remove(touched.getKey());
+      low = Words.compare(touched.getKey(), low) < 0 ? touched.getKey() : low;
+      high = Words.compare(touched.getValue(), high) > 0 ? touched.getValue() : high;
+    }
+    ofGroup.put(low, high);
+    rangeBytes += RANGE_BYTES + from.length + end.length;
+  }
+}

@@ -1,0 +1,103 @@
+package dev.understudy.state.work;
+
+import dev.understudy.state.work.WorkQueue.Task;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The worker's side of a {@link WorkQueue}. When a call is set aside, this passes to the next
+ * thread in the middle of a batch.
+ */
+final class Agenda {
+  private final WorkQueue.Batches batches;
+  private final List<Task> tasks = new ArrayList<>();
+  private List<Task> done = new ArrayList<>();
+  private int next;
+
+  /** The call that the worker is in, for the watchdog. */
+  final AtomicReference<@Nullable Running> running = new AtomicReference<>();
+
+  record Running(Task task, Invocation call) {
+    /** Holds back the partition's later tasks. */
+    void park() {
+      Objects.requireNonNull(task.track()).parked = new ArrayList<>();
+    }
+  }
+
+  /** How a batch ended for the thread that began it. */
+  sealed interface Outcome {}
+
+  /** Every task has run, or is parked. */
+  record Ended(List<Task> done, List<Running> delayed, Runnable report) implements Outcome {}
+
+  /** This call was set aside and has now returned. Another thread took over the batch. */
+  record Late(Running returned) implements Outcome {}
+
+  Agenda(WorkQueue.Batches batches) {
+    this.batches = batches;
+  }
+
+  /**
+   * Runs what is left, and then a new batch.
+   *
+   * @param delaying whether to treat its first call as if it had been slow
+   */
+  Outcome run(List<Task> batch, long nanos, boolean delaying) {
+    batches.begin(nanos);
+    tasks.addAll(batch);
+    List<Running> delayed = List.of();
+    while (next < tasks.size()) {
+      batches.lookAhead(tasks, next);
+      Task task = tasks.get(next++);
+      Track track = task.track();
+      if (track != null && track.parked != null) {
+        track.parked.add(task);
+        continue;
+      }
+      Invocation call = task.run();
+      if (call != null) {
+        Running watched = new Running(task, call);
+        if (!runWatched(watched)) {
+          return new Late(watched);
+        } else if (delaying && delayed.isEmpty()) {
+          watched.park();
+          delayed = List.of(watched);
+          continue;
+        }
+        task.conclude();
+      }
+      done.add(task);
+    }
+    Ended ended = new Ended(done, delayed, batches.end());
+    done = new ArrayList<>();
+    tasks.clear();
+    next = 0;
+    return ended;
+  }
+
+  /** Returns whether this thread is still the worker. */
+  private boolean runWatched(Running watched) {
+    running.lazySet(watched);
+    watched.call.run();
+    if (watched.call.trySettle()) {
+      running.lazySet(null);
+      return true;
+    }
+    // The watchdog holds this lock until it has replaced the thread.
+    synchronized (watched) {
+      return false;
+    }
+  }
+
+  /** Goes on with a partition whose call has returned or been revoked. */
+  void resume(Running ended) {
+    Track track = Objects.requireNonNull(ended.task.track());
+    tasks.addAll(next, Objects.requireNonNull(track.parked));
+    track.parked = null;
+    ended.task.conclude();
+    done.add(ended.task);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.understudy.state.work;
+
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a service's code, which may throw anything or never return.
+ *
+ * <p>A thread cannot be stopped, so a call is revoked. It sets {@link #inState} and then reads
+ * {@link #failure}, and the revoker does the reverse. So once the revoker has seen it outside the
+ * state, it never gets in again.
+ */
+public abstract class Invocation {
+  private static final AtomicIntegerFieldUpdater<Invocation> SETTLED =
+      AtomicIntegerFieldUpdater.newUpdater(Invocation.class, "settled");
+
+  // These two are set without calling a method, for which the stack may have no room left.
+  /** Whether the call is in the framework's code, using the partition's state. */
+  protected volatile boolean inState;
+
+  /** Why the call has failed, whether or not its code has caught that. */
+  protected volatile @Nullable Throwable failure;
+
+  /** How often it has entered the state. It wraps. */
+  int entries;
+
+  private volatile int settled;
+
+  /** A limit that a call has broken. It is an error, so that services do not catch it by chance. */
+  public static class Breach extends Error {
+    private static final long serialVersionUID = 1;
+
+    /** Takes what the call did, as in "ran for over 5 s". */
+    public Breach(String what) {
+      super(what, null, false, false);
+    }
+  }
+
+  /** The service's code. */
+  protected abstract void body();
+
+  /** Names the method, the partition and the request, for an operator. */
+  protected abstract String name();
+
+  /** Whether nobody waits for the outcome any more. It is asked on the loop. */
+  protected boolean isAbandoned() {
+    return false;
+  }
+
+  /** False for work that may be set aside, and is never revoked. */
+  protected boolean isLimited() {
+    return true;
+  }
+
+  /** Runs on the loop when the call is left to its thread. */
+  protected void onSetAside() {}
+
+  /** Null if the call returned and broke no limit. */
+  public final @Nullable Throwable failure() {
+    return failure;
+  }
+
+  /** Comes before each use of the state, inside a try that clears {@link #inState} at its end. */
+  protected final void enter() {
+    inState = true;
+    entries++;
+    if (failure != null) {
+      throw new Breach("has been dropped, and may not use its store");
+    }
+  }
+
+  final void run() {
+    try {
+      body();
+    } catch (Throwable thrown) {
+      if (failure == null) {
+        failure = thrown;
+      }
+    }
+    inState = false;
+  }
+
+  /** Succeeds for whichever comes first: the call's return, or the watchdog that sets it aside. */
+  final boolean trySettle() {
+    return SETTLED.compareAndSet(this, 0, 1);
+  }
+
+  /** Returns whether the call is out of the state for good. If not, it must be tried again. */
+  final boolean tryRevoke(String why) {
+    if (failure == null) {
+      failure = new Breach(why);
+    }
+    return !inState;
+  }
+}

@@ -1,0 +1,187 @@
+package dev.understudy.state.work;
+
+import dev.understudy.env.Environment;
+import dev.understudy.state.work.Agenda.Running;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sets a slow call aside on its thread, so that other partitions go on, and revokes it at its time
+ * limit. It belongs to the loop, and counts time in its own ticks, which leaves out pauses.
+ */
+final class Watchdog {
+  /** A call that is seen at two ticks in a row is set aside. */
+  private static final long TICK_NANOS = 20_000_000;
+
+  /** Beyond this many, a slow call keeps the worker until its time is up. */
+  private static final int MOST_ASIDE = 32;
+
+  /** Each may be using a core. With this many, only a restart helps. */
+  private static final int MOST_STRAYS = 8;
+
+  /** A call is stopped once this share of the heap's free room has gone while it ran aside. */
+  private static final double GREEDY_SHARE = 0.5;
+
+  /** Time for a revoked call to notice, or to run out of memory and so give it back. */
+  private static final long STRAY_NANOS = 2_000_000_000L;
+
+  private final Environment env;
+  private final WorkQueue queue;
+  private final Agenda agenda;
+  private final long limitNanos;
+  private final List<Aside> aside = new ArrayList<>(0);
+  private final Runnable tick = this::onTick;
+  private @Nullable Running seen;
+  private long seenNanos;
+  private boolean ticking;
+
+  private enum Stage {
+    RUNNING,
+    /** Its outcome is a failure, and it may yet return. */
+    REVOKED,
+    /** It has not. */
+    STRAY
+  }
+
+  private static final class Aside {
+    final Running running;
+    final Runnable interrupt;
+    final double heapShareAtStart;
+    Stage stage = Stage.RUNNING;
+    long ranNanos;
+    long revokedNanos;
+    long stuckInStateNanos;
+    int entries;
+
+    Aside(Running running, Runnable interrupt, long ranNanos, double heapShareAtStart) {
+      this.running = running;
+      this.interrupt = interrupt;
+      this.ranNanos = ranNanos;
+      this.heapShareAtStart = heapShareAtStart;
+    }
+
+    boolean hasFilled(double heapShare) {
+      return heapShare - heapShareAtStart > GREEDY_SHARE * (1 - heapShareAtStart);
+    }
+  }
+
+  Watchdog(Environment env, WorkQueue queue, Agenda agenda, long limitNanos) {
+    this.env = env;
+    this.queue = queue;
+    this.agenda = agenda;
+    this.limitNanos = limitNanos;
+  }
+
+  /** Keeps watch until no call is left. */
+  void start() {
+    if (!ticking) {
+      ticking = true;
+      env.schedule(TICK_NANOS, tick);
+    }
+  }
+
+  private void onTick() {
+    ticking = false;
+    watchWorker();
+    if (!aside.isEmpty()) {
+      double heapShare = env.heapShare();
+      aside.forEach(call -> watch(call, heapShare));
+    }
+    if (!aside.isEmpty() || queue.hasCalls()) {
+      start();
+    }
+  }
+
+  private void watchWorker() {
+    Running now = agenda.running.get();
+    seenNanos = now == seen ? seenNanos + TICK_NANOS : 0;
+    seen = now;
+    if (now == null || seenNanos == 0 || (aside.size() >= MOST_ASIDE && seenNanos < limitNanos)) {
+      return;
+    }
+    Runnable interrupt;
+    synchronized (now) {
+      if (!now.call().trySettle()) {
+        return;
+      }
+      now.park();
+      agenda.running.set(null);
+      interrupt = env.replaceWorker();
+    }
+    aside.add(new Aside(now, interrupt, seenNanos, env.heapShare()));
+    now.call().onSetAside();
+    queue.onSetAside();
+  }
+
+  private void watch(Aside each, double heapShare) {
+    Invocation call = each.running.call();
+    each.ranNanos += TICK_NANOS;
+    if (each.stage == Stage.RUNNING) {
+      boolean stuck = call.inState && call.entries == each.entries;
+      each.stuckInStateNanos = stuck ? each.stuckInStateNanos + TICK_NANOS : 0;
+      each.entries = call.entries;
+      String why = reasonToRevoke(each, heapShare);
+      if (why != null && call.tryRevoke(why)) {
+        each.stage = Stage.REVOKED;
+        each.stuckInStateNanos = 0;
+        each.interrupt.run();
+        queue.resume(each.running);
+      }
+      return;
+    }
+    each.revokedNanos += TICK_NANOS;
+    if (each.stage == Stage.REVOKED && each.revokedNanos > STRAY_NANOS) {
+      each.stage = Stage.STRAY;
+      env.log(Environment.Level.ALARM, describe(each) + ". Only a restart of this node ends it.");
+    }
+  }
+
+  private @Nullable String reasonToRevoke(Aside each, double heapShare) {
+    Invocation call = each.running.call();
+    if (!call.isLimited()) {
+      return null;
+    } else if (each.ranNanos > limitNanos) {
+      return "ran for over " + limitNanos / 1_000_000 + " ms";
+    } else if (each.hasFilled(heapShare)) {
+      return "was filling the heap";
+    }
+    return call.isAbandoned() || call.failure != null ? "outlasted its primary" : null;
+  }
+
+  void onReturned(Running returned) {
+    Aside each = aside.stream().filter(call -> call.running == returned).findAny().orElseThrow();
+    aside.remove(each);
+    if (each.stage == Stage.RUNNING) {
+      queue.resume(returned);
+    }
+  }
+
+  boolean isEmpty() {
+    return aside.isEmpty();
+  }
+
+  /** A call that waits for the disk shows a stall just as the worker would. */
+  long stalledNanos() {
+    return aside.stream().mapToLong(each -> each.stuckInStateNanos).max().orElse(0);
+  }
+
+  @Nullable Ailment ailment() {
+    List<Aside> strays = aside.stream().filter(each -> each.stage == Stage.STRAY).toList();
+    if (strays.isEmpty()) {
+      return null;
+    }
+    double heapShare = env.heapShare();
+    for (Aside stray : strays) {
+      if (stray.hasFilled(heapShare)) {
+        return new Ailment(describe(stray) + ", and holds much of the heap", true);
+      }
+    }
+    String others = strays.size() == 1 ? "" : ", as do " + (strays.size() - 1) + " more";
+    return new Ailment(describe(strays.get(0)) + others, strays.size() >= MOST_STRAYS);
+  }
+
+  private static String describe(Aside stray) {
+    return stray.running.call().name() + " was dropped, and its thread still runs";
+  }
+}

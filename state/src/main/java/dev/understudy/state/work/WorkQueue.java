@@ -1,0 +1,207 @@
+package dev.understudy.state.work;
+
+import dev.understudy.env.Environment;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries work to the worker, one batch for each turn of the loop. Tasks run in order, except that
+ * those of a {@link Track} wait while one of its calls runs aside. The loop never waits for the
+ * worker: when that falls behind, the queue says that it is full.
+ */
+public final class WorkQueue {
+  private static final int BATCHES_AT_ONCE = 3;
+  private static final int BATCH_TASKS = 1024;
+  private static final long FULL_BYTES = 16 << 20;
+  private static final long LONGEST_PRETENDED_NANOS = 3_000_000;
+
+  private final Environment env;
+  private final Agenda agenda;
+  private final Watchdog watchdog;
+  private final ArrayDeque<Task> waiting = new ArrayDeque<>();
+  private final Runnable send = this::send;
+  private final long fullBytes;
+  private int batchesOut;
+  private int calls;
+  private long bytes;
+  private long progressNanos;
+  private boolean sendDue;
+
+  /** Work with a half on each thread. */
+  public interface Task {
+    /** Null if it touches no one partition's state. */
+    @Nullable Track track();
+
+    /** Runs on the worker, and returns the service's code that is to run next, if any. */
+    @Nullable Invocation run();
+
+    /** Whether {@link #run} may return some. Such a task must have a track. */
+    default boolean isCall() {
+      return false;
+    }
+
+    /** Runs on the worker once that code has returned, thrown or been revoked. */
+    default void conclude() {}
+
+    /** Runs on the loop afterwards. */
+    void finish();
+
+    int weightBytes();
+  }
+
+  /** What an engine does on the worker around each batch. */
+  public interface Batches {
+    default void begin(long nanos) {}
+
+    /** Comes before each task, and may fetch what it and those behind it will read. */
+    default void lookAhead(List<Task> tasks, int next) {}
+
+    /** Returns what the loop is to do after the batch's tasks have finished. */
+    Runnable end();
+  }
+
+  public WorkQueue(Environment env, long callLimitNanos, Batches batches) {
+    this.env = env;
+    agenda = new Agenda(batches);
+    watchdog = new Watchdog(env, this, agenda, callLimitNanos);
+    fullBytes = env.rarely("the worker has a tiny queue") ? 2048 : FULL_BYTES;
+  }
+
+  public void add(Task task) {
+    waiting.add(task);
+    bytes += task.weightBytes();
+    if (task.isCall()) {
+      calls++;
+      watchdog.start();
+    }
+    sendSoon();
+  }
+
+  public void add(Runnable work) {
+    add(null, work);
+  }
+
+  public void add(@Nullable Track track, Runnable work) {
+    add(
+        track,
+        () -> {
+          work.run();
+          return work;
+        },
+        unused -> {});
+  }
+
+  public <T> void add(Supplier<T> work, Consumer<T> then) {
+    add(null, work, then);
+  }
+
+  public <T> void add(@Nullable Track track, Supplier<T> work, Consumer<T> then) {
+    add(
+        new Task() {
+          private @Nullable T result;
+
+          @Override
+          public @Nullable Track track() {
+            return track;
+          }
+
+          @Override
+          public @Nullable Invocation run() {
+            result = work.get();
+            return null;
+          }
+
+          @Override
+          public void finish() {
+            then.accept(Objects.requireNonNull(result));
+          }
+
+          @Override
+          public int weightBytes() {
+            return 0;
+          }
+        });
+  }
+
+  public boolean isFull() {
+    return bytes > fullBytes;
+  }
+
+  /** Whether there is enough to keep the worker going, though far from too much. */
+  public boolean isLong() {
+    return bytes > fullBytes / 16;
+  }
+
+  public long stalledNanos() {
+    return Math.max(batchesOut == 0 ? 0 : env.nanos() - progressNanos, watchdog.stalledNanos());
+  }
+
+  /** Whether some call, revoked or not, still runs on a thread of its own. */
+  public boolean hasCallsAside() {
+    return !watchdog.isEmpty();
+  }
+
+  public @Nullable Ailment ailment() {
+    return watchdog.ailment();
+  }
+
+  boolean hasCalls() {
+    return calls > 0;
+  }
+
+  /** The thread that had a batch has left it, so another batch must follow. */
+  void onSetAside() {
+    batchesOut--;
+    progressNanos = env.nanos();
+    add(() -> {});
+  }
+
+  void resume(Agenda.Running ended) {
+    add(() -> agenda.resume(ended));
+  }
+
+  private void sendSoon() {
+    if (!sendDue && batchesOut < BATCHES_AT_ONCE && !waiting.isEmpty()) {
+      sendDue = true;
+      env.atEndOfTurn(send);
+    }
+  }
+
+  private void send() {
+    sendDue = false;
+    Task[] batch = new Task[Math.min(waiting.size(), BATCH_TASKS)];
+    Arrays.setAll(batch, unused -> waiting.remove());
+    long now = env.nanos();
+    if (batchesOut++ == 0) {
+      progressNanos = now;
+    }
+    boolean delaying = calls > 0 && env.rarely("a call is set aside as slow");
+    env.offload(() -> agenda.run(Arrays.asList(batch), now, delaying), this::finish);
+    sendSoon();
+  }
+
+  private void finish(Agenda.Outcome outcome) {
+    if (outcome instanceof Agenda.Late late) {
+      watchdog.onReturned(late.returned());
+      return;
+    }
+    Agenda.Ended ended = (Agenda.Ended) outcome;
+    batchesOut--;
+    progressNanos = env.nanos();
+    for (Task task : ended.done()) {
+      bytes -= task.weightBytes();
+      calls -= task.isCall() ? 1 : 0;
+      task.finish();
+    }
+    for (Agenda.Running delayed : ended.delayed()) {
+      env.schedule(env.random().nextLong(LONGEST_PRETENDED_NANOS), () -> resume(delayed));
+    }
+    ended.report().run();
+    sendSoon();
+  }
+}
