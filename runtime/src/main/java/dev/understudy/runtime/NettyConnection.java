@@ -15,6 +15,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -33,6 +34,13 @@ import org.jspecify.annotations.Nullable;
 /** One TCP connection. A frame is a four-byte big-endian length and that many bytes. */
 final class NettyConnection extends ChannelInboundHandlerAdapter
     implements Connection, Severable, SendBudget.Client {
+  /**
+   * With few segments in flight, as on any link that loses many, Linux then repeats a lost one six
+   * times before it starts to double its time-out.
+   */
+  private static final ChannelOption<Integer> LINEAR_TIMEOUTS =
+      new IntegerUnixChannelOption("TCP_THIN_LINEAR_TIMEOUTS", 6, 16);
+
   private static final long FIRST_FRAME_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -81,6 +89,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
         .setWriteBufferWaterMark(Backlog.WATER_MARK)
         .setAutoRead(reading)
         .setOption(ChannelOption.SO_KEEPALIVE, true);
+    socket.config().setOption(LINEAR_TIMEOUTS, 1);
     if (tls != null) {
       SslHandler handler = tls.newHandler(network.allocator);
       // Thousands of processes that start together can keep each other waiting for long.

@@ -10,6 +10,7 @@ import dev.understudy.api.Read;
 import dev.understudy.api.Write;
 import dev.understudy.client.Client;
 import dev.understudy.client.ClientSettings;
+import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Address;
@@ -176,6 +177,23 @@ public class RegistrationTest {
     world.runFor(Duration.ofSeconds(5));
     assertTrue(String.valueOf(impostor.haltReason()).contains("already running"));
     assertEquals(0, running.get(0).status().reconfigurations());
+  }
+
+  @Test
+  void nodesThatComeBackAtEachOthersAddressesAreFound() {
+    startCluster(0);
+    nodes.get(0).powerLoss();
+    nodes.get(1).powerLoss();
+    world.runFor(Duration.ofSeconds(3));
+    Drive.Snapshot first = nodes.get(0).drive().snapshot();
+    nodes.get(0).restore(nodes.get(1).drive().snapshot());
+    nodes.get(1).restore(first);
+    startNode(nodes.get(0), 1, First.class);
+    startNode(nodes.get(1), 0, First.class);
+    world.runFor(Duration.ofSeconds(8));
+    Status status = running.get(0).status();
+    assertEquals(3, status.nodesUp());
+    assertEquals(0, status.underReplicated());
   }
 
   @Test

@@ -16,6 +16,10 @@ final class Leases {
     lastReceivedNanos = nowNanos;
   }
 
+  @Nullable Heartbeat lastReceived() {
+    return lastReceived;
+  }
+
   /** Whether the lease held from the peer lasts, by both clocks. */
   boolean heldAt(long nanos, long wallMillis) {
     Heartbeat grant = lastReceived;

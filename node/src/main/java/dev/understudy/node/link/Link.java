@@ -35,7 +35,6 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private int users;
   private int revision;
   private boolean up;
-  private boolean dialled;
   private boolean refused;
   private boolean carriesData;
   private boolean heartbeatMayRide;
@@ -168,27 +167,30 @@ public final class Link implements Channel.Handler<PeerMessage> {
     usedAt = links.clock.awakeNanos();
   }
 
-  /** Takes a connection that the peer dialled. When both dial at once, the lower id's wins. */
-  void offer(Channel<PeerMessage> incoming, Hello hello) {
-    boolean crossed =
-        channel != null
-            && dialled
-            && links.clock.awakeNanos() - connectedAt < 2 * links.timing.heartbeatNanos()
-            && (!up || remote.equals(hello.sender()));
-    if (crossed && links.log.self().node() < peer) {
-      incoming.close();
-      return;
+  /**
+   * Offers a connection that the peer dialled, with the first heartbeat on it. After an outage,
+   * those that the peer has given up arrive too, and in any order, so the one on which it spoke
+   * last wins. When both dial at once, the lower id's does. Returns whether it was taken.
+   */
+  boolean offer(Channel<PeerMessage> incoming, Hello hello, Heartbeat first) {
+    if (up && remote.equals(hello.sender())) {
+      Heartbeat last = leases.lastReceived();
+      if (last == null ? links.log.self().node() < peer : first.sentNanos() < last.sentNanos()) {
+        return false;
+      }
     }
     disconnect();
     channel = incoming;
-    dialled = false;
     connectedAt = links.clock.awakeNanos();
     onOpen(incoming, hello);
+    return true;
   }
 
   @Override
   public void onOpen(Channel<PeerMessage> opened, Hello hello) {
     if (hello.sender().node() != peer) {
+      // Another node has the peer's address now, so the peer does not listen there.
+      refused = true;
       disconnect();
       return;
     }
@@ -417,7 +419,6 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private void dial() {
     Address address = links.managers.addressOf(peer);
     if (address != null) {
-      dialled = true;
       connectedAt = links.clock.awakeNanos();
       channel =
           links.switchboard.connect(address, Hello.Purpose.REPLICATION, PeerMessage.CODEC, this);

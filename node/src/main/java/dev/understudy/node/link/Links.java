@@ -212,8 +212,12 @@ public final class Links {
         });
   }
 
-  /** Hands an accepted connection to the link of the peer that greeted. */
+  /**
+   * Hands an accepted connection to the link of the peer that greeted, once the peer speaks on it.
+   * Until then the peer may have given it up, or have meant to reach another node.
+   */
   private final class Accepted implements Channel.Handler<PeerMessage> {
+    private @Nullable Hello greeting;
     private @Nullable Link link;
 
     @Override
@@ -221,25 +225,45 @@ public final class Links {
       int peer = hello.sender().node();
       if (hello.cluster() == 0 || peer < 0 || peer == log.self().node()) {
         channel.close();
-      } else {
-        link = to(peer);
-        link.offer(channel, hello);
+        return;
       }
+      greeting = hello;
+      env.schedule(
+          Patience.NOISE_SUSPICIONS * timing.suspicionNanos(),
+          () -> {
+            if (link == null) {
+              channel.close();
+            }
+          });
     }
 
     @Override
     public void expect(List<PeerMessage> messages) {
-      Objects.requireNonNull(link).expect(messages);
+      if (link != null) {
+        link.expect(messages);
+      }
     }
 
     @Override
     public void onMessage(Channel<PeerMessage> channel, PeerMessage message) {
-      Objects.requireNonNull(link).onMessage(channel, message);
+      if (link == null) {
+        Hello hello = Objects.requireNonNull(greeting);
+        Link offered = to(hello.sender().node());
+        if (!(message instanceof PeerMessage.Heartbeat first)
+            || !offered.offer(channel, hello, first)) {
+          channel.close();
+          return;
+        }
+        link = offered;
+      }
+      link.onMessage(channel, message);
     }
 
     @Override
     public void onClosed(Channel<PeerMessage> channel, Channel.Ending ending, String reason) {
-      Objects.requireNonNull(link).onClosed(channel, ending, reason);
+      if (link != null) {
+        link.onClosed(channel, ending, reason);
+      }
     }
   }
 }

@@ -11,8 +11,8 @@ final class Patience {
   /** In suspicion times. A longer gap is an outage, and not noise or a slow start. */
   static final int NOISE_SUSPICIONS = 4;
 
-  /** The most that patience grows to, since a real failure during the noise waits that long. */
-  private static final int MOST_SUSPICIONS = 2;
+  /** The most that patience grows to, since a pause or a cut during the noise costs that long. */
+  private static final int MOST_SUSPICIONS = 4;
 
   /** For how many suspicion times a gap is remembered. */
   static final int MEMORY_SUSPICIONS = 30;

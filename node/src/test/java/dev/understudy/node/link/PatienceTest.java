@@ -16,8 +16,8 @@ class PatienceTest {
   }
 
   @Test
-  void noiseOnMostLinksAtMostDoublesIt() {
+  void noiseOnMostLinksAtMostQuadruplesIt() {
     assertEquals(900, patience(300, 0, 400));
-    assertEquals(1400, patience(2000, 2000, 2000));
+    assertEquals(2800, patience(2000, 2000, 2000));
   }
 }

@@ -1,0 +1,63 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.workload.report.Report;
+import dev.understudy.workload.scenario.Scenario;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Links between nodes, where TCP backs off and connections are given up and dialled again. */
+class LossyNetworkTest {
+  /** A link loses the shares of both its ends. */
+  private static final String EVERY_LINK_LOSES_A_FIFTH =
+      """
+      [fleet]
+      nodes = 6
+      partitions = 60
+      [workload]
+      rate = 200
+      duration = "30s"
+      [[fault]]
+      at = "1s"
+      for = "28s"
+      do = "bad_network"
+      target = ["all", "clients"]
+      loss = 0.1
+      [expect]
+      longest_write_wait_ms = 15_000
+      unanswered = 0
+      """;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void noWriteWaitsFifteenSecondsWhileEveryLinkLosesAFifth(long seed) {
+    Scenario scenario = Scenario.parse(EVERY_LINK_LOSES_A_FIFTH);
+    Report report = new Simulation(scenario, Subject.inbox(), seed).run().report();
+    assertTrue(report.ok(), report.toText());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void connectionsThatWereGivenUpInACutDoNotDisplaceTheLiveOneAfterIt(long seed) {
+    try (Story story = new Story(seed, "fleet.latency", "10ms")) {
+      // Without the managers no role moves, so only a new connection opens a backup again.
+      story.world.cut(story.nodes(), story.managers());
+      int primary = story.primary();
+      Runnable heal =
+          story.world.cut(
+              List.of(story.node(primary)), story.backups().stream().map(story::node).toList());
+      story.run(ofMillis(4500));
+      heal.run();
+      story.client.append("after the cut");
+      String opened = "node:" + primary + " p0 send Open\\[";
+      long before = story.count(opened);
+      story.run(ofSeconds(8));
+      assertEquals(before, story.count(opened));
+    }
+  }
+}
