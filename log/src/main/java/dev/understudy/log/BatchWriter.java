@@ -285,9 +285,7 @@ final class BatchWriter {
     }
     // The disk works on the next batch while the listeners work on this one.
     flush();
-    if (whenStopped == null) {
-      reportDurable(changes.partitions);
-    }
+    reportDurable(changes.partitions);
     changes.whenDurable.forEach(Runnable::run);
     log.limitCache();
     sealLater(SEAL_NANOS);

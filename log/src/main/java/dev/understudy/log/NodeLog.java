@@ -67,8 +67,9 @@ public interface NodeLog {
   boolean isBehindProof();
 
   /**
-   * Ends the log with a clean-stop record, which proves it to the next boot. Nothing becomes
-   * durable afterwards. It also calls back if the disk has not taken the record within 2 s.
+   * Ends the log with a clean-stop record, which proves it to the next boot. Only a batch that is
+   * already being written still becomes durable. It also calls back if the disk has not taken the
+   * record within 2 s.
    */
   void stop(Runnable done);
 
