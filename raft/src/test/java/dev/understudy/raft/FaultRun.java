@@ -82,12 +82,13 @@ final class FaultRun {
         manager.machine.powerLoss();
       }
     }
-    // The first commit may be of a command that the others had stored before they went down.
-    if (!group.commitsWithin(Group.PATIENCE) || !group.commitsWithin(Group.PATIENCE)) {
-      writeOffTheRest(survivors.stream().map(group::get).toList());
+    // The first commits may be of commands that the others had stored before they went down.
+    for (int commit = 0; commit < 4; commit++) {
+      if (!group.commitsWithin(Group.PATIENCE)) {
+        writeOffTheRest(survivors.stream().map(group::get).toList());
+        group.commit();
+      }
     }
-    group.commit();
-    group.commit();
     group.awaitAllCaughtUp();
   }
 
