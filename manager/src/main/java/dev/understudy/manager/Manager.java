@@ -1,7 +1,9 @@
 package dev.understudy.manager;
 
 import dev.understudy.env.Environment;
+import dev.understudy.manager.group.Hearing;
 import dev.understudy.manager.group.ManagerWriteOffs;
+import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.link.NodeLinks;
 import dev.understudy.manager.serve.RouteServer;
 import dev.understudy.manager.serve.StatusView;
@@ -47,6 +49,7 @@ public final class Manager {
   private final NodeLinks links;
   private final RouteServer routes;
   private final Raft raft;
+  private final Hearing hearing;
   private final List<Runnable> leavers = new ArrayList<>();
   private ClusterState state;
   private @Nullable Leadership leadership;
@@ -65,7 +68,9 @@ public final class Manager {
         };
     state = new ClusterState(env::nanos, new Changes());
     switchboard = new Switchboard(env, 0, self());
-    links = new NodeLinks(env, switchboard, this::addresses, this::fleetSize, counter);
+    links =
+        new NodeLinks(
+            env, switchboard, this::addresses, this::fleetSize, this::onGroupMessage, counter);
     routes =
         new RouteServer(
             env,
@@ -76,6 +81,7 @@ public final class Manager {
             counter);
     switchboard.accept(Hello.Purpose.OPERATIONS, OperatorMessage.CODEC, Operators::new);
     raft = Raft.start(env, switchboard, options.raft(), new Log());
+    hearing = new Hearing(env, raft, options.id(), this::tellLeader);
   }
 
   /** Recovers from the disk, listens, and joins the other managers. */
@@ -172,15 +178,27 @@ public final class Manager {
       }
       return;
     }
+    tellLeader(new ReportMessage.Create(plan.encode()));
+    env.schedule(FOUNDING_PERIOD_NANOS, () -> found(plan));
+  }
+
+  private void tellLeader(ReportMessage message) {
     Seat leader = raft.leader();
     if (leader != null && leader.id() != options.id()) {
       Channel<ReportMessage> channel =
           switchboard.connect(
               leader.address(), Hello.Purpose.REPORTS, ReportMessage.CODEC, new Unanswered());
-      channel.send(new ReportMessage.Create(plan.encode()));
+      channel.send(message);
       env.schedule(10 * FOUNDING_PERIOD_NANOS, channel::close);
     }
-    env.schedule(FOUNDING_PERIOD_NANOS, () -> found(plan));
+  }
+
+  private void onGroupMessage(NodeLink link, ReportMessage.ForGroup message) {
+    if (message instanceof ReportMessage.Reach reach) {
+      hearing.onReach(link.life().node(), reach);
+    } else if (message instanceof ReportMessage.Offer offer) {
+      hearing.onOffer(link.life().node(), offer);
+    }
   }
 
   private void stopLeading() {
@@ -227,6 +245,11 @@ public final class Manager {
       stopLeading();
       leadership = new Leadership(env, options, state, raft, links, Manager.this::status);
       links.listen(leadership);
+    }
+
+    @Override
+    public void onGroupChanged() {
+      hearing.onGroupChanged();
     }
 
     @Override

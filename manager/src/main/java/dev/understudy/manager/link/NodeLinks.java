@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class NodeLinks {
   private long nextArrivalNanos;
   private final Supplier<List<NodeAddress>> managers;
   private final Observer observer;
+  private final BiConsumer<NodeLink, ReportMessage.ForGroup> group;
   private final Map<Member, NodeLink> links = new LinkedHashMap<>();
   private @Nullable Listener leader;
 
@@ -47,7 +49,9 @@ public final class NodeLinks {
       Switchboard switchboard,
       Supplier<List<NodeAddress>> managers,
       IntSupplier fleetSize,
+      BiConsumer<NodeLink, ReportMessage.ForGroup> group,
       Observer observer) {
+    this.group = group;
     this.fleetSize = fleetSize;
     this.env = env;
     this.managers = managers;
@@ -116,6 +120,9 @@ public final class NodeLinks {
       observer.onManagerMessages(1);
       if (message instanceof ReportMessage.Knock) {
         from.send(appoint());
+        return;
+      } else if (message instanceof ReportMessage.ForGroup forGroup) {
+        group.accept(from, forGroup);
         return;
       } else if (message instanceof ReportMessage.Ping ping) {
         // Only a ping makes this the node's link: a dial that it gave up on may arrive late.

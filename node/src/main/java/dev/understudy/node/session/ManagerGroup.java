@@ -1,6 +1,7 @@
 package dev.understudy.node.session;
 
 import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
 import dev.understudy.protocol.NodeAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,13 +17,19 @@ final class ManagerGroup {
 
   private final Function<Address, ManagerLink> newLink;
   private final List<ManagerLink> links = new ArrayList<>();
+  private final Reach reach;
   private @Nullable ManagerLink leader;
   private long leaderTerm;
   private int turn;
   private int fleetSize;
 
-  ManagerGroup(Function<Address, ManagerLink> newLink) {
+  ManagerGroup(Environment env, Function<Address, ManagerLink> newLink) {
     this.newLink = newLink;
+    this.reach = new Reach(env, links);
+  }
+
+  Reach reach() {
+    return reach;
   }
 
   void add(Address address) {

@@ -20,6 +20,9 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
   private static final long DIAL_PATIENCE_NANOS = 1_500_000_000L;
   private static final long ANSWER_PATIENCE_NANOS = 3_000_000_000L;
 
+  /** One retransmission fits in it. */
+  private static final long UNACKNOWLEDGED_NANOS = 280_000_000L;
+
   final Address address;
   private final Environment env;
   private final Switchboard switchboard;
@@ -32,6 +35,11 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
   private long pauseNanos = FIRST_PAUSE_NANOS;
   private long dialledNanos;
   private long failedDials;
+  private boolean lost;
+
+  /** When the oldest message that may be unacknowledged was sent, or 0. */
+  private long sentNanos;
+
   private int manager = NodeIds.NONE;
   private boolean rejected;
   private boolean takesEarlyComplaints;
@@ -88,6 +96,15 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
     return channel != null && channel.isOpen();
   }
 
+  /** Whether it has failed, or the manager's machine takes nothing. A slow manager is in reach. */
+  boolean isOutOfReach() {
+    if (channel == null || !channel.isOpen()) {
+      return lost;
+    }
+    return sentNanos != 0
+        && Math.min(channel.unacknowledgedNanos(), env.nanos() - sentNanos) >= UNACKNOWLEDGED_NANOS;
+  }
+
   /** The id that the manager last gave. */
   int manager() {
     return manager;
@@ -96,6 +113,9 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
   /** Drops the message unless the link is open: the listener repeats what matters on opening. */
   void send(ReportMessage message) {
     if (channel != null && channel.isOpen()) {
+      if (sentNanos == 0 || isAcknowledgedLongAgo(channel)) {
+        sentNanos = env.nanos();
+      }
       channel.send(message);
     }
   }
@@ -158,7 +178,13 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
     onLost();
   }
 
+  /** The kernel is asked only now and then, since that costs a system call. */
+  private boolean isAcknowledgedLongAgo(Channel<ReportMessage> open) {
+    return env.nanos() - sentNanos >= FIRST_PAUSE_NANOS && open.unacknowledgedNanos() == 0;
+  }
+
   private void onLost() {
+    lost = true;
     close();
     long limit = listener.hasLeader() ? SPARE_PAUSE_NANOS : NEEDED_PAUSE_NANOS;
     pauseNanos = Math.min(2 * pauseNanos, limit);

@@ -59,7 +59,8 @@ public final class ManagerSession implements Managers {
     this.identity = identity;
     this.node = node;
     group =
-        new ManagerGroup(address -> new ManagerLink(env, switchboard, address, new Conversation()));
+        new ManagerGroup(
+            env, address -> new ManagerLink(env, switchboard, address, new Conversation()));
     reporter = new Reporter(env, log, state, group, node, () -> syncedVersion);
     petitions = new Petitions(env, group, () -> reporter.reportChange(UNSETTLED_REPORT_NANOS));
     verifications = new Verifications(env, group, petitions::propose);
@@ -100,6 +101,7 @@ public final class ManagerSession implements Managers {
         REGISTER_PATIENCE_NANOS + group.spreadNanos(),
         () -> {
           if (syncedVersion == 0) {
+            group.reach().check();
             group.all().forEach(link -> link.ask(new ReportMessage.Ping(0)));
             insistOnRegistering();
           }

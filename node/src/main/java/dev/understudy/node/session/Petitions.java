@@ -83,6 +83,7 @@ final class Petitions {
     if (suspicions.isEmpty() && proposals.isEmpty()) {
       return;
     }
+    group.reach().checkWhileWaiting();
     // One proposal is enough to find a new leader, which then gets the rest. Repeating them all
     // would bury a leader that is merely busy.
     // Admissions can wait, and after a restart every node of the fleet has some.

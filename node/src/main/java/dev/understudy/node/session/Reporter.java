@@ -179,6 +179,7 @@ final class Reporter {
             state.bytesReceived(),
             marksToReport(),
             List.copyOf(damaged.keySet()));
+    group.reach().check();
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;
     reportedNanos = env.nanos();

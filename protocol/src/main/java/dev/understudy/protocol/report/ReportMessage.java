@@ -156,6 +156,24 @@ public sealed interface ReportMessage {
   record Holding(int partition, boolean usable, long lastTerm, long lastIndex)
       implements ReportMessage {}
 
+  /** About the managers' own group. Any manager acts on it, whether it leads or not. */
+  sealed interface ForGroup extends ReportMessage {}
+
+  /**
+   * The managers that a node reaches, while that is not all of them.
+   *
+   * @param waiting whether it waits for a decision
+   */
+  record Reach(List<Integer> managers, boolean waiting) implements ForGroup {
+    /** How long it holds unless it is repeated. */
+    public long lapseNanos() {
+      return waiting ? Complaints.LAPSE_NANOS : 20_000_000_000L;
+    }
+  }
+
+  /** A follower offers to lead, with the weight of the nodes that reach it and not the leader. */
+  record Offer(long raftTerm, long weight) implements ForGroup {}
+
   /** From the manager that was told to create the cluster, if another one leads. */
   record Create(byte[] plan) implements ReportMessage {}
 
@@ -183,6 +201,8 @@ public sealed interface ReportMessage {
           .with(Inspect.class)
           .with(Holding.class)
           .with(Create.class)
+          .with(Reach.class)
+          .with(Offer.class)
           .with(Knock.class)
           .with(Appointment.class);
 }

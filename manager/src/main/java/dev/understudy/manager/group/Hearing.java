@@ -1,0 +1,114 @@
+package dev.understudy.manager.group;
+
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.raft.Raft;
+import dev.understudy.raft.Seat;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Moves the leadership to a manager that more nodes reach. A follower offers to lead when it hears
+ * nodes that cannot reach the leader, and the leader accepts unless as many cannot reach that
+ * follower. Nodes that wait for a decision outweigh all that do not.
+ */
+public final class Hearing {
+  private static final long WAITING_WEIGHT = 1 << 20;
+  private static final long FIRST_PATIENCE_NANOS = 100_000_000L;
+  private static final long OFFER_EVERY_NANOS = 400_000_000L;
+
+  /** Patience doubles with each recent leader, so that a lossy link cannot keep moving it. */
+  private static final int MAX_DOUBLINGS = 5;
+
+  private static final long RECENT_NANOS = 60_000_000_000L;
+
+  private final Environment env;
+  private final Raft raft;
+  private final int id;
+  private final Consumer<ReportMessage> toLeader;
+  private final Map<Integer, Said> byNode = new TreeMap<>();
+  private final ArrayDeque<Long> leaderChangesNanos = new ArrayDeque<>();
+  private long leaderTerm;
+  private boolean weighingDue;
+
+  /** The first time is since when it has reached those managers. */
+  private record Said(ReportMessage.Reach reach, long sinceNanos, long atNanos) {}
+
+  public Hearing(Environment env, Raft raft, int id, Consumer<ReportMessage> toLeader) {
+    this.env = env;
+    this.raft = raft;
+    this.id = id;
+    this.toLeader = toLeader;
+  }
+
+  public void onGroupChanged() {
+    if (raft.leader() != null && raft.term() != leaderTerm) {
+      leaderTerm = raft.term();
+      leaderChangesNanos.add(env.nanos());
+      if (leaderChangesNanos.size() > MAX_DOUBLINGS) {
+        leaderChangesNanos.remove();
+      }
+      weighAfter(patienceNanos());
+    }
+  }
+
+  public void onReach(int node, ReportMessage.Reach reach) {
+    Said before = byNode.get(node);
+    boolean same = before != null && before.reach.managers().equals(reach.managers());
+    long now = env.nanos();
+    byNode.put(node, new Said(reach, before != null && same ? before.sinceNanos : now, now));
+    Seat leader = raft.leader();
+    if (leader != null && !reach.managers().contains(leader.id())) {
+      weighAfter(patienceNanos());
+    }
+  }
+
+  public void onOffer(int follower, ReportMessage.Offer offer) {
+    if (offer.raftTerm() == raft.term()
+        && offer.weight() > weightCutFrom(follower, 0)
+        && raft.transferLeadership(follower)) {
+      env.reached("manager: the leadership moves to where the nodes reach it");
+      env.log(
+          Environment.Level.WARN,
+          "handing over to manager:" + follower + ", which hears nodes that cannot reach this one");
+    }
+  }
+
+  private void weighAfter(long delayNanos) {
+    if (!weighingDue && !byNode.isEmpty()) {
+      weighingDue = true;
+      env.schedule(delayNanos, this::weigh);
+    }
+  }
+
+  private void weigh() {
+    weighingDue = false;
+    Seat leader = raft.leader();
+    if (leader == null || leader.id() == id || weightCutFrom(leader.id(), 0) == 0) {
+      return;
+    }
+    long weight = weightCutFrom(leader.id(), patienceNanos());
+    if (weight > 0) {
+      toLeader.accept(new ReportMessage.Offer(raft.term(), weight));
+    }
+    weighAfter(weight > 0 ? Math.max(OFFER_EVERY_NANOS, patienceNanos()) : FIRST_PATIENCE_NANOS);
+  }
+
+  /** Of the nodes that reach this manager, and for so long have not reached that one. */
+  private long weightCutFrom(int manager, long forNanos) {
+    long now = env.nanos();
+    byNode.values().removeIf(said -> now - said.atNanos > said.reach.lapseNanos());
+    return byNode.values().stream()
+        .filter(said -> !said.reach.managers().contains(manager))
+        .filter(said -> now - said.sinceNanos >= forNanos)
+        .mapToLong(said -> said.reach.waiting() ? WAITING_WEIGHT : 1)
+        .sum();
+  }
+
+  private long patienceNanos() {
+    long recent = leaderChangesNanos.stream().filter(at -> env.nanos() - at < RECENT_NANOS).count();
+    return FIRST_PATIENCE_NANOS << recent;
+  }
+}

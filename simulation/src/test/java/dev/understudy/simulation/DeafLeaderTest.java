@@ -1,0 +1,71 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The leading manager reaches the other managers, but not the nodes. */
+class DeafLeaderTest {
+  @ParameterizedTest
+  @CsvSource({
+    "both, all, false, 0",
+    "both, all, true, 0",
+    "both, all, false, 900",
+    "both, one, false, 0",
+    "inward, all, false, 0",
+    "inward, one, true, 0",
+    "outward, all, true, 0",
+    "outward, one, false, 0"
+  })
+  void aPrimaryThatFailsIsReplacedWithinTwoSeconds(
+      String direction, String nodes, boolean pause, int laterMillis) {
+    try (Story story = new Story(1)) {
+      List<Machine> leader = List.of(story.managers().get(story.cluster.managerLeader()));
+      List<Machine> cut =
+          nodes.equals("all") ? story.nodes() : List.of(story.node(story.backups().get(0)));
+      if (!direction.equals("outward")) {
+        story.world.cutOneWay(cut, leader);
+      }
+      if (!direction.equals("inward")) {
+        story.world.cutOneWay(leader, cut);
+      }
+      story.run(Duration.ofMillis(laterMillis));
+      story.stop(story.primary(), pause ? Machine::pause : Machine::powerLoss);
+      long start = story.world.nanos();
+      story.client.append("saved");
+      long millis = (story.world.nanos() - start) / 1_000_000;
+      assertTrue(millis < 2000, millis + " ms");
+    }
+  }
+
+  @Test
+  void itGivesWayBeforeAnythingFails() {
+    try (Story story = new Story(1)) {
+      int deaf = story.cluster.managerLeader();
+      story.world.cut(List.of(story.managers().get(deaf)), story.nodes());
+      story.run(ofSeconds(3));
+      assertNotEquals(deaf, story.cluster.managerLeader());
+    }
+  }
+
+  @Test
+  void theLeadershipRestsWhenNoManagerHearsMore() {
+    try (Story story = new Story(1)) {
+      for (int i = 0; i < 3; i++) {
+        story.world.cut(List.of(story.managers().get(i)), List.of(story.node(i)));
+      }
+      story.run(ofSeconds(30));
+      long elections = story.count("leads term");
+      story.run(ofSeconds(60));
+      assertEquals(elections, story.count("leads term"));
+    }
+  }
+}

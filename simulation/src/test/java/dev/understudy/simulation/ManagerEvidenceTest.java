@@ -1,0 +1,80 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Drive;
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
+import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What clients and operators see of managers that restart. */
+class ManagerEvidenceTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBlackoutThatAManagerDoesNotSurviveEndsWithItsWriteOff(boolean byName) {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      story.cluster.managers.forEach(manager -> manager.hold(Machine::powerLoss));
+      IntStream.range(0, 3).forEach(node -> story.stop(node, Machine::powerLoss));
+      IntStream.range(0, 3).forEach(story::start);
+      story.cluster.managers.subList(0, 2).forEach(Host::release);
+      StoryOperator operator = new StoryOperator(story);
+      Leaderless wait = operator.ask(new AskStatus(), Leaderless.class);
+      assertEquals(List.of(2), wait.awaitedManagers());
+      assertTrue(wait.explanation().contains("write-off manager:2 --yes"), wait.explanation());
+
+      List<Integer> named = byName ? List.of(2) : List.of();
+      operator.ask(new WriteOff(List.of(), named, !byName, false), Progress.class);
+      story.run(ofSeconds(5));
+      assertEquals(wait, operator.ask(new AskStatus(), Leaderless.class));
+      operator.ask(new WriteOff(List.of(), named, !byName, true), Progress.class);
+      assertEquals(List.of("before"), story.client.bodies());
+
+      story.cluster.managers.get(2).release();
+      operator.awaitStatus(
+          status -> status.managers().stream().filter(ManagerStatus::voter).count() == 3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestoredManagerGivesTheOtherSideOfASplitNoPrimary(boolean reboot) {
+    try (Story story = new Story(1)) {
+      int leader = story.cluster.managerLeader();
+      Host restored = story.cluster.managers.get((leader + 1) % 3);
+      Machine stale = story.managers().get((leader + 2) % 3);
+      Machine oldPrimary = story.node(story.primary());
+      List<Machine> near =
+          List.of(
+              story.managers().get(leader),
+              story.node(story.backups().get(0)),
+              story.node(story.backups().get(1)));
+      story.world.cut(List.of(stale), near);
+      Runnable mend = story.world.cut(List.of(stale, oldPrimary), restored.loops);
+      Drive.Snapshot image = restored.loops.get(0).drive().snapshot();
+      story.world.cut(List.of(oldPrimary), near);
+      story.client.append("after the split");
+
+      long elections = story.count("leads term");
+      restored.mayHalt = true;
+      restored.hold(reboot ? each -> each.rollback(image) : each -> each.restore(image));
+      mend.run();
+      story.world.cut(restored.loops, near);
+      restored.release();
+      story.run(ofSeconds(20));
+      assertEquals(elections, story.count("leads term"));
+      story.world.heal();
+      story.awaitWhole(3);
+      assertEquals(List.of("after the split"), story.client.bodies());
+    }
+  }
+}
