@@ -134,6 +134,7 @@ final class Reporter {
             state.copiesReceived(),
             state.bytesReceived(),
             List.copyOf(damaged.keySet()));
+    group.reach().check();
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;
     reportedNanos = env.nanos();
