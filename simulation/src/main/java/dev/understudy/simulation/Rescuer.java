@@ -21,8 +21,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * An operator who writes off the nodes that a partition waits for, or else runs {@code recover}.
@@ -33,7 +31,6 @@ final class Rescuer {
   private static final long PATIENCE_NANOS = 5_000_000_000L;
   private static final int LOOKS_PER_WRITE_OFF = 4;
   private static final long MILLIS = 1_000_000;
-  private static final Pattern NAMED_ENTRY = Pattern.compile("ends at entry ([0-9]+)");
 
   private final World world;
   private final Cluster cluster;
@@ -63,15 +60,6 @@ final class Rescuer {
     machine = world.add("rescuer");
     env = machine.start();
     operator = new Operator(env, cluster.managerAddresses);
-  }
-
-  /** The last entry that a dry run promises to keep. */
-  static long namedEntry(Recovery offer) {
-    Matcher named = NAMED_ENTRY.matcher(offer.loss());
-    if (named.find() == (offer.source() == NodeIds.NONE)) {
-      throw new IllegalStateException("cannot understand the dry run: " + offer.loss());
-    }
-    return offer.source() == NodeIds.NONE ? 0 : Long.parseLong(named.group(1));
   }
 
   void start() {
@@ -107,12 +95,12 @@ final class Rescuer {
 
   private void accept(Recovery offer) {
     int partition = offer.partition();
-    if (!isBeyondHelp(partition) || config(partition).version() != offer.version()) {
+    if (!isBeyondHelp(partition)) {
       lookLater(partition);
       return;
     }
     watch.note(machine.name(), "accepts for partition " + partition + ": " + offer.loss());
-    watch.checkers.onLossAccepted(partition, namedEntry(offer));
+    watch.checkers.onLossAccepted(partition, offer.lastIndex());
     ask(
         new Recover(partition, offer.version()),
         reply -> {

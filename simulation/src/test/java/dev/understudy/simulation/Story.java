@@ -119,7 +119,12 @@ final class Story implements AutoCloseable {
 
   /** Lets a recovery lose what this dry run says, and no more. */
   void allowLoss(Recovery offer) {
-    watch.checkers.onLossAccepted(offer.partition(), Rescuer.namedEntry(offer));
+    watch.checkers.onLossAccepted(offer.partition(), offer.lastIndex());
+  }
+
+  /** Tells the checkers that an operator is about to write the node off. */
+  void expectWriteOff(int node) {
+    watch.checkers.disks().onWrittenOff(node);
   }
 
   void start(int node) {
