@@ -14,6 +14,10 @@ final class Call {
   final Lane lane;
   final byte[] command;
   final Callback callback;
+
+  /** When its caller made it, which may be well before it reached the loop and started. */
+  final long madeNanos;
+
   final long startedNanos;
 
   /** Null for a read. */
@@ -35,11 +39,18 @@ final class Call {
   @Nullable Call older;
   @Nullable Call newer;
 
-  Call(long serial, Lane lane, byte[] command, Callback callback, long startedNanos) {
+  Call(
+      long serial,
+      Lane lane,
+      byte[] command,
+      Callback callback,
+      long madeNanos,
+      long startedNanos) {
     this.serial = serial;
     this.lane = lane;
     this.command = command;
     this.callback = callback;
+    this.madeNanos = madeNanos;
     this.startedNanos = startedNanos;
   }
 

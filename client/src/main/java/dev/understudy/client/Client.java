@@ -104,8 +104,8 @@ public final class Client {
    */
   public RequestId write(String key, byte[] command, Callback callback) {
     long now = env.nanos();
-    RequestId id = new RequestId(identity, nextSerial, clock.millis(now));
-    submit(id, false, key, command, callback, now);
+    RequestId id = nextId(now);
+    submit(id, false, key, command, callback, now, now);
     return id;
   }
 
@@ -114,11 +114,32 @@ public final class Client {
    * speaks only of this call's attempts.
    */
   public void write(RequestId id, String key, byte[] command, Callback callback) {
-    submit(id, true, key, command, callback, env.nanos());
+    start(true, id, key, command, callback, env.nanos());
   }
 
   public void read(String key, byte[] command, Callback callback) {
-    submit(null, false, key, command, callback, env.nanos());
+    start(false, null, key, command, callback, env.nanos());
+  }
+
+  /**
+   * Starts a call that has waited elsewhere since it was made, which counts toward its time-out.
+   *
+   * @param id null for a write under a new id; a read ignores it
+   */
+  public void start(
+      boolean write,
+      @Nullable RequestId id,
+      String key,
+      byte[] command,
+      Callback callback,
+      long madeNanos) {
+    long now = env.nanos();
+    RequestId used = !write ? null : id == null ? nextId(now) : id;
+    submit(used, write && id != null, key, command, callback, madeNanos, now);
+  }
+
+  private RequestId nextId(long now) {
+    return new RequestId(identity, nextSerial, clock.millis(now));
   }
 
   /** Ends the open calls, whose callbacks run before this returns, and closes the connections. */
@@ -134,10 +155,11 @@ public final class Client {
       String key,
       byte[] command,
       Callback callback,
+      long madeNanos,
       long now) {
     checkReady();
     long serial = nextSerial++;
-    String objection = dispatcher.objection(command.length);
+    String objection = dispatcher.objection(command.length, now - madeNanos);
     if (objection != null) {
       byte[] reason = objection.getBytes(StandardCharsets.UTF_8);
       if (refusals.isEmpty()) {
@@ -147,7 +169,7 @@ public final class Client {
       return;
     }
     Lane lane = dispatcher.lane(Partitioning.partitionOf(key, routes.partitions()));
-    Call call = new Call(serial, lane, command, callback, now);
+    Call call = new Call(serial, lane, command, callback, madeNanos, now);
     call.id = id;
     call.explicit = explicit;
     dispatcher.start(call);

@@ -69,13 +69,15 @@ final class Dispatcher implements Link.Listener {
   }
 
   /** Why a call of that size cannot start, or null if it can. */
-  @Nullable String objection(int commandBytes) {
+  @Nullable String objection(int commandBytes, long waitedNanos) {
     if (closed) {
       return "the client is closed";
     } else if (commandBytes > Write.MAX_COMMAND_BYTES) {
       return "the call is longer than " + Write.MAX_COMMAND_BYTES + " bytes";
     } else if (calls.size() >= settings.maxOpenCalls() || openBytes >= settings.maxOpenBytes()) {
       return "the client has too many open calls";
+    } else if (waitedNanos >= settings.timeoutNanos()) {
+      return "timed out in the client, which is overloaded";
     }
     return null;
   }
@@ -166,7 +168,7 @@ final class Dispatcher implements Link.Listener {
   }
 
   private boolean isOutOfTime(Lane lane, long now) {
-    return !lane.isEmpty() && now - lane.oldest().startedNanos >= settings.timeoutNanos();
+    return !lane.isEmpty() && now - lane.oldest().madeNanos >= settings.timeoutNanos();
   }
 
   private void offer(Lane lane, Link link, long now) {

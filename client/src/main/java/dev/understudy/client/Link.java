@@ -1,9 +1,11 @@
 package dev.understudy.client;
 
+import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to one node, which is dialled when needed, and what is known of its health. */
@@ -16,6 +18,12 @@ final class Link implements Channel.Handler<CallMessage> {
 
   private static final long LONGEST_PATIENCE_NANOS = 32_000_000_000L;
   private static final long REDIAL_NANOS = 50_000_000;
+
+  /** The share of its patience, as a divisor, after which a second connection races the first. */
+  private static final int RACE_AFTER = 8;
+
+  /** A node that wakes from a pause greets a new connection and answers an old one together. */
+  private static final long HEAD_START_NANOS = 20_000_000;
 
   /** Hears from links. */
   interface Listener {
@@ -31,6 +39,15 @@ final class Link implements Channel.Handler<CallMessage> {
 
   private final Links links;
   private @Nullable Channel<CallMessage> channel;
+  private @Nullable Address address;
+
+  /**
+   * A second connection, dialled while the first is silent. If that only sits out TCP's back-off,
+   * this one is greeted first and takes over. Until then nothing is given up.
+   */
+  private @Nullable Rival rival;
+
+  private long rivalNanos;
   private long heardNanos;
   private long nextDialNanos;
   private long ticket;
@@ -55,7 +72,8 @@ final class Link implements Channel.Handler<CallMessage> {
   /** Dials if that is due, and returns whether a message sent now could arrive. */
   boolean connect(long now) {
     if (channel == null && now >= nextDialNanos && links.redials.isDue(ticket, now)) {
-      channel = links.dial(this);
+      address = links.addressOf(node);
+      channel = address == null ? null : links.dial(address, this);
       askedNanos = channel == null ? 0 : now;
     }
     return channel != null;
@@ -116,6 +134,10 @@ final class Link implements Channel.Handler<CallMessage> {
     if (channel == null) {
       return;
     }
+    if (askedNanos != 0 && !Objects.equals(address, links.addressOf(node))) {
+      lose(askedNanos, false, "it has moved");
+      return;
+    }
     if (!cutOff && unreachableNanos(now) > 0 && now - checkedNanos >= QUIET_NANOS) {
       checkedNanos = now;
       cutOff = channel.unacknowledgedNanos() >= QUIET_NANOS;
@@ -124,11 +146,53 @@ final class Link implements Channel.Handler<CallMessage> {
       askedNanos = now;
       channel.send(new CallMessage.Ping());
     } else if (askedNanos != 0 && now - askedNanos >= links.pace.beyondUsual(patience(channel))) {
-      // The ping may be stuck behind large calls on a slow link, which must get through in the end.
-      if (channel.isOpen()) {
-        patienceNanos = Math.min(LONGEST_PATIENCE_NANOS, 2 * patienceNanos);
+      abandon();
+    } else if (askedNanos != 0) {
+      race(channel, now);
+    }
+  }
+
+  private void race(Channel<CallMessage> current, long now) {
+    if (rival != null && rival.greeting != null) {
+      if (now - rival.greetedNanos >= HEAD_START_NANOS) {
+        adopt(rival, rival.greeting);
       }
-      lose(askedNanos, false, "it is silent");
+      return;
+    }
+    long after = links.pace.beyondUsual(links.pace.stretch(patience(current) / RACE_AFTER));
+    if (now - Math.max(askedNanos, rivalNanos) < after || !links.redials.isDue(ticket, now)) {
+      return;
+    }
+    rivalNanos = now;
+    boolean stillUploads =
+        current.isOpen() && !isDrained() && current.unacknowledgedNanos() < QUIET_NANOS;
+    if (!stillUploads) {
+      dropRival();
+      ticket = links.redials.takeTicket(now);
+      rival = new Rival(Objects.requireNonNull(address));
+    }
+  }
+
+  private void adopt(Rival winner, Hello greeting) {
+    links.env.reached("a client's new connection overtakes a silent one");
+    rival = null;
+    abandon();
+    channel = winner.dialled;
+    onOpen(winner.dialled, greeting);
+  }
+
+  private void abandon() {
+    // The ping may be stuck behind large calls on a slow link, which must get through in the end.
+    if (channel != null && channel.isOpen()) {
+      patienceNanos = Math.min(LONGEST_PATIENCE_NANOS, 2 * patienceNanos);
+    }
+    lose(askedNanos, false, "it is silent");
+  }
+
+  private void dropRival() {
+    if (rival != null) {
+      rival.dialled.close();
+      rival = null;
     }
   }
 
@@ -137,6 +201,7 @@ final class Link implements Channel.Handler<CallMessage> {
   }
 
   void close() {
+    dropRival();
     if (channel != null) {
       channel.close();
       channel = null;
@@ -157,6 +222,7 @@ final class Link implements Channel.Handler<CallMessage> {
   }
 
   private void heard() {
+    dropRival();
     heardNanos = links.recentNanos;
     askedNanos = 0;
     failedNanos = 0;
@@ -165,6 +231,11 @@ final class Link implements Channel.Handler<CallMessage> {
 
   @Override
   public void onOpen(Channel<CallMessage> from, Hello hello) {
+    if (hello.sender().node() != node) {
+      links.env.reached("client finds another node at an address");
+      lose(links.env.nanos(), false, "another process has its address");
+      return;
+    }
     if (failedNanos != 0) {
       links.redials.onSuccess();
     }
@@ -183,5 +254,36 @@ final class Link implements Channel.Handler<CallMessage> {
   @Override
   public void onClosed(Channel<CallMessage> from, Channel.Ending ending, String reason) {
     lose(links.env.nanos(), ending != Channel.Ending.BROKEN, reason);
+  }
+
+  /** Hears from a rival connection, which becomes the link's own when it is greeted. */
+  private final class Rival implements Channel.Handler<CallMessage> {
+    final Channel<CallMessage> dialled;
+    @Nullable Hello greeting;
+    long greetedNanos;
+
+    Rival(Address to) {
+      dialled = links.dial(to, this);
+    }
+
+    @Override
+    public void onOpen(Channel<CallMessage> from, Hello hello) {
+      greeting = hello;
+      greetedNanos = links.env.nanos();
+    }
+
+    @Override
+    public void onMessage(Channel<CallMessage> from, CallMessage message) {
+      Link.this.onMessage(from, message);
+    }
+
+    @Override
+    public void onClosed(Channel<CallMessage> from, Channel.Ending ending, String reason) {
+      if (this == rival) {
+        rival = null;
+      } else {
+        Link.this.onClosed(from, ending, reason);
+      }
+    }
   }
 }

@@ -61,12 +61,12 @@ final class Links {
     return false;
   }
 
-  /** Null if the node's address is not known. */
-  @Nullable Channel<CallMessage> dial(Link link) {
-    Address address = routes.address(link.node);
-    return address == null
-        ? null
-        : switchboard.connect(address, Hello.Purpose.CALLS, CallMessage.CODEC, link);
+  @Nullable Address addressOf(int node) {
+    return routes.address(node);
+  }
+
+  Channel<CallMessage> dial(Address address, Channel.Handler<CallMessage> handler) {
+    return switchboard.connect(address, Hello.Purpose.CALLS, CallMessage.CODEC, handler);
   }
 
   /** Lets the link send from its outbox at the end of this turn. */

@@ -322,6 +322,41 @@ class ClientTest {
   }
 
   @Test
+  void nodesThatComeBackAtEachOthersAddressesAreFound() {
+    Client client = warmClient();
+    List<Machine> machines = cluster.nodes.stream().map(node -> node.machine).toList();
+    machines.forEach(Machine::kill);
+    for (int id = 0; id < 3; id++) {
+      cluster.nodes.set(id, cluster.new Node(id, machines.get((id + 1) % 3)));
+    }
+    world.runFor(ofMillis(100));
+    client.write("k", COMMAND, record);
+    expect(ofMillis(500), Outcome.OK);
+    assertEquals(1, cluster.nodes.get(0).requests);
+  }
+
+  @Test
+  void aNewConnectionEscapesTheBackOffOfAnOldOne() {
+    Client client = warmClient();
+    world.cut(List.of(cluster.clientMachine), cluster.nodes.stream().map(n -> n.machine).toList());
+    client.write("k", COMMAND, record);
+    world.runFor(ofMillis(1500));
+    world.heal();
+    expect(ofMillis(300), Outcome.OK);
+  }
+
+  @Test
+  void theTimeThatACallWaitedForTheLoopCountsTowardItsTimeOut() {
+    Client client = warmClient();
+    primary.script = request -> null;
+    long now = cluster.clientEnv.nanos();
+    client.start(true, null, "k", COMMAND, record, now - 5_100_000_000L);
+    expect(ofMillis(1), Outcome.REFUSED);
+    client.start(true, null, "k", COMMAND, record, now - 4_000_000_000L);
+    expect(ofMillis(1100), Outcome.UNKNOWN);
+  }
+
+  @Test
   void anIdleClientDoesNothing() {
     warmClient();
     world.runFor(ofSeconds(5));

@@ -34,6 +34,7 @@ final class ScriptedCluster {
   final List<Node> nodes = new ArrayList<>();
   final List<Machine> managers = List.of(world.add("m0"), world.add("m1"));
   final Machine clientMachine = world.add("client");
+  final Environment clientEnv = clientMachine.start();
   final List<Write> applied = new ArrayList<>();
   IntFunction<Route> routes = partition -> new Route(1, 0, List.of(1, 2));
   int lookups;
@@ -62,7 +63,7 @@ final class ScriptedCluster {
 
   Client connect(ClientSettings settings) {
     List<Address> addresses = managers.stream().map(Machine::address).toList();
-    Client client = Client.start(clientMachine.start(), addresses, settings, () -> {});
+    Client client = Client.start(clientEnv, addresses, settings, () -> {});
     world.await(client::isReady, Duration.ofSeconds(5));
     return client;
   }
@@ -141,8 +142,12 @@ final class ScriptedCluster {
     private final List<Runnable> held = new ArrayList<>();
 
     Node(int id) {
+      this(id, world.add("n" + id));
+    }
+
+    Node(int id, Machine machine) {
       this.id = id;
-      machine = world.add("n" + id);
+      this.machine = machine;
       env = machine.start();
       new Switchboard(env, CLUSTER, new Member(id, 1, 1))
           .accept(Hello.Purpose.CALLS, CallMessage.CODEC, () -> this);

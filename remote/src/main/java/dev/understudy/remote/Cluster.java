@@ -38,7 +38,7 @@ public final class Cluster implements AutoCloseable {
   /** Answers must get their turn on the loop however fast calls come. */
   private static final int CALLS_PER_TURN = 1024;
 
-  private final ClientSettings settings;
+  private final Allowance allowance;
   private final RealEnvironment env;
   private final Client client;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
@@ -82,7 +82,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   private Cluster(List<Address> managers, Security security, ClientSettings settings) {
-    this.settings = settings;
+    allowance = new Allowance(settings);
     env = RealEnvironment.start(RuntimeOptions.client("client", security, this::onFatal));
     client =
         env.call(() -> Client.start(env, managers, settings, () -> ready.complete(true))).join();
@@ -184,10 +184,11 @@ public final class Cluster implements AutoCloseable {
   }
 
   private void submit(Submission<?> call, boolean fromThisThread) {
+    if (!call.admit(allowance, env.nanos())) {
+      return;
+    }
     if (env.inLoop() && !stopping) {
       call.startOn(client);
-    } else if (waiting.get() >= settings.maxOpenCalls()) {
-      call.refuse("the client has too many open calls");
     } else {
       submitted.add(call);
       if (waiting.getAndIncrement() == 0) {

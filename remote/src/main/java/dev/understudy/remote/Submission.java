@@ -10,14 +10,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A call on its way from any thread to the client's loop, and the future of its result. */
-record Submission<R>(
-    boolean write,
-    @Nullable RequestId id,
-    String key,
-    byte[] command,
-    Function<byte[], R> decoder,
-    CompletableFuture<R> future)
-    implements Callback {
+final class Submission<R> implements Callback {
+  private final boolean write;
+  private final @Nullable RequestId id;
+  private final String key;
+  private final byte[] command;
+  private final Function<byte[], R> decoder;
+  private final CompletableFuture<R> future = new CompletableFuture<>();
+  private @Nullable Allowance allowance;
+  private long madeNanos;
 
   Submission(
       boolean write,
@@ -25,25 +26,41 @@ record Submission<R>(
       String key,
       byte[] command,
       Function<byte[], R> decoder) {
-    this(write, id, key, command, decoder, new CompletableFuture<>());
+    this.write = write;
+    this.id = id;
+    this.key = key;
+    this.command = command;
+    this.decoder = decoder;
+  }
+
+  CompletableFuture<R> future() {
+    return future;
+  }
+
+  /** Starts its time, and counts it until it ends. Returns false if it had to be refused. */
+  boolean admit(Allowance limits, long now) {
+    if (!limits.take(command.length)) {
+      refuse("the client has too many open calls");
+      return false;
+    }
+    allowance = limits;
+    madeNanos = now;
+    return true;
   }
 
   void startOn(Client client) {
-    if (!write) {
-      client.read(key, command, this);
-    } else if (id == null) {
-      client.write(key, command, this);
-    } else {
-      client.write(id, key, command, this);
-    }
+    client.start(write, id, key, command, this, madeNanos);
   }
 
   void refuse(String reason) {
-    future.completeExceptionally(new CallFailedException(Outcome.REFUSED, reason));
+    onDone(Outcome.REFUSED, reason.getBytes(StandardCharsets.UTF_8));
   }
 
   @Override
   public void onDone(Outcome outcome, byte[] body) {
+    if (allowance != null) {
+      allowance.giveBack(command.length);
+    }
     if (outcome != Outcome.OK) {
       String reason = new String(body, StandardCharsets.UTF_8);
       future.completeExceptionally(new CallFailedException(outcome, reason));

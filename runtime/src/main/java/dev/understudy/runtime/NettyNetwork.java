@@ -15,10 +15,12 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Errors;
 import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Objects;
-import java.util.concurrent.ExecutorService;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,7 +39,7 @@ final class NettyNetwork implements Network {
   final ByteBufAllocator allocator = new PooledByteBufAllocator(true, 1, 1, 8192, 7, 64, 8, false);
 
   private final RuntimeOptions options;
-  private final ExecutorService resolver;
+  private final Names names = new Names(InetAddress::getByName, System::nanoTime);
   private int accepted;
   private long quietUntilNanos;
 
@@ -45,7 +47,6 @@ final class NettyNetwork implements Network {
     this.loop = loop;
     this.options = options;
     budget = new ReadBudget(loop);
-    resolver = loop.newHelper("names");
   }
 
   @Override
@@ -98,23 +99,23 @@ final class NettyNetwork implements Network {
     if (NetUtil.createByteArrayFromIpAddressString(address.host()) != null) {
       dial(new InetSocketAddress(address.host(), address.port()), connection);
     } else {
-      // Looking up a name can block for seconds.
-      resolver.execute(
-          () -> {
-            if (!connection.isClosed()) {
-              InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
-              loop.execute(() -> dial(resolved, connection));
-            }
-          });
+      var unused =
+          names
+              .lookUp(address.host())
+              .thenAccept(found -> loop.execute(() -> onLookedUp(address, found, connection)));
     }
     return connection;
   }
 
-  private void dial(InetSocketAddress address, NettyConnection connection) {
-    if (address.isUnresolved() || connection.isClosed()) {
-      connection.end(false, "unknown host " + address.getHostString());
-      return;
+  private void onLookedUp(Address address, Optional<InetAddress> host, NettyConnection connection) {
+    if (host.isEmpty() || connection.isClosed()) {
+      connection.end(false, "unknown host " + address.host());
+    } else {
+      dial(new InetSocketAddress(host.get(), address.port()), connection);
     }
+  }
+
+  private void dial(InetSocketAddress address, NettyConnection connection) {
     Tls tls = options.security().tls();
     new Bootstrap()
         .group(loop.netty())
@@ -127,7 +128,8 @@ final class NettyNetwork implements Network {
             connected -> {
               if (!connected.isSuccess()) {
                 String reason = String.valueOf(connected.cause().getMessage());
-                boolean refused = reason.contains("refused");
+                // Netty gives the errno only in this text, whose words follow the locale.
+                boolean refused = reason.contains("(" + Errors.ERROR_ECONNREFUSED_NEGATIVE + ")");
                 connection.end(refused, refused ? "connection refused" : reason);
               }
             });
@@ -152,6 +154,6 @@ final class NettyNetwork implements Network {
   }
 
   void close() {
-    resolver.shutdown();
+    names.close();
   }
 }

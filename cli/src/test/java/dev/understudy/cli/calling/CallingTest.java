@@ -13,6 +13,7 @@ import dev.understudy.api.Key;
 import dev.understudy.api.ServiceException;
 import dev.understudy.api.Write;
 import dev.understudy.cli.cluster.LocalProcess;
+import dev.understudy.client.ClientSettings;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.env.Address;
@@ -121,6 +122,28 @@ class CallingTest {
         Outcome.REFUSED,
         assertThrows(CallFailedException.class, () -> elsewhere.blocking().unread("once"))
             .outcome());
+  }
+
+  @Test
+  void callsThatWaitForTheClientsThreadCountTowardItsLimits() throws IOException {
+    ClientSettings small =
+        new ClientSettings(Duration.ofSeconds(30).toNanos(), 100, 10_000, 9, true);
+    try (Cluster client =
+        Cluster.connect(Address.parseAll(cluster.address()), Security.LOOPBACK, small)) {
+      Remote<Inbox> limited = client.service(Inbox.class);
+      for (int bodyBytes : List.of(1, 1000)) {
+        CompletableFuture<Boolean> busy = new CompletableFuture<>();
+        client.environment().execute(busy::join);
+        List<CompletableFuture<Long>> taken =
+            IntStream.range(0, 300)
+                .mapToObj(i -> limited.async(each -> each.append("limit", "m".repeat(bodyBytes))))
+                .filter(call -> !call.isCompletedExceptionally())
+                .toList();
+        busy.complete(true);
+        assertEquals(bodyBytes == 1 ? 100 : 10, taken.size());
+        taken.forEach(CompletableFuture::join);
+      }
+    }
   }
 
   interface Shop {
