@@ -3,10 +3,12 @@ package dev.understudy.manager.decide;
 import dev.understudy.manager.Policy;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,9 +23,17 @@ import java.util.TreeSet;
 /**
  * Limits the full copies that run at once, by sender, receiver and rack uplink. A partition that
  * must wait queues at the one limit that stopped it, so a finished copy wakes few others.
+ *
+ * <p>A small copy is nearly all waiting: for a decision, a flush and an admission. So a limit grows
+ * to about as many copies as have passed it in the last second. Nodes queue what they are given,
+ * and move only a few copies' bytes at a time.
  */
 public final class CopySlots {
+  private static final long RECENT_NANOS = 1_000_000_000L;
+  private static final int MOST_RECENT = 1000;
+
   private final Fleet fleet;
+  private final Agenda agenda;
   private final Policy policy;
   private final Map<Integer, List<Copy>> running = new TreeMap<>();
   private final Map<Integer, List<Gate>> held = new HashMap<>();
@@ -43,16 +53,27 @@ public final class CopySlots {
 
   private record Ticket(Gate gate, long place) {}
 
-  private static final class Gate {
+  private final class Gate {
     final TreeSet<Long> queue = new TreeSet<>();
-    int free;
+    final ArrayDeque<Long> finishedNanos = new ArrayDeque<>(0);
+    final int size;
+    int taken;
 
-    Gate(int free) {
-      this.free = free;
+    Gate(int size) {
+      this.size = size;
+    }
+
+    int free() {
+      long forgottenNanos = agenda.now() - RECENT_NANOS;
+      while (!finishedNanos.isEmpty() && finishedNanos.element() < forgottenNanos) {
+        finishedNanos.remove();
+      }
+      return Math.max(size, Math.min(MOST_RECENT, finishedNanos.size())) - taken;
     }
   }
 
-  CopySlots(Fleet fleet, Policy policy) {
+  CopySlots(Fleet fleet, Agenda agenda, Policy policy) {
+    this.agenda = agenda;
     this.fleet = fleet;
     this.policy = policy;
   }
@@ -82,8 +103,15 @@ public final class CopySlots {
     if (copies.equals(running.getOrDefault(draft.partition, List.of()))) {
       return;
     }
+    boolean finished =
+        copies.isEmpty()
+            && running.getOrDefault(draft.partition, List.of()).stream()
+                .allMatch(copy -> draft.isMember(copy.to()));
     for (Gate gate : held.getOrDefault(draft.partition, List.of())) {
-      gate.free++;
+      gate.taken--;
+      if (finished) {
+        gate.finishedNanos.add(agenda.now());
+      }
       opened.add(gate);
     }
     running.remove(draft.partition);
@@ -91,7 +119,7 @@ public final class CopySlots {
     if (!copies.isEmpty()) {
       List<Gate> taken = new ArrayList<>();
       copies.forEach(copy -> taken.addAll(gatesOf(copy.from(), copy.to())));
-      taken.forEach(gate -> gate.free--);
+      taken.forEach(gate -> gate.taken++);
       running.put(draft.partition, copies);
       held.put(draft.partition, taken);
     }
@@ -100,8 +128,8 @@ public final class CopySlots {
   /** The least busy of the sources that may send to the target now, or NONE. */
   int freeSource(List<Integer> sources, int target) {
     return sources.stream()
-        .filter(source -> gatesOf(source, target).stream().allMatch(gate -> gate.free > 0))
-        .max(Comparator.comparingInt(source -> gate(Limit.SENDER, source).free))
+        .filter(source -> gatesOf(source, target).stream().allMatch(gate -> gate.free() > 0))
+        .max(Comparator.comparingInt(source -> gate(Limit.SENDER, source).free()))
         .orElse(NodeIds.NONE);
   }
 
@@ -110,7 +138,7 @@ public final class CopySlots {
     stopWaiting(partition);
     Gate full =
         gatesOf(sources.get(partition % sources.size()), target).stream()
-            .filter(gate -> gate.free <= 0)
+            .filter(gate -> gate.free() <= 0)
             .findFirst()
             .orElseThrow();
     Ticket ticket = new Ticket(full, (long) members << 32 | partition);
@@ -129,7 +157,7 @@ public final class CopySlots {
   int nextToTry() {
     for (Iterator<Gate> each = opened.iterator(); each.hasNext(); each.remove()) {
       Gate gate = each.next();
-      if (gate.free > 0 && !gate.queue.isEmpty()) {
+      if (gate.free() > 0 && !gate.queue.isEmpty()) {
         int partition = gate.queue.first().intValue();
         stopWaiting(partition);
         return partition;

@@ -105,7 +105,7 @@ public final class Planner {
     dismissals = new Dismissals(facts);
     handovers = new Handovers(facts);
     standIns = new StandIns(facts, judges.suspicions());
-    slots = new CopySlots(fleet, policy);
+    slots = new CopySlots(fleet, agenda, policy);
     repairs = new Repairs(facts, slots, policy);
     balancer = new Balancer(facts, handovers, repairs);
     tally = new Tally(agenda);

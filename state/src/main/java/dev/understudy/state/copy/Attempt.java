@@ -24,6 +24,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
   private boolean allArrived;
   private boolean stopped;
   private int silentTicks;
+  private long credits;
 
   Attempt(Copies copies, Transfer transfer, Address source) {
     this.copies = copies;
@@ -44,7 +45,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
 
   void stop() {
     stopped = true;
-    copies.receiving--;
+    copies.receiving -= allArrived ? 0 : 1;
     ticker.cancel();
     channel.close();
     transfer.spool.close();
@@ -63,8 +64,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
       if (isBefore(transfer.minIndex)) {
         onFailed("its state is too old");
       } else {
-        long bytes = offered.stateBytes() + offered.ballastBytes();
-        transfer.spool.open(copies.isBrief(bytes), () -> onSpoolOpen(offered));
+        transfer.spool.open(copies.isBrief(offeredBytes()), () -> onSpoolOpen(offered));
       }
     } else if (assembler == null || (!window.hasCredit() && message.cost() > 0)) {
       onFailed("it sent what was not asked for");
@@ -97,9 +97,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
   private void onSpoolOpen(CopyMessage.Offer offered) {
     CopyMessage.Have have = transfer.spool.have();
     transfer.onStarted(
-        offered.stateBytes() + offered.ballastBytes(),
-        have.ballastBytes(),
-        have.digests().length > 0 || have.ballastBytes() > 0);
+        offeredBytes(), have.ballastBytes(), have.digests().length > 0 || have.ballastBytes() > 0);
     Snapshots.Import target =
         copies.snapshots.startImport(transfer.partition, offered.index(), offered.term());
     assembler = new Assembler(env, transfer.spool, have.ballastBytes(), target, this);
@@ -116,6 +114,9 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
       allArrived = true;
       ticker.cancel();
       channel.close();
+      // Others may use the network while this one becomes durable, and can then share its flush.
+      copies.receiving--;
+      env.atEndOfTurn(copies::startWaiting);
     }
     boolean foreignBallast = message instanceof CopyMessage.Ballast && copies.ballastBytes == 0;
     if (foreignBallast || !into.accept(message)) {
@@ -141,7 +142,16 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
         && !allArrived
         && assembler != null
         && !assembler.isBehind()
-        && window.hasRoom(copies.receiving);
+        && (credits == 1 && isSmall() ? !window.hasCredit() : window.hasRoom(copies.receiving));
+  }
+
+  /** Whether one piece should be enough. More credit would be charged for, and never used. */
+  private boolean isSmall() {
+    return offeredBytes() < CopyMessage.PIECE_BYTES;
+  }
+
+  private long offeredBytes() {
+    return offer == null ? 0 : offer.stateBytes() + offer.ballastBytes();
   }
 
   private int giveCredit() {
@@ -151,8 +161,9 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
     }
     window.grantPiece(env.nanos());
     channel.send(new CopyMessage.Credit(CopyMessage.PIECE_BYTES));
+    boolean isAll = ++credits == 1 && isSmall();
     requestTurn();
-    return CopyMessage.PIECE_BYTES;
+    return isAll ? (int) offeredBytes() : CopyMessage.PIECE_BYTES;
   }
 
   private void tick() {

@@ -34,7 +34,7 @@ public final class Copies {
   /** How many copies are being sent. */
   int sending;
 
-  /** How many attempts are running. */
+  /** How many attempts still await bytes. */
   int receiving;
 
   private final CopySettings settings;

@@ -203,6 +203,9 @@ final class Sender implements Channel.Handler<CopyMessage> {
     }
     send(message);
     credit -= message.cost();
+    if (message instanceof CopyMessage.End) {
+      leaveRoom();
+    }
     advance();
     return message.cost();
   }
@@ -231,6 +234,10 @@ final class Sender implements Channel.Handler<CopyMessage> {
     closeExport();
     Objects.requireNonNull(channel).close();
     Objects.requireNonNull(watchdog).cancel();
+    leaveRoom();
+  }
+
+  private void leaveRoom() {
     if (admitted) {
       admitted = false;
       copies.sending--;
