@@ -46,7 +46,10 @@ final class Yields {
         last == null
             ? FIRST_NANOS
             : Math.min(2 * last.lengthNanos, hopeful ? LONGEST_HOPEFUL_NANOS : LONGEST_NANOS);
-    if (length == 2 * LONGEST_HOPEFUL_NANOS && draft.isMember(node)) {
+    boolean allHaveYielded =
+        present.stream()
+            .allMatch(life -> life.node() == node || pauseOf(draft, life.node()) != null);
+    if (length == 2 * LONGEST_HOPEFUL_NANOS && draft.isMember(node) && allHaveYielded) {
       agenda.note(
           Event.Kind.ALARM,
           node,

@@ -199,14 +199,16 @@ final class Follower {
         || config.hasLostWritesOf(theirs.log(), theirs.commitIndex())) {
       stage = Stage.UNUSABLE;
       sendAlign(Alignment.CONFLICT, log.baseIndex());
-    } else if (!conflicts && common >= 0 && (theirs.log().lastIndex() > 0 || hasBeenMember())) {
+    } else if (!conflicts
+        && common >= 0
+        && (theirs.log().lastIndex() > 0 || hasBeenMember() || replica.commitIndex() == 0)) {
       behindCommits = common < replica.commitIndex();
       sendAlign(Alignment.CONTINUE, common);
       startAfter(common);
     } else if (role == Role.MEMBER) {
       // It lacks committed entries, so it is lost. It returns as a learner.
       stage = Stage.UNUSABLE;
-    } else if (mayHoldSecondState(config)) {
+    } else if (mayHoldSecondCopy(config)) {
       replica.node.parts.env().reached("a former keeps its state until a second member has one");
       return;
     } else {
@@ -218,15 +220,17 @@ final class Follower {
     opened = null;
   }
 
-  /** While the other members are still copying, formers hold the only other states (rule 7). */
-  private boolean mayHoldSecondState(Config config) {
+  /**
+   * While the other members are still copying, formers hold the only other copies of older writes
+   * (rule 7).
+   */
+  private boolean mayHoldSecondCopy(Config config) {
     Member former = config.former(member.node());
     return config.completeMembers() < 2
         && config.members().size() > 1
         && config.dismissed().isEmpty()
         && former != null
-        && !former.isLost()
-        && !config.filling().contains(former.node());
+        && !former.isLost();
   }
 
   private boolean hasBeenMember() {

@@ -33,7 +33,10 @@ final class ReadRight {
       Config config = replica.config();
       boolean settled =
           primary.knowsEveryOutcome() && config.evidence().floor().term() >= config.forcedAt();
-      return settled && isStuck() ? fromManagers(takenNanos) : Ground.NONE;
+      // Earlier terms' entries commit during the grace, and their primary may not have seen that.
+      return settled && primary.grace.isOver() && isStuck()
+          ? fromManagers(takenNanos)
+          : Ground.NONE;
     }
     long wallMillis = replica.node.parts.env().wallMillis();
     Ground ground = Ground.LEASES;
