@@ -37,7 +37,7 @@ final class Dismissals {
       unwanted =
           Facts.those(unwanted, each -> failing.contains(each) || hasWaitedToLeave(each, draft));
     }
-    if (draft.solo != Config.Solo.PLANNED) {
+    if (!canDoWithout(unwanted, draft)) {
       draft.dismissed.clear();
       unwanted.forEach(member -> draft.dismissed.add(member.node()));
     } else if (haveOutlived(unwanted, draft)) {
