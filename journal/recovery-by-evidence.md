@@ -21,7 +21,7 @@ floor covers all that the leaver acknowledged. That costs a second decision for 
 | Option | Longest write wait, rack and leader | Rack alone | Configurations | Manager's longest turn |
 |---|---|---|---|---|
 | 6bfe78a: the managers drop, and nothing is remembered | 0.45 s | | 11,428 | 22 ms |
-| A. The managers advise, the primary proposes (commit `9a9e9d4`) | 0.70 s | 0.63 s | 33,878 | 41 ms |
+| A. The managers advise, the primary proposes (commit `4e3b3ab`) | 0.70 s | 0.63 s | 33,878 | 41 ms |
 | B. The managers drop at once, and the leaver stays a *voucher* until the floor has risen | 0.46 s | 0.45 s | 22,891 | 24 ms |
 
 Emulated, 4,000 nodes and 300,000 partitions at a twentieth of peak, seed 1, default settings; the first row is the figure that the release published. A was measured as B with the managers' own drop switched off, so it has
@@ -62,3 +62,5 @@ the leaver's power to vouch alone, which is a loss of availability if the others
   The first 1,500 seeds found it.
 - After `recover`, a read was confirmed by the managers before the new history had committed anything. A second `recover` then went on from a longer log, and the read had seen writes vanish that came back. A recovered
   history is now read only once it has a floor.
+- Such a read also skipped the grace, as we had reasoned that it shows only what is committed. But a new primary commits earlier terms' entries during the grace, and the deposed one, still on its leases, may never have seen
+  them commit. Reading the code against the model found that. No seed had.
