@@ -1,20 +1,40 @@
 package dev.understudy.rocks;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** What RocksDB leaves to its caller about its own directory. */
 final class Directories {
+  private static final int PROBE_BYTES = 1 << 20;
+
   private Directories() {}
 
   static void sync(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
+    }
+  }
+
+  /** Whether a new file can be written and synced there. */
+  static boolean takesFiles(Path directory) {
+    try (FileChannel probe =
+        FileChannel.open(
+            directory.resolve("probe"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE)) {
+      probe.write(ByteBuffer.allocate(PROBE_BYTES));
+      probe.force(true);
+      return probe.size() == PROBE_BYTES;
+    } catch (IOException failure) {
+      return false;
     }
   }
 

@@ -7,25 +7,29 @@ import dev.understudy.state.DiskStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
 
 /**
  * The disk store on RocksDB, without its write-ahead log. There is one column family, whose
  * memtables are flushed in order, so a crash keeps a prefix of the batches.
  *
- * <p>Waiting for a flush would block the worker. So a flush writes a stamp, asks RocksDB to flush
- * in the background, and looks for the stamp among the flushed keys until it is there.
+ * <p>Waiting for a flush would block the worker. So RocksDB is asked to flush in the background,
+ * and the flushed keys are watched until they show the number of the last batch.
  */
 public final class RocksStore implements DiskStore {
-  /** The empty key is this class's own. */
-  private static final byte[] STAMP = {};
+  private static final long RETRY_NANOS = 500_000_000;
+
+  /** A read that fails for this long stops the node, whose next start may find out more. */
+  private static final int READ_RETRIES = 120;
+
+  /** More than a memtable holds, so RocksDB has probably flushed some of it unasked. */
+  private static final long CHECKED_UNFLUSHED_BYTES = 64 << 20;
 
   private static final long POLL_NANOS = 10_000_000;
 
@@ -34,13 +38,16 @@ public final class RocksStore implements DiskStore {
   private @Nullable Tuning tuning;
   private @Nullable RocksDB db;
   private ReadAhead readAhead = new ReadAhead();
+  private Unflushed unflushed = new Unflushed(null);
   private long loads;
 
   /** Keeps the database from being closed under a view that is read beside the worker. */
   private final Object closing = new Object();
 
-  /** What the worker found: a failure, or whether the flush is done. */
-  private record Progress(boolean done, @Nullable IOException failure) {}
+  /** What the worker found: a failure, or the flush that is still under way, or neither. */
+  private record Progress(@Nullable Flush running, @Nullable IOException failure) {}
+
+  private record Flush(RocksDB of, long throughBatch) {}
 
   /** The directory is the store's alone. It is made if it is absent. */
   public RocksStore(Path directory) {
@@ -105,6 +112,8 @@ public final class RocksStore implements DiskStore {
       }
       RocksLoad.deleteLeftovers(directory);
       db = RocksDB.open(tuning().options, directory.toString());
+      unflushed.close();
+      unflushed = new Unflushed(db.get(Unflushed.STAMP));
       Directories.sync(directory.resolve(".."));
     } catch (RocksDBException e) {
       throw Failures.of(e);
@@ -124,51 +133,92 @@ public final class RocksStore implements DiskStore {
     openDatabase();
   }
 
+  /**
+   * Until it is open again no row can be read, so this holds the worker as a hung disk would, and
+   * the node gives up its roles meanwhile.
+   */
   @Override
-  public void flush(Completion done) {
-    byte[] stamp = Rows.key(Objects.requireNonNull(env).random().nextLong());
-    poll(stamp, true, done);
+  public void resume() {
+    if (!Directories.takesFiles(directory)) {
+      return;
+    }
+    while (true) {
+      closeDatabase();
+      try {
+        db = RocksDB.open(tuning().options, directory.toString());
+        unflushed.writeAgain(db, tuning().write);
+        return;
+      } catch (RocksDBException e) {
+        if (Failures.of(e).isDamage()) {
+          throw Failures.of(e);
+        }
+        LockSupport.parkNanos(RETRY_NANOS);
+      }
+    }
   }
 
-  private void poll(byte[] stamp, boolean first, Completion done) {
+  @Override
+  public void flush(Completion done) {
+    poll(null, done);
+  }
+
+  private void poll(@Nullable Flush running, Completion done) {
     Environment env = Objects.requireNonNull(this.env);
     env.offload(
-        () -> progress(stamp, first),
+        () -> progress(running),
         progress -> {
-          if (progress.done || progress.failure != null) {
+          if (progress.running == null) {
             done.onComplete(progress.failure);
           } else {
-            env.schedule(POLL_NANOS, () -> poll(stamp, false, done));
+            env.schedule(POLL_NANOS, () -> poll(progress.running, done));
           }
         });
   }
 
-  private Progress progress(byte[] stamp, boolean first) {
+  private Progress progress(@Nullable Flush running) {
     try {
-      if (first) {
-        db().put(tuning().write, STAMP, stamp);
-        db().flush(tuning().startFlush);
-      } else if (!Arrays.equals(stamp, db().get(STAMP))) {
-        return new Progress(false, new IOException("the store was replaced"));
-      } else if (Arrays.equals(stamp, db().get(tuning().readDurable, STAMP))) {
-        return new Progress(true, null);
-      } else {
-        // A flush that failed in the background shows only as a refusal of the next write.
-        db().put(tuning().write, STAMP, stamp);
+      if (running != null && running.of != db) {
+        return new Progress(null, new IOException("the store was opened again"));
+      } else if (running != null) {
+        forgetFlushed();
+        if (unflushed.isFlushed(running.throughBatch)) {
+          return new Progress(null, null);
+        }
       }
-      return new Progress(false, null);
-    } catch (RocksDBException e) {
-      return new Progress(false, new IOException(e.getMessage(), e));
+      // A flush that failed in the background shows only as a refusal of the next write.
+      unflushed.write(db(), tuning().write, batch -> {});
+      if (running == null) {
+        db().flush(tuning().startFlush);
+      }
+      return new Progress(
+          running == null ? new Flush(db(), unflushed.lastNumber()) : running, null);
+    } catch (RocksDBException | Failure e) {
+      return new Progress(null, new IOException(e.getMessage(), e));
     }
+  }
+
+  private void forgetFlushed() throws RocksDBException {
+    unflushed.onFlushed(db().get(tuning().readDurable, Unflushed.STAMP));
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    try {
-      return timedGet(db(), readAhead, key);
-    } catch (RocksDBException e) {
-      throw Failures.of(e);
+    for (int tries = 1; ; tries++) {
+      try {
+        return timedGet(db(), readAhead, key);
+      } catch (RocksDBException e) {
+        awaitRetry(e, tries);
+      }
     }
+  }
+
+  /** A read may have to open a file, and so fail in a passing shortage. */
+  private static void awaitRetry(RocksDBException cause, int tries) {
+    Failure failure = Failures.of(cause);
+    if (failure.isDamage() || tries > READ_RETRIES) {
+      throw failure;
+    }
+    LockSupport.parkNanos(RETRY_NANOS);
   }
 
   private static byte @Nullable [] timedGet(RocksDB db, ReadAhead judge, byte[] key)
@@ -205,18 +255,34 @@ public final class RocksStore implements DiskStore {
 
   @Override
   public void scan(byte[] from, byte[] to, boolean descending, Rows.Visitor visitor) {
-    try (ReadOptions options = new ReadOptions()) {
-      RangeScan.run(db(), options, from, to, descending, visitor);
-    } catch (RocksDBException e) {
-      throw Failures.of(e);
+    byte[] @Nullable [] last = {null};
+    for (int tries = 1; ; tries++) {
+      byte[] visited = last[0];
+      try (ReadOptions options = new ReadOptions()) {
+        RangeScan.run(
+            db(),
+            options,
+            visited == null || descending ? from : DiskStore.after(visited),
+            visited != null && descending ? visited : to,
+            descending,
+            (key, value) -> {
+              last[0] = key;
+              return visitor.visit(key, value);
+            });
+        return;
+      } catch (RocksDBException e) {
+        awaitRetry(e, tries);
+      }
     }
   }
 
   @Override
   public void write(Consumer<Batch> changes) {
-    try (WriteBatch batch = new WriteBatch()) {
-      changes.accept(new RocksBatch(batch));
-      db().write(tuning().write, batch);
+    try {
+      if (unflushed.bytes() > CHECKED_UNFLUSHED_BYTES) {
+        forgetFlushed();
+      }
+      unflushed.write(db(), tuning().write, changes);
     } catch (RocksDBException e) {
       throw Failures.of(e);
     }
@@ -235,6 +301,7 @@ public final class RocksStore implements DiskStore {
   @Override
   public void close() {
     closeDatabase();
+    unflushed.close();
     if (tuning != null) {
       tuning.close();
       tuning = null;
@@ -253,7 +320,10 @@ public final class RocksStore implements DiskStore {
   }
 
   private RocksDB db() {
-    return Objects.requireNonNull(db, "the store is not open");
+    if (db == null) {
+      throw new Failure(true, new IOException("it could not be opened again"));
+    }
+    return db;
   }
 
   private Tuning tuning() {

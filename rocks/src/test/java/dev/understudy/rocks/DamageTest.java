@@ -2,6 +2,7 @@ package dev.understudy.rocks;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.state.engine.LiveState;
@@ -74,6 +75,31 @@ class DamageTest {
       rig.world.runFor(Duration.ofSeconds(1));
       assertTrue(rig.damage.get(0).startsWith("the disk store is damaged"));
       assertTrue(Files.isDirectory(parent.resolve("store-damaged-1")));
+    }
+  }
+
+  @Test
+  void aFlushThatFailsIsMadeUpForOnceTheCauseHasPassed() throws IOException {
+    Path store = parent.resolve("store");
+    try (EngineRig rig = new EngineRig(EngineRig.Kind.ROCKS, store)) {
+      for (int round = 1; round <= 2; round++) {
+        for (int count = 0; count < ENTRIES; count++) {
+          rig.apply(EngineRig.entry(rig.state.appliedIndex() + 1));
+        }
+        byte[] right = rig.readEverything();
+        Files.move(store, parent.resolve("away"));
+        IOException failure = rig.await(then -> rig.engine.syncErasures(then::accept));
+        assertNotNull(failure);
+        rig.world.runFor(Duration.ofSeconds(3));
+        Files.move(parent.resolve("away"), store);
+        rig.world.runFor(Duration.ofSeconds(3));
+        assertArrayEquals(right, rig.readEverything());
+        rig.checkpoint();
+        rig.crash();
+        rig.start();
+        assertEquals(round * ENTRIES, rig.durable.index());
+        assertArrayEquals(right, rig.readEverything());
+      }
     }
   }
 

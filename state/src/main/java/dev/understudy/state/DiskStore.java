@@ -52,6 +52,12 @@ public interface DiskStore extends AutoCloseable {
   void startOver();
 
   /**
+   * Tries to take writes again after they have failed, keeping every batch. It may block until the
+   * cause has passed. No read may be under way, and open views may afterwards only be closed.
+   */
+  default void resume() {}
+
+  /**
    * Lets go of the files, without a flush. Whoever made the store calls it, after the loop ends.
    */
   @Override

@@ -184,6 +184,9 @@ public final class DiskEngine implements Engine {
     if (failure != null && !failing) {
       env.log(Environment.Level.WARN, "The disk store cannot be flushed: " + failure.getMessage());
     }
+    if (failure == null && failing) {
+      env.log(Environment.Level.INFO, "The disk store can be flushed again.");
+    }
     failing = failure != null;
   }
 
@@ -210,33 +213,29 @@ public final class DiskEngine implements Engine {
       for (DiskState state : List.copyOf(states.values())) {
         state.onDamaged("the disk store is damaged: " + failure.getMessage());
       }
-      startOver();
+      mend(writeBack::startOver);
     } else {
       env.reached("disk store takes no writes");
-      env.schedule(RETRY_NANOS, () -> mend(writeBack::retry));
+      env.schedule(RETRY_NANOS, () -> mend(writeBack::resume));
     }
   }
 
-  /** A call that runs aside may have the old store open. */
-  private void startOver() {
-    queue.add(
-        () -> store,
-        unused -> {
-          if (queue.hasCallsAside()) {
-            env.schedule(RETRY_NANOS, this::startOver);
-          } else {
-            mend(writeBack::startOver);
-          }
-        });
-  }
-
+  /** Waits for the calls that run aside, which may be reading the store. */
   private void mend(Runnable work) {
     queue.add(
         () -> {
-          work.run();
-          return work;
+          boolean alone = !queue.hasCallsAside();
+          if (alone) {
+            work.run();
+          }
+          return alone;
         },
-        unused -> recovering = false);
+        done -> {
+          recovering = !done;
+          if (!done) {
+            env.schedule(RETRY_NANOS, () -> mend(work));
+          }
+        });
   }
 
   private final class AroundBatches implements WorkQueue.Batches {

@@ -202,6 +202,19 @@ final class WriteBack {
     write(batch -> {});
   }
 
+  /** The same, after mending the store if it has not recovered by itself. */
+  void resume() {
+    retry();
+    if (failure != null && !failure.isDamage()) {
+      try {
+        store.resume();
+        retry();
+      } catch (DiskStore.Failure e) {
+        failure = e;
+      }
+    }
+  }
+
   /** Replaces a damaged store with an empty one. Every partition has been erased. */
   void startOver() {
     store.startOver();

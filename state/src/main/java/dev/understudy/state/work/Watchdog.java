@@ -36,6 +36,9 @@ final class Watchdog {
   private long seenNanos;
   private boolean ticking;
 
+  /** For the worker, so it is set before the next thread starts. */
+  private volatile boolean anyAside;
+
   private enum Stage {
     RUNNING,
     /** Its outcome is a failure, and it may yet return. */
@@ -106,6 +109,7 @@ final class Watchdog {
         return;
       }
       now.park();
+      anyAside = true;
       agenda.running.set(null);
       interrupt = env.replaceWorker();
     }
@@ -152,13 +156,14 @@ final class Watchdog {
   void onReturned(Running returned) {
     Aside each = aside.stream().filter(call -> call.running == returned).findAny().orElseThrow();
     aside.remove(each);
+    anyAside = !aside.isEmpty();
     if (each.stage == Stage.RUNNING) {
       queue.resume(returned);
     }
   }
 
-  boolean isEmpty() {
-    return aside.isEmpty();
+  boolean hasCallsAside() {
+    return anyAside;
   }
 
   /** A call that waits for the disk shows a stall just as the worker would. */

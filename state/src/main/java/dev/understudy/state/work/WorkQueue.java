@@ -141,9 +141,9 @@ public final class WorkQueue {
     return Math.max(batchesOut == 0 ? 0 : env.nanos() - progressNanos, watchdog.stalledNanos());
   }
 
-  /** Whether some call, revoked or not, still runs on a thread of its own. */
+  /** Whether some call, revoked or not, still runs on a thread of its own. It is for the worker. */
   public boolean hasCallsAside() {
-    return !watchdog.isEmpty();
+    return watchdog.hasCallsAside();
   }
 
   public @Nullable Ailment ailment() {

@@ -1,0 +1,94 @@
+package dev.understudy.rocks;
+
+import dev.understudy.api.Rows;
+import dev.understudy.state.DiskStore;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The batches that may not be in a file yet. After most errors in the background RocksDB must be
+ * opened again, which loses its memtables, so these are then written once more.
+ *
+ * <p>Each batch also writes its number, so the flushed rows tell how far they reach. Numbers wrap.
+ */
+final class Unflushed implements AutoCloseable {
+  /** The empty key is no row's. */
+  static final byte[] STAMP = {};
+
+  private final ArrayDeque<WriteBatch> batches = new ArrayDeque<>();
+  private long lastNumber;
+  private long bytes;
+
+  /** Takes the stamp that a newly opened database has, if any. */
+  Unflushed(byte @Nullable [] stamp) {
+    lastNumber = numberOf(stamp);
+  }
+
+  long lastNumber() {
+    return lastNumber;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  void write(RocksDB db, WriteOptions options, Consumer<DiskStore.Batch> changes)
+      throws RocksDBException {
+    WriteBatch batch = new WriteBatch();
+    boolean written = false;
+    try {
+      changes.accept(new RocksBatch(batch));
+      batch.put(STAMP, Rows.key(lastNumber + 1));
+      db.write(options, batch);
+      written = true;
+    } finally {
+      if (!written) {
+        batch.close();
+      }
+    }
+    batches.add(batch);
+    bytes += batch.getDataSize();
+    lastNumber++;
+  }
+
+  /** Forgets the batches through the one that wrote a stamp. */
+  void onFlushed(byte @Nullable [] stamp) {
+    while (!batches.isEmpty() && batches.size() > lastNumber - numberOf(stamp)) {
+      try (WriteBatch flushed = batches.remove()) {
+        bytes -= flushed.getDataSize();
+      }
+    }
+  }
+
+  boolean isFlushed(long number) {
+    return lastNumber - number >= batches.size();
+  }
+
+  /** Brings a database that was just opened up to date. */
+  void writeAgain(RocksDB db, WriteOptions options) throws RocksDBException {
+    byte[] stamp = db.get(STAMP);
+    if (Long.compareUnsigned(lastNumber - numberOf(stamp), batches.size()) > 0) {
+      throw new DiskStore.Failure(true, new IOException("it has lost rows that it had flushed"));
+    }
+    onFlushed(stamp);
+    for (WriteBatch batch : batches) {
+      db.write(options, batch);
+    }
+  }
+
+  private static long numberOf(byte @Nullable [] stamp) {
+    return stamp == null ? 0 : Rows.number(stamp);
+  }
+
+  @Override
+  public void close() {
+    batches.forEach(WriteBatch::close);
+    batches.clear();
+  }
+}
