@@ -17,6 +17,7 @@ import dev.understudy.service.Service;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.NodeState;
 import dev.understudy.state.NodeStates;
+import dev.understudy.state.work.Ailment;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -88,6 +89,11 @@ public final class Node {
   /** Whether the managers have accepted this boot. */
   public boolean isRegistered() {
     return running != null && running.replicas != null;
+  }
+
+  /** What a call has done to this process that only a restart mends, if anything. */
+  public @Nullable Ailment ailment() {
+    return running == null ? null : running.state.ailment();
   }
 
   public NodeStats stats() {

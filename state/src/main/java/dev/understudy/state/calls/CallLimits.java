@@ -9,12 +9,20 @@ package dev.understudy.state.calls;
 public record CallLimits(long timeNanos, long readBytes) {
   public static final CallLimits DEFAULTS = new CallLimits(5_000_000_000L, 128 << 20);
 
+  private static final long LEAST_READ_BYTES = 16 << 20;
+
   /** For a debugger. */
   public static final CallLimits NO_TIME_LIMIT = new CallLimits(Long.MAX_VALUE, DEFAULTS.readBytes);
 
+  /** These limits, lowered if a loop with that much heap could not meet them. */
+  public CallLimits within(long heapBytes) {
+    return new CallLimits(
+        timeNanos, Math.min(readBytes, Math.max(LEAST_READ_BYTES, heapBytes / 8)));
+  }
+
   public CallLimits {
-    if (timeNanos < 100_000_000 || readBytes < 1 << 20) {
-      throw new IllegalArgumentException("a call must be allowed at least 100 ms and 1 MiB");
+    if (timeNanos < 100_000_000) {
+      throw new IllegalArgumentException("call_time must be at least 100ms");
     }
   }
 }
