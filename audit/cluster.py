@@ -211,6 +211,15 @@ class Cluster:
             wait_until(lambda: mark.exists() or not self._pid(name), f"{name} lost power", 60)
         self.send(signal.SIGSTOP, names)
         self.impose(names, power_off=None)
+        for name in names:
+            self._lose_proofs(name)
+
+    def _lose_proofs(self, name):
+        """A reboot empties /dev/shm, also of what a process that was already dead has left there."""
+        directory = Path(self._entry(name)["dir"]).resolve()
+        for link in Path(f"/dev/shm/understudy-{os.getuid()}").glob("*.directory"):
+            if link.resolve().is_relative_to(directory):
+                link.with_suffix("").unlink(missing_ok=True)
 
     def stored_bytes(self, name):
         du = subprocess.run(["du", "-sB1", self._entry(name)["dir"]], capture_output=True, text=True)

@@ -22,7 +22,10 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
   /** From this revision on, a client slows down when a node refuses it as one of a crowd. */
   public static final int CROWDED_REFUSALS = 3;
 
-  static final int REVISION = CROWDED_REFUSALS;
+  /** Servers and operators of earlier revisions speak another protocol. Their clients do not. */
+  private static final int RECOVERY_BY_EVIDENCE = 4;
+
+  static final int REVISION = RECOVERY_BY_EVIDENCE;
 
   private static final int MAGIC = 0x59445355;
   private static final Codec<Body> BODY = Records.codec(Body.class);
@@ -47,6 +50,11 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
             int revision = in.remaining() > 0 ? in.getVarInt() : 0;
             return new Hello(body.cluster, body.purpose, body.sender, body.refusal, revision);
           });
+
+  /** Whether its messages would be misread. */
+  boolean isOutdated() {
+    return revision < RECOVERY_BY_EVIDENCE && !purpose.isOpenTo(Rights.CLIENT);
+  }
 
   /** What every release sends. */
   private record Body(long cluster, Purpose purpose, Member sender, String refusal) {}

@@ -71,6 +71,10 @@ public final class Switchboard {
     if (cluster != 0 && hello.cluster() != 0 && hello.cluster() != cluster) {
       return "cluster %016x cannot talk to cluster %016x".formatted(hello.cluster(), cluster);
     }
+    if (hello.isOutdated() && hello.refusal().isEmpty()) {
+      return "an earlier release and this one cannot work together: stop every node and manager,"
+          + " and start them all with the new release";
+    }
     return hello.refusal();
   }
 

@@ -6,6 +6,15 @@ import dev.understudy.protocol.Member;
 import org.junit.jupiter.api.Test;
 
 class HelloTest {
+  @Test
+  void onlyTheClientsOfEarlierRevisionsAreTalkedTo() {
+    for (Hello.Purpose purpose : Hello.Purpose.values()) {
+      assertEquals(
+          purpose != Hello.Purpose.CALLS && purpose != Hello.Purpose.ROUTES,
+          new Hello(1, purpose, Member.NOBODY, "", 3).isOutdated());
+    }
+  }
+
   private static Hello ofRevision(int revision) {
     return new Hello(7, Hello.Purpose.REPORTS, new Member(1, 2, 3), "", revision);
   }
