@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * The directory of a cluster that release 0.1.0 ran on RocksDB, with a log of 64 KiB. Each of six
+ * The directory of a cluster that commit 6bfe78a ran on RocksDB, with a log of 64 KiB. Each of six
  * users got 300 messages. One node was stopped before the last ten, and the rest killed after them.
  * A manager keeps its address, so the test needs ports 9740 to 9743.
  */
@@ -47,7 +47,7 @@ class ReleasedClusterTest {
 
   private Path unpack() throws IOException {
     Path directory = scratch.resolve("cluster");
-    try (var zip = new ZipInputStream(getClass().getResourceAsStream("/released-0.1.0.zip"))) {
+    try (var zip = new ZipInputStream(getClass().getResourceAsStream("/left-by-6bfe78a.zip"))) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         Path file = directory.resolve(entry.getName());
         Files.createDirectories(file.getParent());

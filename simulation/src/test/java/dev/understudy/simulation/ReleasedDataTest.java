@@ -46,7 +46,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The disks of whole clusters, as release 0.1.0 left them, open with every acknowledged write. The
+ * The disks of whole clusters, as commit 6bfe78a left them, open with every acknowledged write. The
  * README beside the images says what each holds.
  */
 class ReleasedDataTest {
@@ -120,7 +120,7 @@ class ReleasedDataTest {
   }
 
   private void unpack(String image) throws IOException {
-    String resource = "/released-0.1.0/" + image + ".zip";
+    String resource = "/left-by-6bfe78a/" + image + ".zip";
     try (var zip = new ZipInputStream(getClass().getResourceAsStream(resource))) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         String[] path = entry.getName().split("/", -1);
