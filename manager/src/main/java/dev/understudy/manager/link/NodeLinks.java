@@ -3,7 +3,6 @@ package dev.understudy.manager.link;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
-import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
@@ -96,22 +95,12 @@ public final class NodeLinks {
   }
 
   /** Such a node goes on serving where this manager counts on it to stop. */
-  private void warnOfOldRelease(Member life) {
-    env.log(
-        Environment.Level.WARN,
-        NodeIds.processName(life.node())
-            + " runs an older release than this manager. Upgrade it now: left as the last member"
-            + " of a partition, it could answer with stale data");
-  }
-
   private final class Handler implements Channel.Handler<ReportMessage> {
     private @Nullable NodeLink link;
-    private boolean outdated;
 
     @Override
     public void onOpen(Channel<ReportMessage> channel, Hello hello) {
       link = new NodeLink(hello.sender(), channel, observer);
-      outdated = hello.revision() == 0;
     }
 
     @Override
@@ -129,9 +118,6 @@ public final class NodeLinks {
         if (links.get(from.life()) != from) {
           drop(from.life());
           links.put(from.life(), from);
-          if (outdated) {
-            warnOfOldRelease(from.life());
-          }
         }
         from.syncedVersion = ping.syncedVersion();
       } else if (message instanceof ReportMessage.Complaints complaints) {

@@ -42,7 +42,6 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
 
   private int manager = NodeIds.NONE;
   private boolean rejected;
-  private boolean takesEarlyComplaints;
   private List<Suspicion> complained = List.of();
   private long complainedNanos;
 
@@ -128,11 +127,7 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
     }
     complained = suspicions;
     complainedNanos = env.nanos();
-    send(
-        new ReportMessage.Complaints(
-            takesEarlyComplaints
-                ? suspicions
-                : suspicions.stream().filter(each -> !each.isEarly()).toList()));
+    send(new ReportMessage.Complaints(suspicions));
   }
 
   /** Sends a message that every manager answers. */
@@ -155,7 +150,6 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
   public void onOpen(Channel<ReportMessage> opened, Hello hello) {
     cancelTimer();
     manager = hello.sender().node();
-    takesEarlyComplaints = hello.revision() >= Hello.EARLY_COMPLAINTS;
     complained = List.of();
     rejected = false;
     failedDials = 0;
