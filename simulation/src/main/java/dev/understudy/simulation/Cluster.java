@@ -15,6 +15,7 @@ import dev.understudy.node.Timing;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Route;
+import dev.understudy.service.Service;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.disk.EmulatedStore;
 import dev.understudy.state.disk.StoreFaults;
@@ -165,11 +166,14 @@ final class Cluster implements Targets.View {
     boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
     StoreFaults faults =
         nodes.get(NodeIds.machine(options.node())).stores.get(NodeIds.loop(options.node()));
+    Service service = watch.service(machine);
     Node node =
         Node.start(
             env,
             options,
-            watch.service(machine),
+            scenario.settings().flag("misbehaving", false) && service.usesStore()
+                ? new Misbehaving(service)
+                : service,
             onDisk ? new EmulatedStore(faults) : null,
             watch.observer(options.node(), machine, env));
     return node::leave;

@@ -51,6 +51,11 @@ final class Harms {
     node.loops.forEach(machine -> tell(machine, checkers.disks()::onWrittenOff, id -> {}));
   }
 
+  /** Whether the scenario keeps every loss of a write from going unnoticed. */
+  boolean sparesDisks() {
+    return !rule.equals("any");
+  }
+
   /** Whether the scenario lets every copy of a write go, as long as that cannot be overlooked. */
   boolean allowsDisasters() {
     return !rule.equals("spare_one");
@@ -62,7 +67,7 @@ final class Harms {
    * @param noticed whether the harm is of a kind that cannot be overlooked
    */
   boolean allows(Host host, boolean noticed) {
-    if (rule.equals("any")) {
+    if (!sparesDisks()) {
       return true;
     }
     int manager = cluster.managers.indexOf(host);

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 final class Mishaps implements Monitor {
   private static final int STACK_FRAMES = 6;
   private static final String DAMAGE_REPORT = " found its copies ";
+  private static final String OUT_OF_REACH = "no copy in reach";
   private static final String LONE_REBOOT = "goes on from one rebooted disk";
 
   private final World world;
@@ -71,6 +72,8 @@ final class Mishaps implements Monitor {
     return cluster.mayAlarm()
         || ((complaint.contains(" are unavailable") || complaint.contains(DAMAGE_REPORT))
             && anyPartition(config -> config.forcedAt() > config.evidence().floor().term()))
+        || (complaint.contains(OUT_OF_REACH)
+            && anyPartition(config -> config.completeMembers() < config.members().size()))
         || (complaint.contains(LONE_REBOOT)
             && anyPartition(config -> Prospects.voters(config).size() == 1));
   }

@@ -102,6 +102,9 @@ final class Run implements Injector.Listener {
     if (finished) {
       judgeWaits(reach.overdue());
     }
+    if (watch.checkers.hasExcusedLoss() && harms.sparesDisks()) {
+      watch.verdicts.broken("P1", -1, Result.EXCUSED_LOSS + ", although one was to be spared");
+    }
     List<Violation> violations = watch.verdicts.violations();
     report =
         meter.addTo(report.withViolations(violations.stream().map(Violation::toString).toList()));

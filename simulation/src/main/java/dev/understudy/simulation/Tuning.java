@@ -8,6 +8,7 @@ import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.Policy;
 import dev.understudy.node.Timing;
 import dev.understudy.state.StateSettings;
+import dev.understudy.state.calls.CallLimits;
 import dev.understudy.state.copy.CopySettings;
 import dev.understudy.workload.scenario.Fleet;
 import dev.understudy.workload.scenario.Scenario;
@@ -48,6 +49,9 @@ public final class Tuning {
     return usual
         .withIdWindowMillis((int) Math.min(window, Integer.MAX_VALUE))
         .withWriteBackBytes(Math.min(writeBack, usual.writeBackBytes()))
+        .withCalls(
+            new CallLimits(
+                settings.number("call_time", usual.calls().timeNanos()), usual.calls().readBytes()))
         .withCopy(
             new CopySettings(
                 settings.flag("pacing", copy.paced()),

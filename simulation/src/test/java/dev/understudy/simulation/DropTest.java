@@ -3,15 +3,16 @@ package dev.understudy.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
-import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What the managers make of a primary's request to drop its only backup (L5, R7). */
+/** What the managers make of a primary's request to drop its only backup (L5). */
 class DropTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -38,9 +39,11 @@ class DropTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void aBackupThatItsPrimarySawLackCommitsIsNoHeir(long seed) {
+  void aBackupThatItsPrimarySawLackCommitsLosesItsVote(long seed) {
     // A hung disk goes unreported for so long that it is the primary who asks for the drop.
-    try (Story story = new Story(seed, "fleet.replicas", 2, "settings.disk_stall", "60s")) {
+    try (Story story =
+        new Story(
+            seed, "fleet.replicas", 2, "settings.disk_stall", "60s", "fleet.ballast", "20GB")) {
       int last = story.primary();
       int backup = story.backups().get(0);
       Drive disk = story.node(backup).drive();
@@ -51,23 +54,20 @@ class DropTest {
       // A heartbeat that rode on the next ack would expose the rollback.
       story.awaitEvent("node:" + backup + " send Heartbeat");
       story.client.append("after it");
-      story.stop(backup, machine -> machine.rollback(image));
+      story.rollBack(backup, image);
       heal.run();
       story.start(backup);
       story.awaitEvent("node:" + backup + " p0 is following");
       disk.stall(true);
       Drive.Snapshot stalled = disk.snapshot();
-      story.await(() -> !story.config().filling().isEmpty());
+      story.await(() -> story.config().member(backup) == null);
       assertEquals(0, story.count("less than"), "the story needs a rollback that nobody saw");
-
+      assertTrue(Objects.requireNonNull(story.config().former(backup)).isLost());
       story.stop(last, Machine::powerLoss);
-      story.stop(backup, machine -> machine.rollback(stalled));
+      story.rollBack(backup, stalled);
       disk.stall(false);
       story.start(backup);
-      StoryClient.Pending read = story.client.send("unread", Story.USER);
-      story.run(ofSeconds(10));
-      assertNull(read.outcome, "answered without a saved write");
-
+      story.assertWaits(ofSeconds(20));
       story.start(last);
       assertEquals(List.of("in the image", "after it"), story.client.bodies());
     }

@@ -4,7 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.emulator.Machine;
-import dev.understudy.protocol.Member;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,12 +16,11 @@ class FreshStartTest {
     try (Story story = withShortLog(seed)) {
       story.start(leaveBehind(story));
       story.run(ofSeconds(3));
-      // Any new version makes it say that its old copy no longer counts.
       story.stop(story.primary(), Machine::kill);
       story.start(story.primary());
-      story.await(
-          () -> story.config().formers().stream().anyMatch(each -> each.boot() == Member.LOST));
-      story.run(ofSeconds(1));
+      story.client.append("in the next term");
+      story.run(ofSeconds(3));
+      assertEquals(1, story.config().learners().size());
       assertEquals(0, story.count("WARN.*damaged"));
     }
   }

@@ -114,7 +114,7 @@ class KnownFaultsTest {
       story.awaitEvent("node:" + learner + " p0 is following");
       long caughtUpDisk = story.config().learners().get(0).disk();
       Runnable deliver = story.world.cutOneWay(List.of(story.node(primary)), story.managers());
-      story.awaitEvent("node:" + primary + " .*send .*ADMIT");
+      story.awaitEvent("node:" + primary + " .*send .*MEMBERS");
       story.wipe(learner);
       story.start(learner);
       story.awaitEvent("restarted with another disk");
@@ -122,7 +122,7 @@ class KnownFaultsTest {
           List.of(story.node(learner)),
           story.nodes().stream().filter(node -> node != story.node(learner)).toList());
       deliver.run();
-      story.awaitEvent("manager:. .*receive .*ADMIT");
+      story.awaitEvent("manager:. .*receive .*MEMBERS");
       story.run(ofMillis(100));
       assertTrue(
           story.config().members().stream()

@@ -5,13 +5,13 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.CallMessage.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,16 +63,16 @@ class LastDiskTest {
   void withTwoCopiesRequiredTheLastIsNeverNeededAndNeverReadsStale(long seed) {
     try (Story story = new Story(seed, "settings.min_copies", 2)) {
       int last = story.primary();
-      List<Integer> heirs = story.backups();
+      List<Integer> others = story.backups();
       StoryClient.Probe probe = story.client.probe(last);
       story.client.append("on three disks");
-      heirs.forEach(heir -> story.stop(heir, Machine::kill));
+      others.forEach(other -> story.stop(other, Machine::kill));
       story.run(ofSeconds(60));
       story.world.cut(List.of(story.node(last)), story.managers());
-      story.world.cut(List.of(story.node(last)), heirs.stream().map(story::node).toList());
+      story.world.cut(List.of(story.node(last)), others.stream().map(story::node).toList());
 
-      heirs.forEach(story::start);
-      assertEquals(2, story.client.append("on the heirs"));
+      others.forEach(story::start);
+      assertEquals(2, story.client.append("on the others"));
       probe.read();
       story.run(ofSeconds(5));
       assertFalse(probe.answers.contains(Status.OK));
@@ -99,15 +99,31 @@ class LastDiskTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void aPlannedStopOfTheOnlyOtherNodeHoldsUpNoWrite(long seed) {
-    try (Story story = new Story(seed, "fleet.racks", 2, "fleet.nodes", 2, "fleet.replicas", 2)) {
+  @CsvSource({"7, false", "10, true"})
+  void theOnlyOtherNodeIsWaitedForThroughARestart(int secondsAway, boolean goesAlone) {
+    try (Story story = new Story(1, "fleet.racks", 2, "fleet.nodes", 2, "fleet.replicas", 2)) {
       int leaving = story.backups().get(0);
       story.cluster.nodes.get(leaving).leave(() -> {}, () -> {});
       story.await(() -> !story.node(leaving).isRunning());
-      long start = story.world.nanos();
-      story.client.append("alone");
-      assertTrue(story.world.nanos() - start < ofMillis(100).toNanos());
+      StoryClient.Pending write = story.client.sendAppend("waits");
+      story.run(ofSeconds(secondsAway));
+      assertEquals(goesAlone, write.outcome != null);
+      story.start(leaving);
+      assertEquals(1L, write.result());
+      assertEquals(goesAlone, story.count("solo TAKEN") > 0);
+    }
+  }
+
+  @Test
+  void aPartitionThatIsOnlyReadNeverGoesOnAlone() {
+    try (Story story = new Story(1)) {
+      story.client.append("on three disks");
+      story.backups().forEach(backup -> story.stop(backup, Machine::kill));
+      for (int second = 0; second < 20; second++) {
+        assertEquals(List.of("on three disks"), story.client.bodies());
+        story.run(ofSeconds(1));
+      }
+      assertEquals(0, story.count("solo TAKEN"));
     }
   }
 

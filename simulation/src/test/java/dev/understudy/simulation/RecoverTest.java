@@ -104,7 +104,7 @@ class RecoverTest {
       story.run(ofSeconds(1));
       story.world.cut(List.of(story.node(source)), List.of(story.node(last)));
       story.backups().forEach(backup -> story.stop(backup, Machine::powerLoss));
-      story.await(() -> !story.config().filling().isEmpty());
+      story.await(() -> story.config().nodes().contains(source));
       story.stop(last, Machine::powerLoss);
       StoryOperator operator = new StoryOperator(story);
       assertTrue(operator.ask(dryRun(story, operator, NodeIds.NONE), Recovery.class).done());

@@ -2,7 +2,7 @@ package dev.understudy.simulation;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
@@ -16,7 +16,7 @@ class RepairTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void oneWhoseReportOfDamageIsHeldUpIsNotAdmittedAheadOfIt(long seed) {
+  void oneWhoseReportOfDamageIsHeldUpIsNotStruckOffByItOnceItIsAMember(long seed) {
     try (Story story = Story.withSmallLog(seed, "memory", "2KB", "settings.log_bytes", "16KB")) {
       List<Integer> others = List.of(story.primary(), story.backups().get(0));
       int mended = story.backups().get(1);
@@ -32,10 +32,12 @@ class RepairTest {
       Runnable heal = story.world.cutOneWay(List.of(story.node(mended)), story.managers());
       story.awaitEvent("received a full copy");
       story.run(ofSeconds(2));
-      assertNull(story.config().member(mended));
-
+      boolean admitted = story.config().member(mended) != null;
+      long version = story.config().version();
       heal.run();
       story.awaitWhole(3);
+      story.run(ofSeconds(2));
+      assertTrue(!admitted || story.config().version() == version);
       others.forEach(story::wipe);
       assertEquals(WRITES, story.client.bodies().size());
     }
@@ -56,12 +58,12 @@ class RepairTest {
             "fleet.ballast",
             "20GB")) {
       int last = story.primary();
-      List<Integer> heirs = story.backups();
-      story.client.append("in the heirs' state");
-      heirs.forEach(heir -> story.stop(heir, Machine::kill));
+      List<Integer> formers = story.backups();
+      story.client.append("in the formers' state");
+      formers.forEach(former -> story.stop(former, Machine::kill));
       outgrowTheLog(story);
-      heirs.forEach(story::start);
-      story.awaitEvent("node:(" + heirs.get(0) + "|" + heirs.get(1) + ") p0 is following");
+      formers.forEach(story::start);
+      story.awaitEvent("node:(" + formers.get(0) + "|" + formers.get(1) + ") p0 is following");
       story.run(ofSeconds(5));
 
       story.wipe(last);

@@ -9,30 +9,31 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.CallMessage.Status;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** When a stand-in counts, and when it does not (R7). The ballast keeps it from being admitted. */
+/**
+ * A member whose log starts at a base, and the formers that hold what lies before it. The ballast
+ * keeps it copying.
+ */
 class StandInTest {
-  /** The managers would hand the partition to the heir without either of the two. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void nothingIsWrittenOrReadUntilTheManagersKnowThatItIsReady(long seed) {
-    try (Story story = new Story(seed, "fleet.replicas", 2, "fleet.ballast", "20GB")) {
+  void nothingIsWrittenOrReadUntilTheManagersHaveMadeItAMember(long seed) {
+    try (Story story = withTwoReplicas(seed)) {
       int last = story.primary();
       StoryClient.Probe probe = story.client.probe(last);
       story.client.append("on both members");
       story.stop(story.backups().get(0), Machine::kill);
-      story.await(() -> !story.config().filling().isEmpty());
+      story.await(() -> !story.config().learners().isEmpty());
       story.world.cutOneWay(List.of(story.node(last)), story.managers());
-      story.awaitEvent("node:" + story.standIn() + " p0 is following");
-
+      story.awaitEvent("node:" + last + " p0 send Propose.*MEMBERS");
       StoryClient.Pending write = story.client.sendAppend("beside the stand-in");
       probe.read();
       story.run(ofSeconds(2));
       assertNull(write.outcome);
       assertFalse(probe.answers.contains(Status.OK));
-
       story.world.heal();
       assertEquals(2L, write.result());
     }
@@ -40,29 +41,125 @@ class StandInTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void oneThatIsRolledBackUnwitnessedToBeforeItsLogLetsNoHeirServe(long seed) {
-    try (Story story = new Story(seed, "fleet.replicas", 2, "fleet.ballast", "20GB")) {
+  void oneThatIsRolledBackToBeforeItsLogLetsNoFormerServe(long seed) {
+    try (Story story = withTwoReplicas(seed)) {
       int last = story.primary();
-      int heir = story.backups().get(0);
+      int former = story.backups().get(0);
+      int standIn = everyNodeBut(story, List.of(last, former)).get(0);
       story.client.append("on both members");
-      story.stop(heir, Machine::kill);
-      story.await(() -> !story.config().filling().isEmpty());
-      int standIn = story.standIn();
-      Drive.Snapshot image = story.node(standIn).drive().snapshot();
+      story.stop(former, Machine::kill);
+      story.await(() -> !story.config().learners().isEmpty());
+      Drive.Snapshot image = story.image(standIn);
       story.world.cutOneWay(List.of(story.node(standIn)), story.managers());
       story.client.append("on the stand-in");
       story.stop(last, Machine::powerLoss);
-      story.stop(standIn, machine -> machine.rollback(image));
-
+      story.rollBack(standIn, image);
       story.world.heal();
       story.start(standIn);
-      story.start(heir);
-      StoryClient.Pending read = story.client.send("unread", Story.USER);
-      story.run(ofSeconds(10));
-      assertNull(read.outcome, "answered without a saved write");
-
+      story.start(former);
+      story.assertWaits(ofSeconds(20));
       story.start(last);
       assertEquals(List.of("on both members", "on the stand-in"), story.client.bodies());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void oneThatFindsItsLogDamagedIsNotTakenForComplete(long seed) {
+    try (Story story = new Story(seed, "fleet.nodes", 5, "fleet.ballast", "20GB")) {
+      story.client.append("on three disks");
+      int last = story.primary();
+      List<Integer> formers = story.backups();
+      formers.forEach(former -> story.stop(former, Machine::kill));
+      story.client.append("on two disks");
+      story.client.append("after it");
+      int standIn = story.standIn();
+      story.run(ofSeconds(1));
+      story.damage(standIn, "on two disks");
+      story.stop(last, Machine::kill);
+      story.run(ofSeconds(2));
+      formers.forEach(story::start);
+      story.await(() -> formers.contains(story.primary()));
+      Runnable heal = story.world.cut(List.of(story.node(standIn)), story.managers());
+      story.assertWaits(ofSeconds(5));
+      heal.run();
+      story.start(last);
+      assertEquals(List.of("on three disks", "on two disks", "after it"), story.client.bodies());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aFormerThatWasRolledBackBelowTheBaseNeverServes(long seed) {
+    try (Story story = withTwoReplicas(seed)) {
+      int last = story.primary();
+      int former = story.backups().get(0);
+      story.client.append("in the image");
+      story.run(ofSeconds(2));
+      Drive.Snapshot image = story.image(former);
+      Runnable heal = story.world.cut(List.of(story.node(former)), story.managers());
+      story.client.append("below the base");
+      story.rollBack(former, image);
+      heal.run();
+      story.client.append("on the stand-in");
+      story.stop(last, Machine::kill);
+      story.start(former);
+      story.await(() -> story.primary() == former);
+      story.assertWaits(ofSeconds(5));
+      story.start(last);
+      assertEquals(
+          List.of("in the image", "below the base", "on the stand-in"), story.client.bodies());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void itAndAFormerGoOnWithoutTheLastFullMember(long seed) {
+    try (Story story = new Story(seed, "fleet.nodes", 6, "fleet.ballast", "20GB")) {
+      story.client.append("on three disks");
+      int last = story.primary();
+      List<Integer> formers = story.backups();
+      formers.forEach(former -> story.stop(former, Machine::powerLoss));
+      story.client.append("on the stand-in");
+      List<Integer> others = everyNodeBut(story, List.of(last));
+      others.stream()
+          .filter(node -> !formers.contains(node))
+          .forEach(node -> story.stop(node, Machine::kill));
+      story.run(ofSeconds(1));
+      story.stop(last, Machine::powerLoss);
+      story.run(ofSeconds(5));
+      others.forEach(story::start);
+      assertEquals(List.of("on three disks", "on the stand-in"), story.client.bodies());
+      story.client.append("without the last member");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void oneThatHasItsCopyNeedsNoFormer(long seed) {
+    try (Story story = new Story(seed, "fleet.replicas", 2, "fleet.ballast", "100MB")) {
+      int last = story.primary();
+      story.client.append("in the copy");
+      story.stop(story.backups().get(0), Machine::powerLoss);
+      story.client.append("in the log");
+      int standIn = story.standIn();
+      story.world.cut(List.of(story.node(last)), story.managers());
+      story.awaitEvent("received a full copy");
+      story.stop(last, Machine::powerLoss);
+      story.client.append("alone");
+      assertEquals(List.of("in the copy", "in the log", "alone"), story.client.bodies());
+      assertEquals(standIn, story.primary());
+    }
+  }
+
+  private static Story withTwoReplicas(long seed) {
+    return new Story(seed, "fleet.replicas", 2, "fleet.ballast", "20GB");
+  }
+
+  private static List<Integer> everyNodeBut(Story story, List<Integer> spared) {
+    return IntStream.range(0, story.nodes().size())
+        .boxed()
+        .filter(node -> !spared.contains(node))
+        .toList();
   }
 }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Monitor;
 import dev.understudy.state.disk.StoreFaults;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,6 +65,7 @@ class StoreFaultsTest {
     try (Story story = storyWithStoredMessages(seed)) {
       int damaged = story.primary();
       story.cluster.nodes.get(damaged).mayHalt = true;
+      story.harms.onHarm(story.node(damaged), Monitor.Harm.DAMAGED);
       IntStream.range(0, 8).forEach(block -> store(story, damaged).damageABlock(() -> {}));
       assertEquals(messages(40), story.client.bodies());
       assertNotEquals(damaged, story.primary());

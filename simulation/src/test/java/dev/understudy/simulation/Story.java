@@ -1,8 +1,10 @@
 package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.Config;
@@ -13,6 +15,7 @@ import dev.understudy.service.BoundService;
 import dev.understudy.simulation.trace.Trace;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,8 +94,10 @@ final class Story implements AutoCloseable {
     return config().members().stream().map(Member::node).filter(node -> node != primary()).toList();
   }
 
+  /** Runs until a member logs new writes while it still lacks the state, and gives it. */
   int standIn() {
-    return config().filling().get(0);
+    await(() -> config().members().size() > config().completeMembers());
+    return backups().stream().filter(config().filling()::contains).findFirst().orElseThrow();
   }
 
   Machine node(int number) {
@@ -112,6 +117,33 @@ final class Story implements AutoCloseable {
     cluster.nodes.get(node).hold(how);
   }
 
+  /** Stops a node, reboots its machine, and puts the image in place of its disk. */
+  void rollBack(int node, Drive.Snapshot image) {
+    cluster.nodes.get(node).mayHalt = true;
+    stop(node, machine -> machine.rollback(image));
+  }
+
+  Drive.Snapshot image(int node) {
+    return node(node).drive().snapshot();
+  }
+
+  /** Flips a bit where the node's log holds the text. */
+  void damage(int node, String text) {
+    cluster.nodes.get(node).mayHalt = true;
+    Drive drive = node(node).drive();
+    for (String file : drive.list().keySet()) {
+      int at =
+          file.startsWith("log-")
+              ? new String(drive.read(file), StandardCharsets.ISO_8859_1).indexOf(text)
+              : -1;
+      if (at >= 0) {
+        drive.flipBit(file, at);
+        return;
+      }
+    }
+    throw new AssertionError("no log holds " + text);
+  }
+
   void wipe(int node) {
     cluster.nodes.get(node).mayHalt = true;
     stop(node, Machine::wipe);
@@ -124,7 +156,8 @@ final class Story implements AutoCloseable {
 
   /** Tells the checkers that an operator is about to write the node off. */
   void expectWriteOff(int node) {
-    watch.checkers.disks().onWrittenOff(node);
+    cluster.nodes.get(node).mayHalt = true;
+    harms.onWrittenOff(cluster.nodes.get(node));
   }
 
   void start(int node) {
@@ -141,6 +174,13 @@ final class Story implements AutoCloseable {
         world.runUntil(() -> condition.getAsBoolean() || !watch.verdicts.isClean(), LIMIT);
     assertEquals(List.of(), watch.verdicts.violations());
     assertTrue(met, "seed " + world.seed() + ": still waiting after " + LIMIT.toSeconds() + " s");
+  }
+
+  /** Fails if the user's inbox can be read within that time. */
+  void assertWaits(Duration time) {
+    StoryClient.Pending read = client.send("unread", USER);
+    run(time);
+    assertNull(read.outcome, "answered without a saved write");
   }
 
   /** Runs until the trace gets a new line in which the pattern is found. */

@@ -56,6 +56,11 @@ final class StoryOperator {
         .toList();
   }
 
+  void writeOff(int node) {
+    story.expectWriteOff(node);
+    finish(new OperatorMessage.WriteOff(List.of(node), List.of(), false, true));
+  }
+
   /** Repeats a command until it is done. */
   void finish(Request command) {
     awaitStatus(unused -> ask(command, Progress.class).done());

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,21 +12,21 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A partition whose heirs have all been tried. The ballast keeps the stand-in copying. */
+/** A partition whose formers have all been tried. The ballast keeps the stand-in copying. */
 class UnavailableTest {
   private static final List<String> ALL = List.of("on three disks", "on two", "on the stand-in");
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void itIsReportedOnceAndLeftAloneUntilABetterHeirReturns(long seed) {
+  void itIsReportedOnceAndTriedEverMoreRarelyUntilABetterFormerReturns(long seed) {
     try (Story story = new Story(seed, "fleet.nodes", 5, "fleet.ballast", "20GB")) {
       List<Integer> formers = loseEveryMember(story);
       story.start(formers.get(0));
-      story.run(ofSeconds(10));
-      long version = story.config().version();
-      story.run(ofSeconds(60));
-      assertEquals(version, story.config().version());
-      assertEquals(1, story.count("partitions are unavailable"));
+      story.run(ofMinutes(5));
+      long tries = story.count("p0 is fencing");
+      story.run(ofMinutes(5));
+      assertTrue(story.count("p0 is fencing") - tries <= story.config().nodes().size());
+      assertEquals(1, story.count("ALARM .* unavailable"));
       assertEquals(1, new StoryOperator(story).status().unavailable());
 
       story.start(formers.get(1));
@@ -51,7 +52,7 @@ class UnavailableTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void aStandInIsTriedAgainAsSoonAsItsCopyArrives(long seed) {
-    try (Story story = new Story(seed, "fleet.nodes", 5, "fleet.ballast", "500MB")) {
+    try (Story story = new Story(seed, "fleet.nodes", 4, "fleet.ballast", "500MB")) {
       int source = story.backups().get(1);
       story.stop(story.backups().get(0), Machine::kill);
       story.client.append("on two");
@@ -69,7 +70,8 @@ class UnavailableTest {
       long arrived = story.world.nanos();
       story.await(() -> story.primary() == standIn);
       assertTrue(story.world.nanos() - arrived < ofSeconds(2).toNanos());
-      assertEquals(ALL.subList(1, 3), story.client.bodies());
+      story.client.append("after it");
+      assertEquals(List.of("on two", "on the stand-in", "after it"), story.client.bodies());
     }
   }
 

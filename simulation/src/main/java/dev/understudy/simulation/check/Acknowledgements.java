@@ -3,16 +3,18 @@ package dev.understudy.simulation.check;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which members acknowledged each committed entry above the floor. */
 public final class Acknowledgements {
   private final Configurations configurations;
+  private final Copies copies;
   private final Disks disks;
 
   /** The latest of each partition's spans. */
@@ -20,59 +22,94 @@ public final class Acknowledgements {
 
   private final long[] floorIndex;
 
-  /** Entries that the same lives acknowledged. */
+  /**
+   * A member's word for some entries.
+   *
+   * @param harms how often its disk had been harmed when it synced them
+   */
+  private record Ack(Member life, int harms) {}
+
+  /** Entries with the same acks. */
   private static final class Span {
     final long firstIndex;
+    final Set<Ack> acks;
     @Nullable Span earlier;
-    long version;
     long lastIndex;
-    List<Member> lives;
 
-    Span(@Nullable Span earlier, long firstIndex, List<Member> lives) {
+    /** The version and the number of all harms for which the acks need no new look. */
+    long version;
+
+    int allHarms = -1;
+
+    Span(@Nullable Span earlier, long firstIndex, Set<Ack> acks) {
       this.earlier = earlier;
       this.firstIndex = firstIndex;
-      this.lives = lives;
-    }
-
-    void add(List<Member> others) {
-      if (!lives.containsAll(others)) {
-        lives = Stream.concat(lives.stream(), others.stream()).distinct().toList();
-      }
+      this.acks = acks;
     }
   }
 
-  Acknowledgements(Configurations configurations, Disks disks) {
+  Acknowledgements(Configurations configurations, Copies copies, Disks disks) {
     this.configurations = configurations;
+    this.copies = copies;
     this.disks = disks;
     latest = new Span[configurations.partitions()];
     floorIndex = new long[latest.length];
   }
 
-  void onCommitted(Config used, long index) {
+  void onCommitted(Config used, long index, long term) {
     int partition = used.partition();
     Span span = latest[partition];
     long before = Math.max(floorIndex[partition], span == null ? 0 : span.lastIndex);
     if (index <= before) {
       return;
     }
-    if (span == null || span.version != used.version()) {
-      span = new Span(span, before + 1, used.members());
+    if (span == null || span.version != used.version() || span.allHarms != disks.allHarms()) {
+      Set<Ack> acks = new HashSet<>();
+      for (Config config :
+          List.of(used, Objects.requireNonNullElse(configurations.of(partition), used))) {
+        config
+            .members()
+            .forEach(life -> acks.add(ack(life, copies.of(partition, life.node()), index, term)));
+      }
+      if (span == null || !span.acks.equals(acks)) {
+        span = new Span(span, before + 1, acks);
+        latest[partition] = span;
+      }
       span.version = used.version();
-      Config newest = Objects.requireNonNullElse(configurations.of(partition), used);
-      span.add(newest.members());
-      latest[partition] = span;
+      span.allHarms = acks.stream().allMatch(this::stands) ? disks.allHarms() : -1;
     }
     span.lastIndex = index;
   }
 
-  /** A new member has acknowledged all that was committed since it was proposed. */
+  /**
+   * A member that was harmed after it was named may have synced the entry before that, or after.
+   */
+  private Ack ack(Member life, Copies.Copy copy, long index, long term) {
+    boolean holds = disks.isIntact(life) || copy.holds(index, term, disks.harms(life.node()));
+    return new Ack(life, holds ? disks.harms(life.node()) : -1);
+  }
+
+  private boolean stands(Ack ack) {
+    return ack.harms == disks.harms(ack.life.node()) && !disks.isDamaged(ack.life.node());
+  }
+
+  /**
+   * A new member has acknowledged all that was committed since it was proposed. One whose harm has
+   * come to light is struck off, which takes its later acks too.
+   */
   void onConfigured(@Nullable Config before, Config config) {
     int partition = config.partition();
     floorIndex[partition] = config.evidence().floor().index();
     boolean recovered = before != null && before.forcedAt() != config.forcedAt();
     latest[partition] = recovered ? null : aboveFloor(latest[partition], partition);
     for (Span span = latest[partition]; span != null; span = span.earlier) {
-      span.add(config.members());
+      span.acks.removeIf(
+          ack -> !disks.isIntact(ack.life) && config.formers().contains(ack.life.asLost()));
+      for (Member life : config.members()) {
+        if (disks.isIntact(life)) {
+          span.acks.add(new Ack(life, disks.harms(life.node())));
+        }
+      }
       span.earlier = aboveFloor(span.earlier, partition);
     }
   }
@@ -84,7 +121,7 @@ public final class Acknowledgements {
   long firstForsaken(int partition) {
     long first = Long.MAX_VALUE;
     for (Span span = latest[partition];
-        span != null && span.lives.stream().noneMatch(disks::isIntact);
+        span != null && span.acks.stream().noneMatch(this::stands);
         span = span.earlier) {
       first = Math.max(span.firstIndex, floorIndex[partition] + 1);
     }
@@ -113,7 +150,7 @@ public final class Acknowledgements {
   private boolean isKeptWithout(Config config, IntPredicate hit) {
     Predicate<Member> isSpared = life -> !hit.test(life.node()) && disks.isIntact(life);
     for (Span span = latest[config.partition()]; span != null; span = span.earlier) {
-      if (span.lives.stream().noneMatch(isSpared)) {
+      if (span.acks.stream().map(Ack::life).noneMatch(isSpared)) {
         return false;
       }
     }

@@ -37,6 +37,7 @@ public final class BackInTime {
     @Nullable Config seen;
     boolean calm;
     Prospect prospect = Prospect.NONE;
+    long prospectSince = NEVER;
     long owedSince = NEVER;
     long stuckSince = NEVER;
     List<Spell> longSpells = List.of();
@@ -80,7 +81,7 @@ public final class BackInTime {
     Prospect prospect = prospects.of(config, conditions);
     Config seen = Objects.requireNonNullElse(track.seen, config);
     if (prospect == Prospect.ON_TWO_MACHINES
-        && track.owedSince <= nanos - LIMIT_NANOS / 2
+        && track.prospectSince <= nanos - LIMIT_NANOS / 2
         && track.prospect == prospect
         && config.solo() == Config.Solo.TAKEN
         && seen.solo() != Config.Solo.TAKEN) {
@@ -91,6 +92,11 @@ public final class BackInTime {
     }
     long failed = Math.max(failedNanos(config, conditions), failedNanos(seen, conditions));
     if (prospect != track.prospect || failed >= lookedNanos) {
+      track.prospectSince = nanos;
+    }
+    if (prospect.compareTo(track.prospect) < 0
+        || track.prospect == Prospect.NONE
+        || failed >= lookedNanos) {
       track.longSpells = spells(track);
       track.owedSince = prospect == Prospect.NONE ? NEVER : nanos;
     }
@@ -153,7 +159,7 @@ public final class BackInTime {
     return latest;
   }
 
-  /** What would keep a write from committing as it should, even if no client has one just now. */
+  /** What is amiss, even if no client has a write just now. */
   private @Nullable String obstacle(Config config, Prospect prospect, Conditions conditions) {
     if (prospect == Prospect.NONE || prospect == Prospect.AFTER_A_WAIT) {
       return null;
@@ -168,8 +174,21 @@ public final class BackInTime {
         return NodeIds.processName(member.node()) + " has been out of reach but still a member";
       }
     }
-    return prospect == Prospect.ON_TWO_MACHINES && !TwoMachines.spans(config.members())
-        ? "a second machine has gone unused"
-        : null;
+    if (prospect == Prospect.ON_TWO_MACHINES && !TwoMachines.spans(config.members())) {
+      return "a second machine has gone unused";
+    }
+    return leavesDoubts(config, conditions) ? "a voucher or an ended boot has been kept" : null;
+  }
+
+  /** Either would widen the waits that P4 excuses at the next failure. */
+  private boolean leavesDoubts(Config config, Conditions conditions) {
+    return (!config.evidence().vouchers().isEmpty()
+            || !config.members().stream().allMatch(disks::isLatest))
+        && conditions.majorities().stream()
+            .anyMatch(
+                managed ->
+                    config.members().stream()
+                        .map(Member::node)
+                        .allMatch(node -> conditions.works(node) && managed.test(node)));
   }
 }

@@ -52,7 +52,7 @@ public final class Checkers {
     this.verdicts = verdicts;
     configurations = new Configurations(partitions, rules.replicas(), clock, verdicts);
     copies = new Copies(partitions);
-    acknowledgements = new Acknowledgements(configurations, disks);
+    acknowledgements = new Acknowledgements(configurations, copies, disks);
     saved = new SavedEverywhere(configurations, copies, verdicts);
     machines = new TwoMachines(rules, verdicts);
     retention = new Retention(configurations, copies, disks, rules.replicas(), verdicts);
@@ -140,6 +140,7 @@ public final class Checkers {
     EntryId floor = config.evidence().floor();
     if (before != null && before.forcedAt() != config.forcedAt()) {
       losses.onRecovered(partition);
+      config.formers().forEach(former -> copies.of(partition, former.node()).onGivenUp());
     } else {
       losses.onSettled(partition, floor.index(), floor.term());
     }
@@ -170,7 +171,7 @@ public final class Checkers {
     Config newest = configurations.of(used.partition());
     if (newest != null && newest.forcedAt() <= term) {
       losses.onSettled(used.partition(), index, term);
-      acknowledgements.onCommitted(used, index);
+      acknowledgements.onCommitted(used, index, term);
     }
   }
 
@@ -257,13 +258,18 @@ public final class Checkers {
 
     @Override
     public void onLogged(int partition, long index, long term) {
-      machine.tell(partition, () -> copies.of(partition, node).onLogged(index, term));
+      machine.tell(
+          partition, () -> copies.of(partition, node).onLogged(index, term, disks.harms(node)));
     }
 
     @Override
     public void onReset(int partition, long baseIndex, long baseTerm) {
       machine.tell(
-          partition, () -> copies.of(partition, node).onReset(new EntryId(baseTerm, baseIndex)));
+          partition,
+          () ->
+              copies
+                  .of(partition, node)
+                  .onReset(new EntryId(baseTerm, baseIndex), disks.harms(node)));
     }
 
     @Override

@@ -18,6 +18,7 @@ final class Copies {
     private long furthestTerm;
     private long furthestIndex;
     private long stateIndex;
+    private int harms;
 
     /** The start of its log, for as long as it lacks the state up to there. */
     private @Nullable EntryId gapEnd;
@@ -26,7 +27,8 @@ final class Copies {
       this.node = node;
     }
 
-    void onLogged(long newIndex, long newTerm) {
+    void onLogged(long newIndex, long newTerm, int harmsSoFar) {
+      note(harmsSoFar);
       term = newTerm;
       index = newIndex;
       if (!hasEverSynced(newIndex, newTerm)) {
@@ -35,8 +37,20 @@ final class Copies {
       }
     }
 
-    void onReset(EntryId base) {
+    void onReset(EntryId base, int harmsSoFar) {
+      note(harmsSoFar);
       gapEnd = stateIndex < base.index() ? base : null;
+    }
+
+    /** A state from before a harm counts only once it has been seen again. */
+    private void note(int harmsSoFar) {
+      stateIndex = harms == harmsSoFar ? stateIndex : 0;
+      harms = harmsSoFar;
+    }
+
+    /** An operator has given up the history to which its state may belong. */
+    void onGivenUp() {
+      stateIndex = 0;
     }
 
     void onApplied(long appliedIndex) {
@@ -57,6 +71,15 @@ final class Copies {
       return furthestTerm > entryTerm || (furthestTerm == entryTerm && furthestIndex >= entryIndex);
     }
 
+    /** Whether it has been seen to hold the entry since the latest of so many harms. */
+    boolean holds(long entryIndex, long entryTerm, int harmsSoFar) {
+      return harms == harmsSoFar && reaches(entryIndex, entryTerm);
+    }
+
+    private boolean reaches(long entryIndex, long entryTerm) {
+      return term > entryTerm || (term == entryTerm && index >= entryIndex);
+    }
+
     boolean hasState() {
       return gapEnd == null;
     }
@@ -64,9 +87,7 @@ final class Copies {
     /** Whether this copy holds all that the other lacks before its log. */
     boolean completes(Copy other) {
       EntryId end = other.gapEnd;
-      return hasState()
-          && end != null
-          && (term > end.term() || (term == end.term() && index >= end.index()));
+      return hasState() && end != null && reaches(end.index(), end.term());
     }
   }
 

@@ -25,6 +25,8 @@ public final class Disks {
   /** How often a disk has been harmed, and how often it has been left without a proof. */
   private record Tally(int harms, int doubts) {}
 
+  private int allHarms;
+
   Disks() {}
 
   void onStarted(int node) {
@@ -55,6 +57,7 @@ public final class Disks {
   }
 
   public void onWrittenOff(int node) {
+    allHarms++;
     Disk disk = changing(node);
     disk.now = new Tally(disk.now.harms + 1, disk.now.doubts + 1);
   }
@@ -70,6 +73,14 @@ public final class Disks {
   boolean isSure(Member life) {
     Disk disk = of(life.node());
     return disk.now.equals(disk.atBoot.get(life.boot())) && !disk.damaged;
+  }
+
+  int harms(int node) {
+    return of(node).now.harms;
+  }
+
+  int allHarms() {
+    return allHarms;
   }
 
   boolean isLatest(Member life) {

@@ -37,12 +37,12 @@ final class Retention {
     int partition = config.partition();
     Set<Integer> keeping = keepers.computeIfAbsent(partition, key -> new TreeSet<>());
     before.members().forEach(member -> keeping.add(member.node()));
-    if (config.forcedAt() != before.forcedAt()) {
-      keeping.remove(config.primary().node());
-    } else if (before.forcedAt() <= before.evidence().floor().term()) {
+    if (!isRecovering(config)) {
       requireCause(before, config);
     }
-    if (keeping.retainAll(config.nodes()) && withState(config) < replicas) {
+    if (withState(config) >= replicas) {
+      keeping.removeIf(node -> config.member(node) == null && config.former(node) == null);
+    } else if (keeping.retainAll(config.nodes())) {
       verdicts.broken(
           "retention",
           partition,
@@ -52,10 +52,11 @@ final class Retention {
 
   void onRemoved(int partition, int node) {
     Config newest = configurations.of(partition);
-    boolean kept = keepers.getOrDefault(partition, Set.of()).contains(node);
     // The source of a recovery drops a copy that it cannot use.
     if (newest != null
-        && (kept || (newest.member(node) != null && newest.forcedAt() != newest.version()))) {
+        && (newest.member(node) != null
+            ? !isRecovering(newest)
+            : keepers.getOrDefault(partition, Set.of()).contains(node))) {
       verdicts.broken(
           "retention", partition, NodeIds.processName(node) + " deleted its copy under " + newest);
     }
@@ -71,6 +72,10 @@ final class Retention {
             NodeIds.processName(voter.node()) + " is intact, yet lost in " + config);
       }
     }
+  }
+
+  private static boolean isRecovering(Config config) {
+    return config.forcedAt() > config.evidence().floor().term();
   }
 
   private long withState(Config config) {

@@ -53,6 +53,9 @@ final class ScenarioDraw {
         || (base.faults().isEmpty() && !base.settings().values().containsKey("disk_faults"))) {
       draw.set("settings.disk_faults", disaster ? "noticeable" : "spare_one");
     }
+    if (base == null && inbox && new Dice(SeededRandom.mix(seed, 77)).oneIn(4)) {
+      draw.set("settings.misbehaving", true);
+    }
     Scenario drawn = draw.scenario;
     List<Fault> faults = new ArrayList<>(drawn.faults());
     faults.addAll(new FaultDraw(draw.dice, drawn, stormMillis).faults());
@@ -62,10 +65,19 @@ final class ScenarioDraw {
       faults.addAll(Disasters.draw(fate));
       faults.sort(Comparator.comparingLong(Fault::atNanos));
     }
+    if (base == null && faults.stream().anyMatch(ScenarioDraw::slowsForGood)) {
+      // Some rare branches refuse calls at random, which on slow hardware makes a lasting overload.
+      drawn = drawn.with("settings.rare_branches", 0.0);
+    }
     // A file's limits are for its own faults. The promises hold under any.
     Map<String, Double> expect = inbox && base == null ? Map.of("undecided_keys", 0.0) : Map.of();
     return new Scenario(
         drawn.fleet(), drawn.workload(), drawn.settings(), drawn.bursts(), faults, expect);
+  }
+
+  private static boolean slowsForGood(Fault fault) {
+    return fault.forNanos() == Fault.NEVER
+        && (fault.kind() == Fault.Kind.SLOW_DISK || fault.kind() == Fault.Kind.BAD_NETWORK);
   }
 
   private void fleet() {

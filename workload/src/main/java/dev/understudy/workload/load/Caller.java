@@ -252,6 +252,12 @@ final class Caller {
           outcome == Outcome.OK ? method.plainResult(body) : null,
           null);
     } catch (ServiceException | MalformedException thrown) {
+      if (thrown instanceof ServiceException failure
+          && failure.wasDropped()
+          && load.scenario.settings().flag("misbehaving", false)) {
+        return new Request(
+            number, id, method.name(), key, arguments, start, end, Outcome.REFUSED, null, null);
+      }
       return new Request(
           number,
           id,

@@ -129,6 +129,8 @@ final class Keys {
               Map.entry("turn_gap", TIME),
               Map.entry("pacing", FLAG),
               Map.entry("mixed_settings", FLAG),
+              Map.entry("misbehaving", FLAG),
+              Map.entry("call_time", time(100 * MILLISECOND)),
               Map.entry("recover", FLAG),
               Map.entry(
                   "disk_faults", choice("rule", new String[] {"any", "spare_one", "noticeable"})),

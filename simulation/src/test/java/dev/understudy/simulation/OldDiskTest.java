@@ -1,0 +1,235 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import dev.understudy.emulator.Drive;
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.operations.OperatorMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disks that come back with less than they acknowledged, unseen by the managers. */
+class OldDiskTest {
+  private static final List<String> SAVED = List.of("in the image", "after it");
+
+  /** Longer than any time-out. */
+  private static final Duration LONG = ofSeconds(90);
+
+  @ParameterizedTest
+  @CsvSource({"1, false, false", "2, false, true", "3, true, false", "4, true, true"})
+  void anOldImageWaitsForItsAbsentPeers(long seed, boolean reboots, boolean fromACleanStop) {
+    try (Story story = new Story(seed)) {
+      int old = story.backups().get(0);
+      story.client.append("in the image");
+      if (fromACleanStop) {
+        story.cluster.nodes.get(old).leave(() -> {}, () -> {});
+        story.await(() -> !story.node(old).isRunning());
+      }
+      Drive.Snapshot image = story.image(old);
+      if (fromACleanStop) {
+        story.start(old);
+        story.awaitWhole(3);
+      }
+      writeUnseenByManagers(story);
+      List<Integer> peers = Stream.of(0, 1, 2).filter(node -> node != old).toList();
+      peers.forEach(peer -> story.stop(peer, Machine::powerLoss));
+      story.cluster.nodes.get(old).mayHalt = true;
+      story.stop(
+          old, reboots ? machine -> machine.rollback(image) : machine -> machine.restore(image));
+      story.world.heal();
+      story.start(old);
+      story.assertWaits(LONG);
+      peers.forEach(story::start);
+      assertEquals(SAVED, story.client.bodies());
+      story.awaitWhole(3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void oldImagesOfAllMembersWaitForOneThatWasJustDropped(long seed) {
+    try (Story story = new Story(seed)) {
+      int dropped = story.backups().get(0);
+      List<Integer> members = List.of(story.primary(), story.backups().get(1));
+      story.client.append("in the image");
+      story.run(ofSeconds(2));
+      List<Drive.Snapshot> images = members.stream().map(story::image).toList();
+      story.client.append("after it");
+      story.stop(dropped, Machine::kill);
+      story.await(() -> story.config().member(dropped) == null);
+      rollBackAndStart(story, members, images);
+      story.assertWaits(LONG);
+      story.start(dropped);
+      assertEquals(SAVED, story.client.bodies());
+    }
+  }
+
+  /** The floor has risen past the write, and the former no longer vouches. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void oldImagesOfAllMembersNeverServeBelowTheFloor(long seed) {
+    try (Story story = new Story(seed)) {
+      int former = story.primary();
+      List<Integer> members = story.backups();
+      story.client.append("in the image");
+      List<Drive.Snapshot> images = members.stream().map(story::image).toList();
+      story.client.append("after it");
+      story.stop(former, Machine::kill);
+      story.await(
+          () ->
+              story.config().former(former) != null
+                  && story.config().evidence().vouchers().isEmpty());
+      rollBackAndStart(story, members, images);
+      story.start(former);
+      story.assertWaits(LONG);
+      assertEquals(0, story.count("deleted its copy"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aNewMemberThatIsRolledBackToNothingIsNotTrusted(long seed) {
+    try (Story story = new Story(seed, "fleet.replicas", 2)) {
+      int other = story.primary();
+      int drained = story.backups().get(0);
+      int added = 3 - other - drained;
+      SAVED.forEach(story.client::append);
+      Drive.Snapshot image = story.image(added);
+      Runnable heal = story.world.cutOneWay(List.of(story.node(added)), story.managers());
+      new StoryOperator(story)
+          .ask(new OperatorMessage.Drain(drained), OperatorMessage.Progress.class);
+      story.awaitEvent("node:" + drained + " p0 deleted its copy");
+      story.stop(other, Machine::powerLoss);
+      story.rollBack(added, image);
+      heal.run();
+      story.start(added);
+      story.assertWaits(LONG);
+      story.start(other);
+      assertEquals(SAVED, story.client.bodies());
+    }
+  }
+
+  /** Damage to the last write looks like a write that was torn, and so never acknowledged. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedLastWriteIsNotTakenForTheEndOfTheLog(boolean reboots) {
+    try (Story story = new Story(1, "fleet.replicas", 2)) {
+      int primary = story.primary();
+      int damaged = story.backups().get(0);
+      story.client.append("in the image");
+      writeUnseenByManagers(story);
+      story.stop(primary, Machine::kill);
+      story.stop(damaged, reboots ? Machine::powerLoss : Machine::kill);
+      List.of("r it", "afte").forEach(text -> story.damage(damaged, text));
+      story.world.heal();
+      story.start(damaged);
+      story.assertWaits(LONG);
+      story.start(primary);
+      assertEquals(SAVED, story.client.bodies());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aPowerLossThatRollsThroughTheNodesLosesNothingWhenTheLastIsWrittenOff(long seed) {
+    try (Story story = new Story(seed, "fleet.nodes", 6, "fleet.ballast", "20GB")) {
+      story.client.append("on three disks");
+      int last = story.primary();
+      List<Integer> others = new ArrayList<>(story.backups());
+      others.forEach(node -> story.stop(node, Machine::powerLoss));
+      story.run(ofMillis(400));
+      for (int node = 0; node < 6; node++) {
+        if (node != last && !others.contains(node)) {
+          others.add(node);
+          story.stop(node, Machine::powerLoss);
+        }
+      }
+      story.run(ofSeconds(1));
+      story.stop(last, Machine::powerLoss);
+      others.forEach(story::start);
+      story.assertWaits(ofSeconds(20));
+      new StoryOperator(story).writeOff(last);
+      assertEquals(List.of("on three disks"), story.client.bodies());
+      story.client.append("without the last member");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aNodeThatReturnsAfterItsWriteOffKeepsTheWritesThatWereLost(long seed) {
+    try (Story story = new Story(seed, "fleet.replicas", 2)) {
+      int intact = story.primary();
+      int old = story.backups().get(0);
+      story.client.append("in the image");
+      Drive.Snapshot image = story.image(old);
+      writeUnseenByManagers(story);
+      // A commit point is stored within a second.
+      story.run(ofSeconds(1));
+      story.stop(intact, Machine::powerLoss);
+      rollBackAndStart(story, List.of(old), List.of(image));
+      story.assertWaits(ofSeconds(10));
+      story.losesAWrite = true;
+      new StoryOperator(story).writeOff(intact);
+      story.awaitWhole(2);
+      assertEquals(1, story.count("ALARM .*goes on from one rebooted disk"));
+      story.start(intact);
+      assertKeepsLostWrites(story, intact);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aLearnerKeepsTheWritesThatEveryMemberHasLost(long seed) {
+    try (Story story = new Story(seed)) {
+      List<Integer> members = List.of(story.primary(), story.backups().get(0));
+      int learner = story.backups().get(1);
+      story.client.append("in the image");
+      story.stop(learner, Machine::kill);
+      story.await(
+          () ->
+              story.config().former(learner) != null
+                  && story.config().evidence().vouchers().isEmpty());
+      story.start(learner);
+      story.await(() -> !story.config().learners().isEmpty());
+      story.world.cut(story.nodes(), story.managers());
+      story.run(ofMillis(100));
+      List<Drive.Snapshot> images = members.stream().map(story::image).toList();
+      story.client.append("after it");
+      story.client.append("which tells the learner of the commit");
+      story.losesAWrite = true;
+      rollBackAndStart(story, members, images);
+      assertKeepsLostWrites(story, learner);
+    }
+  }
+
+  private static void assertKeepsLostWrites(Story story, int node) {
+    story.run(LONG);
+    assertEquals(1, story.count("node:" + node + " ALARM .*has committed writes"));
+    assertEquals(0, story.count("node:" + node + " p0 (deleted its copy|begins its log anew)"));
+    assertNull(story.config().member(node));
+  }
+
+  /**
+   * Leaves the nodes cut from the managers, which would otherwise learn how far each has synced.
+   */
+  private static void writeUnseenByManagers(Story story) {
+    story.world.cut(story.nodes(), story.managers());
+    story.client.append("after it");
+  }
+
+  private static void rollBackAndStart(
+      Story story, List<Integer> nodes, List<Drive.Snapshot> images) {
+    IntStream.range(0, nodes.size()).forEach(i -> story.rollBack(nodes.get(i), images.get(i)));
+    story.world.heal();
+    nodes.forEach(story::start);
+  }
+}
