@@ -113,6 +113,13 @@ public final class Links {
         < 2 * Patience.NOISE_SUSPICIONS * timing.suspicionNanos();
   }
 
+  /** Whether it has peers, and would complain of them all. */
+  public boolean hearsNoPeer() {
+    long awake = clock.awakeNanos();
+    return !byPeer.isEmpty()
+        && byPeer.values().stream().allMatch(link -> link.complaint(awake) != null);
+  }
+
   public int size() {
     return byPeer.size();
   }
