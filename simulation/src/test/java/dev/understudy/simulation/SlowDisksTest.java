@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +42,13 @@ class SlowDisksTest {
   @ValueSource(ints = {300, 800, 5000})
   void oneThatIsSlowIsGivenUpAndNotTakenBackMeanwhile(int syncMillis) {
     run(CLUSTER.formatted(200, "'node:1'", syncMillis, 700));
+  }
+
+  @Test
+  void oneThatIsSlowAndTheOnlySecondMachineIsKept() {
+    String cluster = CLUSTER.replace("nodes = 6", "nodes = 3").replace("16s", "30s");
+    String dead = "[[fault]]\nat = '2s'\ndo = 'power_loss'\ntarget = 'node:0'";
+    run(cluster.formatted(200, "'node:1'", 800, 15_000) + dead);
   }
 
   private static void run(String scenario) {

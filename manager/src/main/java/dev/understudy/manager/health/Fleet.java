@@ -34,6 +34,10 @@ public final class Fleet {
   static final long MUTE_NANOS = 1_000_000_000L;
 
   private static final long STEADY_NANOS = 5_000_000_000L;
+
+  /** A handover stops writes for several syncs. */
+  private static final long STEADY_SYNC_NANOS = 200_000_000L;
+
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final int REPORTS_PER_SECOND = 1000;
 
@@ -267,6 +271,7 @@ public final class Fleet {
         && isInTouch(view)
         && agenda.now() - Math.max(view.changedNanos, view.steadyNanos) >= STEADY_NANOS
         && (view.accusedNanos == 0 || agenda.now() - view.accusedNanos >= SECOND_NANOS)
+        && (view.report == null || view.report.syncNanos() < STEADY_SYNC_NANOS)
         && !probation.isRecent(view.node(), 2);
   }
 

@@ -11,8 +11,11 @@ import java.util.List;
  * other disks do better, so a stall is judged against what the peers say of theirs.
  */
 final class DiskWatch {
-  /** A peer's disk does better if it is this many times as quick. */
-  private static final int BETTER_FACTOR = 4;
+  /**
+   * A peer's disk does better if it is this many times as quick. A change waits for one sync or
+   * two.
+   */
+  private static final int BETTER_FACTOR = 3;
 
   // These are in disk stalls.
   private static final int STORE_STALLS = 2;
@@ -105,20 +108,15 @@ final class DiskWatch {
   }
 
   private void onSynced() {
-    if (waitNanos < earliestNanos) {
-      patienceNanos = earliestNanos;
-    } else if (logStopped) {
-      // It may only be slow, and then it must be able to serve what it alone holds.
-      patienceNanos = limitNanos;
-    } else {
-      // The others were as slow. When they recover, this disk has a sync to finish first.
-      patienceNanos = Math.min(2 * waitNanos, MOST_HABIT_STALLS * limitNanos);
-      if (waitNanos >= limitNanos && tookNanos < limitNanos / 2) {
-        env.log(
-            Environment.Level.WARN,
-            "the log took %d ms to sync; roles stay here, as the peers' disks are no quicker"
-                .formatted(waitNanos / 1_000_000));
-      }
+    // A disk that has been slow and goes on has not stopped. It must be able to serve what it alone
+    // holds, and where all were slow, it has a sync to finish when the others recover.
+    patienceNanos =
+        waitNanos < earliestNanos
+            ? earliestNanos
+            : Math.min(BETTER_FACTOR * waitNanos, MOST_HABIT_STALLS * limitNanos);
+    if (waitNanos >= limitNanos && tookNanos < limitNanos / 2) {
+      env.log(
+          Environment.Level.WARN, "a change waited " + waitNanos / 1_000_000 + " ms for its sync");
     }
     tookNanos = waitNanos;
     timings++;
