@@ -68,6 +68,10 @@ final class ClusterCommand {
                   .sorted(Comparator.comparing(process -> !process.isNode()))
                   .toList()
               : names.stream().map(name -> cluster.process(Names.machine(name))).toList();
+      if (cluster.processes().stream().allMatch(LocalProcess::isRunning)) {
+        // This fails at once, with the reason, if they run a release that cannot work with this.
+        operations.status();
+      }
       // An interrupted run may have left one process stopped.
       cluster.await(
           operations,

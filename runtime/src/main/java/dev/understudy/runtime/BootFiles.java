@@ -1,5 +1,6 @@
 package dev.understudy.runtime;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -91,7 +92,7 @@ public final class BootFiles {
 
   /** Anyone may write to the tmpfs, so the folder must be shown to be this user's alone. */
   private Path privateFolder() throws IOException {
-    if (!Files.getFileStore(tmpfs).type().equals("tmpfs")) {
+    if (!isTmpfs(tmpfs)) {
       throw new IOException(tmpfs + " is not a tmpfs, so it might outlive a reboot");
     }
     Path folder = Files.createDirectories(folder(), PosixFilePermissions.asFileAttribute(PRIVATE));
@@ -100,6 +101,14 @@ public final class BootFiles {
       throw new IOException(folder + " is open to other users");
     }
     return folder;
+  }
+
+  /** Goes by the device. The JDK goes by the path, and so can name a mount that another hides. */
+  private static boolean isTmpfs(Path path) throws IOException {
+    long device = (long) Files.getAttribute(path, "unix:dev");
+    String number = (device >> 8 & 0xFFF) + ":" + ((device & 0xFF) | (device >> 12 & 0xFFFFFF00L));
+    return Files.readAllLines(Path.of("/proc/self/mountinfo"), ISO_8859_1).stream()
+        .anyMatch(mount -> mount.split(" ", -1)[2].equals(number) && mount.contains(" - tmpfs "));
   }
 
   private Path folder() throws IOException {

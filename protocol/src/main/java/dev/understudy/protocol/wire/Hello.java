@@ -16,9 +16,6 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
   /** The version of every wire format. */
   public static final int PROTOCOL_VERSION = 1;
 
-  /** From this revision on, a manager understands complaints of an unreachable machine. */
-  public static final int EARLY_COMPLAINTS = 2;
-
   /** From this revision on, a client slows down when a node refuses it as one of a crowd. */
   public static final int CROWDED_REFUSALS = 3;
 
