@@ -1,6 +1,7 @@
 package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.simulation.check.Prospects.Prospect;
@@ -40,6 +41,8 @@ public final class BackInTime {
     long prospectSince = NEVER;
     long owedSince = NEVER;
     long stuckSince = NEVER;
+    long untidySince = NEVER;
+    EntryId committed = EntryId.START;
     List<Spell> longSpells = List.of();
   }
 
@@ -102,11 +105,25 @@ public final class BackInTime {
     }
     track.prospect = prospect;
     track.seen = config;
-    String obstacle = obstacle(config, prospect, conditions);
-    track.stuckSince = obstacle == null ? NEVER : Math.min(track.stuckSince, nanos);
-    track.calm = obstacle == null && prospect != Prospect.NONE;
-    if (Math.max(track.stuckSince, track.owedSince) <= nanos - LIMIT_NANOS) {
-      verdicts.broken("P4", config.partition(), "for 15 s " + obstacle + ", in " + config);
+    judge(config, config.version() != seen.version(), track, conditions, nanos);
+  }
+
+  private void judge(Config config, boolean isNew, Track track, Conditions conditions, long nanos) {
+    String obstacle = obstacle(config, track.prospect, conditions);
+    EntryId committed = primaries.lastCommit(config.partition());
+    boolean moved = !committed.equals(track.committed) && config.solo() != Config.Solo.TAKEN;
+    track.committed = committed;
+    track.stuckSince = obstacle == null ? NEVER : moved ? nanos : Math.min(track.stuckSince, nanos);
+    boolean untidy =
+        obstacle == null
+            && track.prospect == Prospect.ON_TWO_MACHINES
+            && leavesDoubts(config, conditions);
+    track.untidySince = !untidy ? NEVER : isNew ? nanos : Math.min(track.untidySince, nanos);
+    track.calm = obstacle == null && !untidy && track.prospect != Prospect.NONE;
+    if (Math.max(Math.min(track.stuckSince, track.untidySince), track.owedSince)
+        <= nanos - LIMIT_NANOS) {
+      String reason = untidy ? "a voucher or an ended boot has been kept" : obstacle;
+      verdicts.broken("P4", config.partition(), "for 15 s " + reason + ", in " + config);
     }
   }
 
@@ -177,7 +194,7 @@ public final class BackInTime {
     if (prospect == Prospect.ON_TWO_MACHINES && !TwoMachines.spans(config.members())) {
       return "a second machine has gone unused";
     }
-    return leavesDoubts(config, conditions) ? "a voucher or an ended boot has been kept" : null;
+    return null;
   }
 
   /** Either would widen the waits that P4 excuses at the next failure. */

@@ -12,16 +12,24 @@ final class TwoMachines {
   private static final long LEAST_WAIT_NANOS = 7_200_000_000L;
 
   private final long[] committedNanos;
+
+  /** The version under which a long wait last ended, perhaps after a proposal had gone out. */
+  private final long[] waitedAtVersion;
+
   private final Rules rules;
   private final Verdicts verdicts;
 
   TwoMachines(Rules rules, Verdicts verdicts) {
     committedNanos = new long[rules.partitions()];
+    waitedAtVersion = new long[rules.partitions()];
     this.rules = rules;
     this.verdicts = verdicts;
   }
 
   void onCommitted(Config used, long index, long nanos) {
+    if (hasWaited(used.partition(), nanos)) {
+      waitedAtVersion[used.partition()] = used.version();
+    }
     committedNanos[used.partition()] = nanos;
     if (rules.replicas() > 1 && used.solo() != Config.Solo.TAKEN && !spans(used.members())) {
       broken(used, "entry " + index + " was committed on one machine");
@@ -29,14 +37,19 @@ final class TwoMachines {
   }
 
   void onConfigured(@Nullable Config before, Config config, long nanos) {
-    if (config.solo() != Config.Solo.TAKEN || (before != null && before.solo() == config.solo())) {
+    if (config.solo() != Config.Solo.TAKEN || before == null || before.solo() == config.solo()) {
       return;
     }
     if (rules.minCopies() > 1) {
       broken(config, "it goes on alone although two copies are required");
-    } else if (nanos - committedNanos[config.partition()] < LEAST_WAIT_NANOS) {
+    } else if (!hasWaited(config.partition(), nanos)
+        && waitedAtVersion[config.partition()] != before.version()) {
       broken(config, "it goes on alone before a write has waited");
     }
+  }
+
+  private boolean hasWaited(int partition, long nanos) {
+    return nanos - committedNanos[partition] >= LEAST_WAIT_NANOS;
   }
 
   /** Whether the members are on two machines or more. */
