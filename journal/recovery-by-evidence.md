@@ -64,3 +64,6 @@ the leaver's power to vouch alone, which is a loss of availability if the others
   history is now read only once it has a floor.
 - Such a read also skipped the grace, as we had reasoned that it shows only what is committed. But a new primary commits earlier terms' entries during the grace, and the deposed one, still on its leases, may never have seen
   them commit. Reading the code against the model found that. No seed had.
+- Leave to go on alone was offered whenever no stand-in could be named. A second machine with a slow disk was given up and taken back every second, and the primary's proposal fell into one of the gaps (9 of 30,000 seeds).
+  It is now offered only once every other machine has been out for 5 s.
+- A primary whose other members had all been lost read with no lease at all, since any successor has to fence it. An operator wrote it off while it was paused, and recovered the partition. It now asks the managers.

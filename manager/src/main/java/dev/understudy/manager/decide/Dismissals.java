@@ -38,6 +38,11 @@ final class Dismissals {
           Facts.those(unwanted, each -> failing.contains(each) || hasWaitedToLeave(each, draft));
     }
     if (!canDoWithout(unwanted, draft)) {
+      // Silence from the primary too says more of the managers' links than of the nodes.
+      if (Facts.any(unwanted, each -> facts.view(each).health() == Health.UNHEARD)
+          && !facts.confirm(draft.primary(), draft)) {
+        return;
+      }
       draft.dismissed.clear();
       unwanted.forEach(member -> draft.dismissed.add(member.node()));
     } else if (haveOutlived(unwanted, draft)) {

@@ -6,6 +6,7 @@ import dev.understudy.manager.health.Suspicions;
 import dev.understudy.manager.state.Health;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.report.ReportMessage;
 import java.util.Comparator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * primary proposes it as soon as it logs new writes, and it copies the older state behind them.
  */
 final class StandIns {
+  /** Shorter than a write waits, and longer than a machine that comes and goes stays away. */
+  private static final long OUT_NANOS = 5_000_000_000L;
+
   private final Facts facts;
   private final Suspicions suspicions;
   private final Fleet fleet;
@@ -47,13 +51,27 @@ final class StandIns {
           learner -> learner.node() != draft.primary().node() && !isUsable(learner, draft));
     }
     boolean found = !wanted || isNamed(draft) || name(draft);
-    if (found && draft.solo == Config.Solo.OFFERED) {
-      draft.solo = Config.Solo.FORBIDDEN;
-    } else if (!found
-        && draft.solo == Config.Solo.FORBIDDEN
-        && facts.state.plan().minCopies() == 1) {
-      draft.solo = Config.Solo.OFFERED;
+    if (draft.solo == Config.Solo.FORBIDDEN || draft.solo == Config.Solo.OFFERED) {
+      boolean offered = !found && facts.state.plan().minCopies() == 1 && isLastMachine(draft);
+      draft.solo = offered ? Config.Solo.OFFERED : Config.Solo.FORBIDDEN;
     }
+  }
+
+  private boolean isLastMachine(Draft draft) {
+    long outSinceNanos = 0;
+    for (NodeView view : fleet.views()) {
+      ReportMessage.Report report = view.report();
+      if (!isElsewhere(view.node(), draft)
+          || (report != null && report.diverged().contains(draft.partition))) {
+        continue;
+      } else if (view.health().isAlive() && !leavesFirst(view, draft)) {
+        // Its failure would bring no review, unless the partition names it.
+        facts.agenda.reviewAt(draft.partition, facts.agenda.now() + OUT_NANOS / 2);
+        return false;
+      }
+      outSinceNanos = Math.max(outSinceNanos, view.changedNanos());
+    }
+    return outSinceNanos == 0 || facts.hasPassed(outSinceNanos + OUT_NANOS, draft);
   }
 
   private boolean isUsable(Config.Learner learner, Draft draft) {

@@ -5,7 +5,9 @@ import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.report.ReportMessage;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a node that could not take a partition over from being appointed again at once. With no
  * primary no log grows, so the pause lengthens until one of the partition's nodes comes or
- * restarts.
+ * restarts, or a copy reaches that node.
  */
 final class Yields {
   private static final long FIRST_NANOS = 1_000_000_000L;
@@ -29,7 +31,9 @@ final class Yields {
   private final Fleet fleet;
   private final Map<Integer, Map<Integer, Pause>> byPartition = new HashMap<>();
 
-  private record Pause(Set<Member> present, long lengthNanos, long untilNanos) {}
+  private final Set<Integer> reported = new HashSet<>();
+
+  private record Pause(Set<Member> present, long copies, long lengthNanos, long untilNanos) {}
 
   Yields(Agenda agenda, Fleet fleet) {
     this.agenda = agenda;
@@ -46,10 +50,14 @@ final class Yields {
         last == null
             ? FIRST_NANOS
             : Math.min(2 * last.lengthNanos, hopeful ? LONGEST_HOPEFUL_NANOS : LONGEST_NANOS);
-    boolean allHaveYielded =
-        present.stream()
-            .allMatch(life -> life.node() == node || pauseOf(draft, life.node()) != null);
-    if (length == 2 * LONGEST_HOPEFUL_NANOS && draft.isMember(node) && allHaveYielded) {
+    boolean nobodyWhole =
+        !Facts.any(
+            draft.completeMembers(),
+            member ->
+                member.node() != node
+                    && present.stream().anyMatch(member::sameDisk)
+                    && pauseOf(draft, member.node()) == null);
+    if (length >= LONGEST_HOPEFUL_NANOS && nobodyWhole && reported.add(draft.partition)) {
       agenda.note(
           Event.Kind.ALARM,
           node,
@@ -59,18 +67,23 @@ final class Yields {
     }
     byPartition
         .computeIfAbsent(draft.partition, unused -> new HashMap<>())
-        .put(node, new Pause(present, length, agenda.now() + length));
+        .put(node, new Pause(present, copiesOf(node), length, agenda.now() + length));
   }
 
   /** When the node may next be appointed. */
   long untilNanos(Draft draft, int node) {
     Pause pause = pauseOf(draft, node);
+    if (pause != null && draft.isFilling(node) && pause.untilNanos > agenda.now() + FIRST_NANOS) {
+      // Nothing else would bring a review when its copy arrives.
+      agenda.reviewAt(draft.partition, agenda.now() + FIRST_NANOS);
+    }
     return pause == null ? 0 : pause.untilNanos;
   }
 
   /** A primary has got as far as proposing members. */
   void forget(int partition) {
     byPartition.remove(partition);
+    reported.remove(partition);
   }
 
   private @Nullable Pause pauseOf(Draft draft, int node) {
@@ -78,7 +91,16 @@ final class Yields {
         byPartition.isEmpty()
             ? null
             : byPartition.getOrDefault(draft.partition, Map.of()).get(node);
-    return pause != null && pause.present.containsAll(present(draft)) ? pause : null;
+    return pause != null
+            && pause.present.containsAll(present(draft))
+            && (!draft.isFilling(node) || pause.copies == copiesOf(node))
+        ? pause
+        : null;
+  }
+
+  private long copiesOf(int node) {
+    ReportMessage.Report report = fleet.view(node).report();
+    return report == null ? 0 : report.copiesReceived();
   }
 
   private Set<Member> present(Draft draft) {

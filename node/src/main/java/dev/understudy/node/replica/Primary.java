@@ -110,6 +110,10 @@ final class Primary implements Role {
     return phase == Phase.SERVING;
   }
 
+  boolean isAllowedToCommit() {
+    return allowedToCommit;
+  }
+
   /** The index of the entry that opens this term. */
   long firstIndex() {
     return firstIndex;

@@ -38,6 +38,10 @@ final class ReadRight {
           ? fromManagers(takenNanos)
           : Ground.NONE;
     }
+    if (!primary.isAllowedToCommit()) {
+      // Losses have left nobody to grant a lease, and an operator may have given this node up too.
+      return fromManagers(takenNanos);
+    }
     long wallMillis = replica.node.parts.env().wallMillis();
     Ground ground = Ground.LEASES;
     for (Follower follower : primary.followers) {

@@ -361,7 +361,7 @@ final class Replica {
     }
   }
 
-  /** The source that the managers chose, then the backups, and the busy primary last. */
+  /** The source that the managers chose, then the backups, the busy primary, and any formers. */
   private List<Address> copySources() {
     Set<Integer> sources = new LinkedHashSet<>();
     for (Config.Learner learner : config.learners()) {
@@ -374,6 +374,12 @@ final class Replica {
             member -> member.node() != config.primary().node() && config.isComplete(member.node()))
         .forEach(member -> sources.add(member.node()));
     sources.add(config.primary().node());
+    // Only a term that began on doubted logs can have left a former with another history.
+    if (member && config.evidence().doubtedOpenings().isEmpty()) {
+      config.formers().stream()
+          .filter(former -> !former.isLost() && !config.filling().contains(former.node()))
+          .forEach(former -> sources.add(former.node()));
+    }
     sources.remove(node.self.node());
     return node.addressesOf(sources).stream().map(NodeAddress::address).toList();
   }
