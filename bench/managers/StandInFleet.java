@@ -343,7 +343,7 @@ public final class StandInFleet {
               .limit(8)
               .map(partition -> new PartitionLoad(partition, loop.random().nextLong(100)))
               .toList();
-      return new Managers.Vitals(false, List.of(), 0, busiest, List.of());
+      return new Managers.Vitals(false, List.of(), 0, busiest, List.of(), List.of());
     }
 
     @Override

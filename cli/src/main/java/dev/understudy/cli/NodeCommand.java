@@ -12,7 +12,10 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.rocks.RocksStore;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.Service;
 import dev.understudy.simulation.Tuning;
+import dev.understudy.state.StateSettings;
+import dev.understudy.state.calls.CallLimits;
 import dev.understudy.workload.scenario.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,6 +68,8 @@ final class NodeCommand implements Callable<Integer> {
     Ranges.require("--loops", loops, 1, NodeIds.MAX_LOOPS);
     BoundService bound = service.bind();
     Settings settings = server.settings();
+    StateSettings state = Tuning.state(settings);
+    CallLimits limits = state.calls().within(Runtime.getRuntime().maxMemory() / loops);
     List<NodeOptions> options =
         IntStream.range(0, loops)
             .mapToObj(
@@ -76,7 +81,7 @@ final class NodeCommand implements Callable<Integer> {
                         server.managers(),
                         Tuning.timing(settings),
                         Tuning.log(settings),
-                        Tuning.state(settings)))
+                        state.withCalls(limits)))
             .toList();
     boolean onDisk =
         Objects.requireNonNullElse(store, StoreKind.of(settings)) == StoreKind.DISK
@@ -87,6 +92,7 @@ final class NodeCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "turn_gap must be at most 20ms, or heartbeats would be late");
     }
+    Service hosted = service.host(bound, server.directory());
     return new Server(name, server, turnGapNanos)
         .run(
             "%s --loops %d --store %s"
@@ -95,7 +101,7 @@ final class NodeCommand implements Callable<Integer> {
             RuntimeOptions.DEFAULT_MAX_CONNECTIONS,
             (env, loop, directory) ->
                 new NodeRole(
-                    env, options.get(loop), bound, onDisk ? openStore(env, directory) : null));
+                    env, options.get(loop), hosted, onDisk ? openStore(env, directory) : null));
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.understudy.cli.options.OutputOptions;
 import dev.understudy.cli.options.ServiceOptions;
 import dev.understudy.cli.options.TuningOptions;
 import dev.understudy.cli.support.Ranges;
+import dev.understudy.simulation.OtherBuild;
 import dev.understudy.simulation.Simulation;
 import dev.understudy.simulation.Subject;
 import dev.understudy.simulation.explore.Explorer;
@@ -60,6 +61,13 @@ final class SimCommand implements Callable<Integer> {
   private @Nullable String workload;
 
   @Option(
+      names = "--upgrade-from",
+      paramLabel = "JAR",
+      description =
+          "Start with the service in these jars, and have a rolling upgrade to --classpath.")
+  private @Nullable String upgradeFrom;
+
+  @Option(
       names = "--weigh",
       description =
           "Report the heap that a node and a manager take at the end, and with --json the work that was priced.")
@@ -75,11 +83,7 @@ final class SimCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     // Some locales have digits of their own, which would make a trace depend on where it is taken.
     Locale.setDefault(Locale.ROOT);
-    Subject subject =
-        Subject.of(
-            service.implementation(),
-            service.settings(),
-            workload == null ? null : service.load(workload));
+    Subject subject = subject();
     Scenario scenario = file == null ? null : Scenario.read(file);
     if (threads != null) {
       Ranges.require("--threads", threads, 1, 1024);
@@ -93,6 +97,9 @@ final class SimCommand implements Callable<Integer> {
       List<String> arguments = new ArrayList<>(service.arguments());
       if (workload != null) {
         arguments.add("--workload=" + workload);
+      }
+      if (upgradeFrom != null) {
+        arguments.add("--upgrade-from=" + upgradeFrom);
       }
       return exploration.run(
           threads == null ? explorer : explorer.threads(threads), arguments, output.json());
@@ -116,5 +123,14 @@ final class SimCommand implements Callable<Integer> {
           return threads == null ? made : made.threads(threads);
         };
     return output.print(tracing.run(simulation, actual.fleet().partitions()).report());
+  }
+
+  private Subject subject() {
+    Class<?> latest = service.implementation();
+    Class<?> requests = workload == null ? null : service.load(workload);
+    return upgradeFrom == null
+        ? Subject.of(latest, service.settings(), requests)
+        : Subject.of(OtherBuild.load(latest, upgradeFrom), service.settings(), requests)
+            .upgradedTo(latest);
   }
 }

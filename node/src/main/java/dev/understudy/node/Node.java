@@ -13,7 +13,9 @@ import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
+import dev.understudy.service.Versions;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.NodeState;
 import dev.understudy.state.NodeStates;
@@ -155,7 +157,22 @@ public final class Node {
     public void onSchema(byte[] enabledSchema) {
       schema = enabledSchema;
       if (calls != null) {
+        setVersion();
         calls.setGate(service.gate(schema, partitions));
+      }
+    }
+
+    private void setVersion() {
+      if (service instanceof Versions versions) {
+        Objects.requireNonNull(replicas)
+            .setVersion(Schema.decode(schema).version(), versions.own());
+      }
+    }
+
+    @Override
+    public void onResume(int partition) {
+      if (replicas != null) {
+        replicas.resume(partition);
       }
     }
 
@@ -166,6 +183,10 @@ public final class Node {
       parts.clock().onTick(options.timing().tickNanos());
       replicas = new Replicas(parts, bootNanos, version, provenBoots, this::onRouteChanged);
       calls = new Calls(parts, replicas, service.gate(schema, partitions));
+      if (service instanceof Versions versions) {
+        versions.onAdmitted();
+      }
+      setVersion();
       replicas.assign(configs);
       // Nodes that start together should not all beat together.
       env.schedule(env.random().nextLong(options.timing().tickNanos()), tick);
@@ -183,7 +204,7 @@ public final class Node {
     @Override
     public Managers.Vitals vitals() {
       return replicas == null
-          ? new Managers.Vitals(false, List.of(), 0, List.of(), List.of())
+          ? new Managers.Vitals(false, List.of(), 0, List.of(), List.of(), List.of())
           : replicas.vitals();
     }
 

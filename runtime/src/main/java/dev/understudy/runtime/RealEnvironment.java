@@ -158,7 +158,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
 
   @Override
   public Runnable replaceWorker() {
-    return worker.replaceThread()::interrupt;
+    return worker.replaceThread()::pull;
   }
 
   @Override

@@ -1,21 +1,19 @@
 package dev.understudy.runtime;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Runs tasks in order on one thread, which starts with the first and can be replaced. */
 final class Worker implements Executor {
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
-  private final ThreadFactory threads;
-  private volatile @Nullable Thread current;
+  private final String name;
+  private volatile @Nullable Leash current;
 
   Worker(String name) {
-    threads = new DefaultThreadFactory(name, true);
+    this.name = name;
   }
 
   @Override
@@ -27,14 +25,14 @@ final class Worker implements Executor {
   }
 
   /** Returns the present thread. It ends with its task, which must not end before this returns. */
-  synchronized Thread replaceThread() {
-    Thread left = Objects.requireNonNull(current);
+  synchronized Leash replaceThread() {
+    Leash left = Objects.requireNonNull(current);
     startThread();
     return left;
   }
 
   private void startThread() {
-    Thread next = threads.newThread(this::serve);
+    Leash next = new Leash(this::serve, name);
     current = next;
     next.start();
   }

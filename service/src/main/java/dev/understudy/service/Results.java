@@ -44,6 +44,16 @@ final class Results {
         || thrown instanceof ClassCastException);
   }
 
+  /** How much of a result comes before an exception's message. */
+  static int lengthWithoutMessage(byte[] result) {
+    if (result.length == 0 || result[0] != THREW) {
+      return result.length;
+    }
+    Decoder in = new Decoder(result, 1, result.length - 1);
+    in.skip(in.getCount());
+    return in.position();
+  }
+
   /** The returned value's bytes. Throws {@link ServiceException} if the method threw. */
   static Decoder open(byte[] result) {
     Decoder in = new Decoder(result);

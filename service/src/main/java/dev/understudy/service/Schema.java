@@ -16,9 +16,25 @@ import org.jspecify.annotations.Nullable;
  * @param name the interface's simple name
  * @param methods in the order of their names
  * @param state what the service saves from the heap; void if it uses a store
+ * @param versions of a heap service's code: the one to run, then any others that a node keeps. They
+ *     are encoded last, where a client need not know of them.
  */
-public record Schema(String name, List<Signature> methods, Shape state, List<Choice> settings) {
+public record Schema(
+    String name, List<Signature> methods, Shape state, List<Choice> settings, List<Long> versions) {
   private static final int FORMAT = 1;
+
+  public Schema(String name, List<Signature> methods, Shape state, List<Choice> settings) {
+    this(name, methods, state, settings, List.of());
+  }
+
+  Schema withVersions(List<Long> kept) {
+    return new Schema(name, methods, state, settings, List.copyOf(kept));
+  }
+
+  /** The version of the code to run. */
+  public long version() {
+    return versions.isEmpty() ? Versions.UNNAMED : versions.get(0);
+  }
 
   /** The value of a setting, and whether it is the one that the service takes if none is given. */
   public record Choice(String name, String value, boolean isDefault) {}
@@ -76,6 +92,7 @@ public record Schema(String name, List<Signature> methods, Shape state, List<Cho
     for (Choice choice : settings) {
       out.putString(choice.name()).putString(choice.value()).putBoolean(choice.isDefault());
     }
+    versions.forEach(out::putLong);
     return out.toBytes();
   }
 
@@ -106,6 +123,11 @@ public record Schema(String name, List<Signature> methods, Shape state, List<Cho
     for (int left = in.getCount(); left > 0; left--) {
       settings.add(new Choice(in.getString(), in.getString(), in.getBoolean()));
     }
-    return new Schema(name, List.copyOf(methods), state, List.copyOf(settings));
+    List<Long> versions = new ArrayList<>();
+    while (in.remaining() > 0) {
+      versions.add(in.getLong());
+    }
+    return new Schema(
+        name, List.copyOf(methods), state, List.copyOf(settings), List.copyOf(versions));
   }
 }

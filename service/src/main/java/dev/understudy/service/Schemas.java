@@ -63,7 +63,34 @@ public final class Schemas {
             .formatted(choice.name());
       }
     }
+    if (enabled.version() != Versions.UNNAMED && !node.versions().contains(enabled.version())) {
+      return ("the cluster runs version %s of the service's code until every node has another, and this"
+              + " node has never had it. Start it once with the jars of that version, which the"
+              + " other nodes keep in versions/%<s of their directories.")
+          .formatted(Versions.name(enabled.version()));
+    }
     return null;
+  }
+
+  /**
+   * What to enable, given the schemas of all nodes. A heap service moves to a new version as a
+   * whole, once every node has it for its own, since only that code has the new methods.
+   */
+  public static byte[] toEnable(List<byte[]> nodeSchemas, byte[] enabledSchema) {
+    // A node that was last registered by a release without versions says nothing about them.
+    List<Schema> named =
+        nodeSchemas.stream()
+            .map(Schema::decode)
+            .filter(schema -> schema.version() != Versions.UNNAMED)
+            .toList();
+    if (named.isEmpty()) {
+      return nodeSchemas.stream().reduce(Schemas::common).orElse(enabledSchema);
+    }
+    Schema first = named.get(0);
+    boolean isNew =
+        named.stream().allMatch(schema -> schema.version() == first.version())
+            && Schema.decode(enabledSchema).version() != first.version();
+    return isNew ? first.withVersions(List.of(first.version())).encode() : enabledSchema;
   }
 
   private static String describeState(Schema schema) {

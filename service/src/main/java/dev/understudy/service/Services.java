@@ -7,6 +7,7 @@ import java.lang.reflect.ParameterizedType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Turns an ordinary class into a service. */
 public final class Services {
@@ -42,6 +43,18 @@ public final class Services {
               implementation.getName() + " must not use its Store in its constructor.");
         });
     return service;
+  }
+
+  /** Binds an earlier version of a service, which may not have all of those settings. */
+  public static BoundService bindWithThoseItHas(
+      Class<?> implementation, Map<String, String> settings) {
+    Map<String, String> known = new TreeMap<>(settings);
+    known
+        .keySet()
+        .retainAll(
+            new Factory(implementation, Map.of())
+                .choices().stream().map(Schema.Choice::name).toList());
+    return bind(implementation, known);
   }
 
   private static Class<?> interfaceOf(Class<?> implementation) {

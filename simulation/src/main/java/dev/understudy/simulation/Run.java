@@ -69,6 +69,7 @@ final class Run implements Injector.Listener {
     cluster = new Cluster(world, scenario, watch);
     clients = new Clients(cluster);
     load = new Load(scenario, service, options.subject.workload(service), Part.WHOLE, options.seed);
+    load.rerunWith(watch.deployment);
     load.hint(watch.checkers.trueOrder());
     if (recovers()) {
       watch.checkers.expectRecoveries();
@@ -115,6 +116,9 @@ final class Run implements Injector.Listener {
             .with("trace_hash", HexFormat.of().toHexDigits(world.traceHash()))
             .with("events", world.events())
             .with("wall_s", Duration.ofNanos(System.nanoTime() - startedAt).toMillis() / 1000.0);
+    if (options.subject.nextVersion() != null) {
+      report = report.with("upgraded_writes", watch.deployment.upgradedWrites());
+    }
     if (options.history != null) {
       load.writeHistory(options.history);
     }
@@ -191,6 +195,10 @@ final class Run implements Injector.Listener {
     Targets targets = new Targets(scenario, cluster, new SeededRandom(~options.seed));
     Injector injector = new Injector(world, cluster, targets, harms, this);
     injector.schedule(scenario.faults(), warmup);
+    BoundService next = options.subject.nextVersion();
+    if (next != null) {
+      injector.schedule(watch.deployment.rollOut(next, cluster.nodes, scenario, zero), warmup);
+    }
     if (recovers()) {
       new Rescuer(world, cluster, watch, injector, harms, this::onDisturbance).start();
     }

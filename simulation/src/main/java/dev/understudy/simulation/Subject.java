@@ -15,19 +15,24 @@ public final class Subject {
   private final Class<?> implementation;
   private final Map<String, String> settings;
   private final @Nullable Workload workload;
+  private final @Nullable BoundService nextVersion;
 
   /** Binding uses reflection, which would otherwise be a good part of a short run. */
   private final Map<Map<String, String>, BoundService> bound = new ConcurrentHashMap<>();
 
   private Subject(
-      Class<?> implementation, Map<String, String> settings, @Nullable Workload workload) {
+      Class<?> implementation,
+      Map<String, String> settings,
+      @Nullable Workload workload,
+      @Nullable BoundService nextVersion) {
+    this.nextVersion = nextVersion;
     this.implementation = implementation;
     this.settings = new TreeMap<>(settings);
     this.workload = workload;
   }
 
   public static Subject inbox() {
-    return new Subject(StoredInbox.class, Map.of(), null);
+    return new Subject(StoredInbox.class, Map.of(), null, null);
   }
 
   /** Without a {@link Workload} class, requests are drawn from the methods' types. */
@@ -36,11 +41,21 @@ public final class Subject {
     return new Subject(
         implementation,
         settings,
-        workload == null ? null : Workload.named(workload.getName(), workload.getClassLoader()));
+        workload == null ? null : Workload.named(workload.getName(), workload.getClassLoader()),
+        null);
+  }
+
+  /** The same, with a rolling upgrade to another class in the middle half of each workload. */
+  public Subject upgradedTo(Class<?> next) {
+    return new Subject(implementation, settings, workload, Services.bind(next, settings));
+  }
+
+  @Nullable BoundService nextVersion() {
+    return nextVersion;
   }
 
   public boolean isInbox() {
-    return implementation == StoredInbox.class;
+    return implementation == StoredInbox.class && nextVersion == null;
   }
 
   BoundService service(Scenario scenario) {

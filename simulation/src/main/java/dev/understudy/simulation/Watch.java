@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Watch {
   final Verdicts verdicts;
   final Checkers checkers;
+  final Deployment deployment;
   final LongAdder copies = new LongAdder();
   final LongAdder copiedBytes = new LongAdder();
   final LongAdder managerMessages = new LongAdder();
@@ -41,7 +42,6 @@ final class Watch {
   private final Map<String, Activity> activities = new ConcurrentHashMap<>();
   private final World world;
   private final BoundService service;
-  private final @Nullable SameEffects effects;
   private final @Nullable Trace trace;
   private final @Nullable Timeline timeline;
 
@@ -76,11 +76,12 @@ final class Watch {
             this::describe,
             world::nanos,
             verdicts);
-    effects = checkEffects ? new SameEffects(service, this::describe, verdicts) : null;
+    deployment =
+        new Deployment(service, checkEffects ? new SameEffects(this::describe, verdicts) : null);
   }
 
   Service service(Machine machine) {
-    return effects == null ? service : effects.watched(machine.name(), machine::tell);
+    return deployment.service(machine);
   }
 
   Observer observer(int node, Machine machine, Environment env) {
@@ -119,7 +120,7 @@ final class Watch {
   private String describe(Entry entry) {
     Write write = entry.write();
     return write == null
-        ? "the opening of a term"
+        ? "an entry without a write"
         : describe(write.command())
             + " with id "
             + new RequestId(write.client(), write.sequence(), write.issuedMillis());
@@ -220,6 +221,7 @@ final class Watch {
         env.trace(partition, "applied " + entry.index() + ", " + describe(entry) + ": " + status);
       }
       env.did(Work.WRITE);
+      deployment.onApplied(entry);
       checks.onApplied(partition, entry, status, result);
     }
 

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
+import dev.understudy.api.Rows;
+import dev.understudy.api.Store;
 import dev.understudy.api.Write;
 import dev.understudy.simulation.explore.Explorer;
 import dev.understudy.simulation.junit.Trial;
@@ -16,9 +18,11 @@ import dev.understudy.workload.load.Call;
 import dev.understudy.workload.load.Draw;
 import dev.understudy.workload.load.Workload;
 import dev.understudy.workload.scenario.Scenario;
+import java.time.Clock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /** A service that is not the inbox, as a user would test it. */
@@ -70,6 +74,80 @@ public class OwnServiceTest {
     public void load(Map<String, Long> state) {}
   }
 
+  /** Every answer depends on the time and randomness of the writes before it. */
+  public static class Stamping extends HeapCounters {
+    private final Clock clock;
+    private final RandomGenerator random;
+
+    public Stamping(Clock clock, RandomGenerator random) {
+      this.clock = clock;
+      this.random = random;
+    }
+
+    @Override
+    public long add(String name, int amount) {
+      return counts.merge(name, clock.millis() + random.nextInt(), Long::sum);
+    }
+  }
+
+  public static class StoredStamps implements Counters {
+    private final Store store;
+    final Clock clock;
+
+    public StoredStamps(Store store, Clock clock) {
+      this.store = store;
+      this.clock = clock;
+    }
+
+    @Override
+    public long add(String name, int amount) {
+      long before = stamp(name);
+      store.rows(name).put(Rows.key(0), Rows.key(clock.millis()));
+      return before;
+    }
+
+    @Override
+    public long get(String name) {
+      return stamp(name);
+    }
+
+    private long stamp(String name) {
+      byte[] held = store.rows(name).get(Rows.key(0));
+      return held == null ? 0 : Rows.number(held);
+    }
+  }
+
+  public static class AsksTheTimeInReads extends StoredStamps {
+    public AsksTheTimeInReads(Store store, Clock clock) {
+      super(store, clock);
+    }
+
+    @Override
+    public long get(String name) {
+      return clock.millis() - super.get(name);
+    }
+  }
+
+  /** Keeps its time in a field, outside the store and shared by all keys. */
+  public static class StampsInAField extends StoredStamps {
+    private long last;
+
+    public StampsInAField(Store store, Clock clock) {
+      super(store, clock);
+    }
+
+    @Override
+    public long add(String name, int amount) {
+      last = clock.millis();
+      return 0;
+    }
+
+    @Override
+    public long get(String name) {
+      return last;
+    }
+  }
+
   public static class StaysSmall implements Workload {
     @Override
     public Map<String, Double> mix() {
@@ -117,6 +195,35 @@ public class OwnServiceTest {
   @UnderFaults(service = HeapCounters.class, seeds = 4)
   void keepsEveryPromise(Trial trial) {
     assertNotEquals(0, trial.run().number("acked_writes"));
+  }
+
+  @UnderFaults(service = Stamping.class, seeds = 2)
+  void aHeapServiceMayKeepTheLoggedTimeAndRandomness(Trial trial) {
+    assertEquals(0, trial.run().number("undecided_keys"));
+  }
+
+  @UnderFaults(service = StoredStamps.class, seeds = 2)
+  void aStoreServiceMayKeepTheLoggedTime(Trial trial) {
+    assertEquals(0, trial.run().number("undecided_keys"));
+  }
+
+  @Test
+  void aServiceThatUsesTheLoggedTimeIsStillChecked() {
+    Scenario shared =
+        Scenario.parse(
+            "[fleet]\npartitions = 1\n[workload]\nusers = 3\nrate = 20\nduration = '1s'");
+
+    Result result =
+        new Simulation(shared, Subject.of(StampsInAField.class, Map.of(), null), 1).run();
+
+    assertTrue(result.firstViolation().contains("not linearizable"), result.firstViolation());
+  }
+
+  @Test
+  void aCallThatBreaksTheFrameworksRulesFailsTheRun() {
+    Result result = run(Subject.of(AsksTheTimeInReads.class, Map.of(), null));
+
+    assertTrue(result.firstViolation().contains("only a @Write method"), result.firstViolation());
   }
 
   @Test

@@ -125,6 +125,19 @@ final class PartitionHandle implements PartitionState {
   }
 
   @Override
+  public void repair(Supplier<List<Address>> sources, Runnable done) {
+    node.copies.receive(partition, appliedIndex(), sources, false, done);
+  }
+
+  /** Without a state, the copy on its way is one that must go on. */
+  @Override
+  public void cancelRepair() {
+    if (exists()) {
+      node.copies.cancel(partition);
+    }
+  }
+
+  @Override
   public void discard() {
     node.copies.cancel(partition);
     drop();

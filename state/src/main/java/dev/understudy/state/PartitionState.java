@@ -73,6 +73,15 @@ public interface PartitionState {
    */
   void copy(long minIndex, Supplier<List<Address>> sources, boolean urgent);
 
+  /**
+   * Replaces a state that has stopped with a copy from beyond the entries that it has been given.
+   * It goes on existing until then, since every other replica may have stopped too.
+   */
+  void repair(Supplier<List<Address>> sources, Runnable done);
+
+  /** Gives up on that. */
+  void cancelRepair();
+
   /** Drops the state, a shelved one too, and any copy in progress. */
   void discard();
 

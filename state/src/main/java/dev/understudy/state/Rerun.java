@@ -1,4 +1,29 @@
 package dev.understudy.state;
 
+import dev.understudy.state.heap.Note;
+import dev.understudy.state.heap.Stop;
+import org.jspecify.annotations.Nullable;
+
 /** What only a heap service's state can do, whose writes every replica runs. */
-public interface Rerun {}
+public interface Rerun {
+  /**
+   * Why the state cannot go on, or null if it can. A stopped state still takes entries, but only to
+   * look for a {@link Note.Resumption}. {@link NodeState.Listener#onReady} tells of a change.
+   */
+  @Nullable Stop stop();
+
+  /** The last entry that has been dealt with, be it by passing over it. */
+  long finishedIndex();
+
+  /** Tells those who wait for entries behind the stop that it will not end soon. */
+  void releaseWaiting();
+
+  /** Whether a primary has digests to log, now or later. */
+  boolean owesCheck();
+
+  /** The check that a primary should log by itself now, as no write has come to carry it. */
+  Note.@Nullable Check dueCheck();
+
+  /** The digests that have not been logged, due or not. */
+  Note.@Nullable Check takeCheck();
+}

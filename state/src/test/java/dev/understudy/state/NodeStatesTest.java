@@ -181,14 +181,19 @@ class NodeStatesTest {
   }
 
   @Test
-  void aHeapServiceHoldsOnlyItsOwnPartitionWhileItSaves() {
+  void aHeapServiceIsSavedAsItWasWhenAskedWhileLaterEntriesComeIn() {
     StateRig rig = new StateRig(world, Kind.HEAP);
     rig.add(0, 10);
     rig.states.partition(0).checkpoint();
-    assertTrue(rig.states.partition(0).isBusy());
     assertFalse(rig.states.partition(1).isBusy());
-    world.await(() -> rig.ready.contains(0), StateRig.LIMIT);
-    assertFalse(rig.states.partition(0).isBusy());
+    rig.add(0, 10);
+    rig.assertExact(0);
+    world.runFor(Duration.ofSeconds(2));
+
+    rig.restart();
+
+    assertEquals(10, rig.states.partition(0).appliedIndex());
+    rig.assertExact(0);
   }
 
   @ParameterizedTest

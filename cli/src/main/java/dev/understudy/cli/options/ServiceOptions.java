@@ -1,13 +1,13 @@
 package dev.understudy.cli.options;
 
+import dev.understudy.cli.code.KeptVersions;
+import dev.understudy.cli.code.LeashedLoader;
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.Service;
 import dev.understudy.service.Services;
 import java.io.File;
-import java.net.MalformedURLException;
-import java.net.URL;
-import java.net.URLClassLoader;
-import java.nio.file.Files;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,12 +60,20 @@ public final class ServiceOptions {
     return Services.bind(implementation(), settings);
   }
 
+  /**
+   * What a node hosts. It keeps a heap service's code in its directory, unless that lies beside
+   * Understudy's own classes, where no other version could be loaded.
+   */
+  public Service host(BoundService bound, Path nodeDirectory) throws IOException {
+    return bound.usesStore() || bound.implementation().getClassLoader() != loader
+        ? bound
+        : KeptVersions.open(nodeDirectory, bound, entries().toList());
+  }
+
   /** Loads a user's class, from {@code --classpath} or beside Understudy's own. */
   public Class<?> load(String name) {
     if (loader == null) {
-      loader =
-          new URLClassLoader(
-              entries().map(ServiceOptions::url).toArray(URL[]::new), getClass().getClassLoader());
+      loader = new LeashedLoader(entries().toList());
     }
     try {
       return Class.forName(name, true, loader);
@@ -112,16 +120,5 @@ public final class ServiceOptions {
     return Arrays.stream(classpath.split(File.pathSeparator, -1))
         .filter(entry -> !entry.isEmpty())
         .map(entry -> Path.of(entry).toAbsolutePath());
-  }
-
-  private static URL url(Path entry) {
-    if (!Files.exists(entry)) {
-      throw new IllegalArgumentException("--classpath names " + entry + ", which does not exist");
-    }
-    try {
-      return entry.toUri().toURL();
-    } catch (MalformedURLException bad) {
-      throw new IllegalArgumentException(entry + " is not a usable path", bad);
-    }
   }
 }

@@ -19,6 +19,7 @@ import dev.understudy.service.Dropped;
 import dev.understudy.service.Service;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.PartitionState;
+import dev.understudy.state.Rerun;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.StoreChoice;
 import dev.understudy.state.calls.CallLimits;
@@ -26,6 +27,7 @@ import dev.understudy.state.disk.DiskEngine;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.heap.Stop;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.memory.MemoryEngine;
 import java.util.List;
@@ -49,6 +51,7 @@ public final class Replay implements AutoCloseable {
   private final @Nullable DiskStore store;
   private final PartitionLog log;
   private final LiveState state;
+  private final PlainCalls calls = new PlainCalls();
   private volatile CompletableFuture<?> pending = new CompletableFuture<>();
   private volatile @Nullable Throwable fatal;
 
@@ -75,6 +78,11 @@ public final class Replay implements AutoCloseable {
         onLoop(() -> store == null ? new MemoryEngine(host) : new DiskEngine(host, store));
     TreeMap<Integer, Position> stored = await(engine::open);
     state = onLoop(() -> attach(engine, partition, stored.getOrDefault(partition, Position.EMPTY)));
+    for (long next = index() + 1; !service.usesStore() && next <= lastIndex(); ) {
+      List<Entry> entries = readFrom(next);
+      entries.forEach(calls::foresee);
+      next = entries.isEmpty() ? Long.MAX_VALUE : next + entries.size();
+    }
   }
 
   private PartitionLog openLog(int node, int partition) {
@@ -114,7 +122,7 @@ public final class Replay implements AutoCloseable {
   /** Applies entries through the first that is chosen, and returns whether there was one. */
   public boolean runThrough(Predicate<Entry> chosen, BiConsumer<Entry, Outcome> watcher) {
     while (index() < lastIndex()) {
-      List<Entry> entries = await(then -> log.read(state.appliedIndex() + 1, READ_BYTES, then));
+      List<Entry> entries = readFrom(index() + 1);
       if (entries.isEmpty()) {
         throw new Failure("the log is damaged after index " + index() + ": use another replica");
       }
@@ -124,13 +132,18 @@ public final class Replay implements AutoCloseable {
           beforeChosenWrite(entry);
         }
         boolean differs = runsDifferently(entry, last);
-        watcher.accept(entry, call(answer -> state.apply(entry, answer), differs));
+        Entry plain = calls.plain(entry, last);
+        watcher.accept(plain, call(answer -> state.apply(plain, answer), differs));
         if (last) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  private List<Entry> readFrom(long index) {
+    return await(then -> log.read(index, READ_BYTES, then));
   }
 
   /**
@@ -202,7 +215,13 @@ public final class Replay implements AutoCloseable {
 
   private final class Watch implements Host.Events {
     @Override
-    public void onReady(int partition) {}
+    public void onReady(int partition) {
+      Rerun rerun = state.rerun();
+      Stop stop = rerun == null ? null : rerun.stop();
+      if (stop != null) {
+        fail(new Failure(stop.describe()));
+      }
+    }
 
     @Override
     public void onDurable(int partition, Position position, long costBytes) {}

@@ -78,6 +78,10 @@ public final class ServerOptions {
     return id;
   }
 
+  public Path directory() {
+    return directory;
+  }
+
   public List<Address> managers() {
     return Address.parseAll(managers);
   }

@@ -212,14 +212,14 @@ final class Registrar {
       return;
     }
     schemaInDoubt = false;
-    byte[] common =
+    List<byte[]> schemas =
         state.entries().stream()
             .map(entry -> entry.record().schema())
             .distinct()
             .sorted()
             .map(state.schemas()::get)
-            .reduce(Schemas::common)
-            .orElse(state.enabledSchema());
+            .toList();
+    byte[] common = Schemas.toEnable(schemas, state.enabledSchema());
     if (!Arrays.equals(common, state.enabledSchema())) {
       round.batch.enabledSchema = common;
       facts.agenda.note(

@@ -4,6 +4,7 @@ import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.Objects;
@@ -87,6 +88,19 @@ public final class Vitals {
                 + " holds committed writes of partition "
                 + partition
                 + " that conflict with its primary's; they are kept");
+      }
+    }
+    for (StoppedReplica stopped : report.stopped()) {
+      if (before == null
+          || before.stopped().stream().noneMatch(each -> each.partition() == stopped.partition())) {
+        agenda.note(
+            Event.Kind.ALARM,
+            view.node(),
+            view.name()
+                + " has stopped its replica of partition "
+                + stopped.partition()
+                + ": "
+                + stopped.reason());
       }
     }
     view.report = report;

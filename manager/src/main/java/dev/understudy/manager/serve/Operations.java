@@ -63,6 +63,8 @@ public final class Operations {
       reply.accept(view.history(ask));
     } else if (request instanceof OperatorMessage.Drain drain) {
       drain(drain.machine(), reply, nodes -> reply.accept(drained(nodes, "drained")));
+    } else if (request instanceof OperatorMessage.Resume resume) {
+      reply.accept(Resumptions.answer(resume, fleet));
     } else if (request instanceof OperatorMessage.Undrain undrain) {
       undrain(undrain.machine(), reply);
     } else if (request instanceof OperatorMessage.RemoveNode remove) {

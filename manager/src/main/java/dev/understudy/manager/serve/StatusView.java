@@ -318,6 +318,11 @@ public final class StatusView {
     }
     for (NodeEntry entry : state.entries()) {
       ReportMessage.Report report = reportOf(entry.record().node());
+      if (report != null) {
+        report.stopped().stream()
+            .limit(Math.max(0, SAMPLE - warnings.size()))
+            .forEach(each -> warnings.add(Resumptions.warning(entry.record().node(), each)));
+      }
       if (report != null && !report.diverged().isEmpty() && warnings.size() < SAMPLE) {
         warnings.add(
             NodeIds.processName(entry.record().node())

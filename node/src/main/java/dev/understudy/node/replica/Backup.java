@@ -168,7 +168,7 @@ final class Backup implements Role {
       return Fitness.DAMAGED;
     }
     boolean whole = replica.hasState() && (replica.isComplete() || hasCaughtUp());
-    return whole ? Fitness.WHOLE : Fitness.LOG_ONLY;
+    return whole && Stops.of(replica) == null ? Fitness.WHOLE : Fitness.LOG_ONLY;
   }
 
   private boolean hasCaughtUp() {

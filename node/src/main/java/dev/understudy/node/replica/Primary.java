@@ -37,6 +37,7 @@ final class Primary implements Role {
   final Admission.Share share;
   final Followers followers;
   final Writes writes;
+  final Attester attester;
   final Grace grace;
   final ReadRight readRight;
   private final Reads reads;
@@ -78,6 +79,7 @@ final class Primary implements Role {
     share = replica.node.admission.new Share();
     followers = new Followers(this);
     writes = new Writes(this);
+    attester = new Attester(this);
     reads = new Reads(this);
     proposer = new Proposer(this);
     readRight = new ReadRight(this);
@@ -148,6 +150,9 @@ final class Primary implements Role {
   }
 
   void onRequest(Caller caller, CallMessage.Request request) {
+    if (attester.turnsAway(caller, request)) {
+      return;
+    }
     if (askedNanos == 0 || !watched) {
       askedNanos = parts.clock().turnNanos();
     }
@@ -229,7 +234,7 @@ final class Primary implements Role {
     if (isLeading()) {
       commit();
       if (phase == Phase.SERVING && replica.config().successor() != NodeIds.NONE) {
-        release();
+        release(replica.config().member(replica.config().successor()));
       } else if (!isSettled()) {
         proposer.considerMembers();
       }
@@ -272,8 +277,12 @@ final class Primary implements Role {
     firstIndex = replica.log.lastIndex() + 1;
     append(
         Entries.of(
-            Entry.opening(
-                term, firstIndex, parts.clock().wallMillis(), parts.state().idWindowMillis())));
+            attester.complete(
+                Entry.opening(
+                    term,
+                    firstIndex,
+                    parts.clock().wallMillis(),
+                    parts.state().idWindowMillis()))));
     if (evidence == Standing.DOUBTED) {
       proposer.onDoubtedOpening();
     }
@@ -321,8 +330,7 @@ final class Primary implements Role {
   }
 
   /** A planned handover: stops first, so that the successor need not wait. */
-  private void release() {
-    Member successor = replica.config().member(replica.config().successor());
+  void release(@Nullable Member successor) {
     parting = successor == null ? List.of() : List.of(successor);
     phase = Phase.RELEASED;
     replica.announce("released");
@@ -352,7 +360,9 @@ final class Primary implements Role {
     if (unapplied) {
       replica.node.probeDisk(nowNanos);
     }
+    boolean attesting = attester.advance();
     return unapplied
+        || attesting
         || !isSettled()
         || !reads.isEmpty()
         || replica.commitIndex() < replica.log.lastIndex();

@@ -14,6 +14,7 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Standing;
 import dev.understudy.protocol.StoredConfig;
 import dev.understudy.state.PartitionState;
+import dev.understudy.state.machine.Position;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -409,11 +410,24 @@ final class Replica {
       primary.serveReads();
     }
     applier.run();
+    node.stops.review(this);
     if (role instanceof Primary primary) {
       primary.serveReads();
+      if (primary.attester.advance()) {
+        node.watch(primary);
+      }
     } else if (role instanceof Backup backup) {
       backup.acknowledge();
     }
+  }
+
+  /** The primary's state has taken the place of one that had stopped. All in it is committed. */
+  void onRepaired() {
+    Position end = state.recoverableEnd();
+    if (end != null && end.isIn(log)) {
+      commit(state.appliedIndex());
+    }
+    onReady();
   }
 
   void onDurable() {

@@ -18,7 +18,9 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.service.Versions;
 import dev.understudy.state.PartitionState;
+import dev.understudy.state.heap.Note;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -51,6 +53,11 @@ public final class Replicas implements Links.Listener {
   final Warmer warmer = new Warmer();
   final CatchUps catchUps;
   final BackupApplies backupApplies;
+  final Stops stops = new Stops(this);
+
+  /** The version of a heap service's code that the managers have enabled, if it has versions. */
+  Note.@Nullable Use use;
+
   boolean saturated;
   long writes;
   long reads;
@@ -99,6 +106,25 @@ public final class Replicas implements Links.Listener {
   public @Nullable Config configOf(int partition) {
     Replica replica = byPartition.get(partition);
     return replica == null ? departed.get(partition) : replica.config();
+  }
+
+  /** Has the partitions led here move to the enabled version of a heap service's code. */
+  public void setVersion(long enabled, long own) {
+    if (enabled == Versions.UNNAMED || (use != null && use.version() == enabled)) {
+      return;
+    }
+    use = new Note.Use(enabled, own);
+    for (Replica replica : byPartition.values()) {
+      Primary primary = replica.primary();
+      if (primary != null) {
+        primary.attester.onVersionEnabled(use);
+      }
+    }
+  }
+
+  /** An operator lets a stopped partition go on, if it is led here. With -1, all of them. */
+  public void resume(int partition) {
+    stops.resume(partition);
   }
 
   /** Takes the configurations that came with the registration. */
@@ -329,6 +355,7 @@ public final class Replicas implements Links.Listener {
     if (now - probedNanos >= IDLE_PROBE_INTERVAL_NANOS) {
       probeDisk(now);
     }
+    stops.onTick(now);
     if (watched.isEmpty()) {
       return;
     }
@@ -361,12 +388,20 @@ public final class Replicas implements Links.Listener {
     recentlyCalled.forEach(primary -> primary.recentRequests = 0);
     recentlyCalled.clear();
     return new Managers.Vitals(
-        links.isDiskHung(), notServing(), writes + reads, busiest, List.copyOf(diverged));
+        links.isDiskHung(),
+        notServing(),
+        writes + reads,
+        busiest,
+        List.copyOf(diverged),
+        stops.report());
   }
 
   private List<Integer> notServing() {
     return watched.stream()
-        .filter(primary -> !primary.isServing() && primary.replica.primary() == primary)
+        .filter(
+            primary ->
+                (!primary.isServing() || primary.attester.isAtImpasse())
+                    && primary.replica.primary() == primary)
         .map(primary -> primary.replica.partition)
         .toList();
   }

@@ -8,6 +8,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.PartitionState;
+import dev.understudy.state.heap.Note;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -103,6 +104,15 @@ final class Writes {
     replica.state.run(
         new Entry(primary.term, ++lastNumberedIndex, clock.wallMillis(), elapsedMillis, write),
         onRan);
+  }
+
+  /** Logs an entry that holds only a note, after the writes so far. Returns its index. */
+  long log(Note note) {
+    lastNumberedIndex = Math.max(lastNumberedIndex, replica.log.lastIndex()) + 1;
+    long wallMillis = replica.node.parts.clock().wallMillis();
+    onRan(note.addTo(new Entry(primary.term, lastNumberedIndex, wallMillis, 0, null)));
+    replica.node.watch(primary);
+    return lastNumberedIndex;
   }
 
   private void onRan(Entry entry) {

@@ -148,6 +148,11 @@ public final class ManagerSession implements Managers {
   }
 
   @Override
+  public void reportSoon() {
+    reporter.reportChange(0);
+  }
+
+  @Override
   public void reportNewer(Config held) {
     group.leaderOrAll().forEach(link -> link.send(new ReportMessage.Newer(held)));
   }
@@ -301,6 +306,8 @@ public final class ManagerSession implements Managers {
         confirmations.onConfirmed(confirmed, syncedVersion);
       } else if (message instanceof ReportMessage.MayStop) {
         releaseLeavers();
+      } else if (message instanceof ReportMessage.Resume resume) {
+        node.onResume(resume.partition());
       } else if (message instanceof ReportMessage.Inspect inspect) {
         link.send(holding(inspect.partition()));
 

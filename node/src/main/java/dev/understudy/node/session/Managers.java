@@ -5,6 +5,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.Suspicion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ public interface Managers {
    * @param heard runs once no report of it is on its way any more. It replaces an earlier one.
    */
   void reportDamage(int partition, Runnable heard);
+
+  /** Brings the next status report forward, as an operator should see a change. */
+  void reportSoon();
 
   /** Reports that the managers sent an older configuration than this one, which the node holds. */
   void reportNewer(Config held);
@@ -73,6 +77,9 @@ public interface Managers {
     /** Committed configurations, including those that no longer name this node. */
     void onConfigs(List<Config> configs);
 
+    /** An operator lets a stopped partition go on, or with -1 all of them. */
+    default void onResume(int partition) {}
+
     Vitals vitals();
   }
 
@@ -90,5 +97,6 @@ public interface Managers {
       List<Integer> notServing,
       long requests,
       List<PartitionLoad> busiest,
-      List<Integer> diverged) {}
+      List<Integer> diverged,
+      List<StoppedReplica> stopped) {}
 }

@@ -130,6 +130,7 @@ final class Reporter {
             vitals.requests(),
             vitals.busiest(),
             vitals.diverged(),
+            vitals.stopped(),
             state.copies(),
             state.copiesReceived(),
             state.bytesReceived(),

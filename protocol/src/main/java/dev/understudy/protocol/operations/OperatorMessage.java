@@ -79,6 +79,15 @@ public sealed interface OperatorMessage {
   /** Makes a new group of managers from what the nodes store. Answered with {@link Progress}. */
   record RebuildManagers(List<Address> managers, boolean confirmed) implements Request {}
 
+  /**
+   * Lets a heap service's partition go on that has stopped on all its replicas. Answered with
+   * {@link Progress}.
+   *
+   * @param partition -1 for all such
+   * @param confirmed false for a dry run, whose text says what is at stake
+   */
+  record Resume(int partition, boolean confirmed) implements Request {}
+
   record Refused(String reason) implements Reply {}
 
   /** The manager does not lead. Operators never see this: their client follows it. */
@@ -236,6 +245,7 @@ public sealed interface OperatorMessage {
           .with(WriteOff.class)
           .with(RebuildManagers.class)
           .with(Leaderless.class)
+          .with(Resume.class)
           .with(RecoverAll.class)
           .with(RecoveryOfAll.class);
 }

@@ -7,6 +7,7 @@ import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.wire.AboutPartition;
 import dev.understudy.protocol.wire.Codec;
@@ -122,6 +123,7 @@ public sealed interface ReportMessage {
       long requests,
       List<PartitionLoad> busiest,
       List<Integer> diverged,
+      List<StoppedReplica> stopped,
       List<CopyProgress> copies,
       long copiesReceived,
       long bytesReceived,
@@ -156,6 +158,9 @@ public sealed interface ReportMessage {
 
   /** A leaving node has no role left that can be handed over. */
   record MayStop() implements ReportMessage {}
+
+  /** Passes on an operator's {@code resume}, for one partition or with -1 for all. */
+  record Resume(int partition) implements ReportMessage {}
 
   /** Asks for a {@link Holding}. */
   record Inspect(int partition) implements ReportMessage {}
@@ -207,6 +212,7 @@ public sealed interface ReportMessage {
           .with(Newer.class)
           .with(MayStop.class)
           .with(Inspect.class)
+          .with(Resume.class)
           .with(Holding.class)
           .with(Create.class)
           .with(Reach.class)

@@ -27,18 +27,16 @@ public final class SameEffects {
   private static final int SAVED_BYTES_PER_WRITE = 64 << 10;
 
   private final Map<Long, Long> effects = new HashMap<>();
-  private final Service service;
   private final Function<byte[], String> describe;
   private final Verdicts verdicts;
 
-  public SameEffects(Service service, Function<byte[], String> describe, Verdicts verdicts) {
-    this.service = service;
+  public SameEffects(Function<byte[], String> describe, Verdicts verdicts) {
     this.describe = describe;
     this.verdicts = verdicts;
   }
 
   /** The service for one process. The judge runs an action on the world's thread. */
-  public Service watched(String process, Consumer<Runnable> judge) {
+  public Service watched(Service service, String process, Consumer<Runnable> judge) {
     return new Service() {
       @Override
       public boolean usesStore() {
@@ -47,7 +45,12 @@ public final class SameEffects {
 
       @Override
       public StateMachine open(Store store) {
-        return new Watched(store, process, judge);
+        return new Watched(service, store, process, judge);
+      }
+
+      @Override
+      public String methodOf(byte[] bytes, int offset, int length) {
+        return service.methodOf(bytes, offset, length);
       }
 
       @Override
@@ -95,7 +98,7 @@ public final class SameEffects {
     private long changes;
     private long savedBytes;
 
-    Watched(Store store, String process, Consumer<Runnable> judge) {
+    Watched(Service service, Store store, String process, Consumer<Runnable> judge) {
       machine = service.open(group -> new WatchedRows(store.rows(group), group.hashCode()));
       this.process = process;
       this.judge = judge;

@@ -1,5 +1,6 @@
 package dev.understudy.simulation.junit;
 
+import dev.understudy.simulation.OtherBuild;
 import dev.understudy.simulation.Subject;
 import dev.understudy.workload.load.Workload;
 import dev.understudy.workload.scenario.Scenario;
@@ -40,9 +41,12 @@ final class SeedsExtension implements TestTemplateInvocationContextProvider {
       }
       settings.put(parts[0], parts[1]);
     }
+    Class<?> workload = test.workload() == Workload.class ? null : test.workload();
     Subject subject =
-        Subject.of(
-            test.service(), settings, test.workload() == Workload.class ? null : test.workload());
+        test.upgradeFrom().isEmpty()
+            ? Subject.of(test.service(), settings, workload)
+            : Subject.of(OtherBuild.load(test.service(), test.upgradeFrom()), settings, workload)
+                .upgradedTo(test.service());
     Scenario replay =
         context
             .getConfigurationParameter("understudy.scenario")

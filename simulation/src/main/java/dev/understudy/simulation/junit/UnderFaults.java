@@ -35,6 +35,12 @@ public @interface UnderFaults {
   /** Your own requests and invariants. By default, arguments are drawn from the methods' types. */
   Class<? extends Workload> workload() default Workload.class;
 
+  /**
+   * The class path of the version that is deployed now, such as its jar. Each run starts with the
+   * class of the service's name there, and has a rolling upgrade to {@link #service}.
+   */
+  String upgradeFrom() default "";
+
   int seeds() default 20;
 
   long firstSeed() default 1;

@@ -12,8 +12,8 @@ public final class CallHost {
   /** Less than this is bounded well enough by the number of requests that a node takes. */
   static final int UNCOUNTED_BYTES = 1024;
 
-  final Host host;
-  final WorkQueue queue;
+  public final Host host;
+  public final WorkQueue queue;
   final CallLimits limits;
   final long tableSeed;
 
@@ -42,7 +42,7 @@ public final class CallHost {
   }
 
   /** Tells the operator of a dropped call, at most once a second. It is for the loop. */
-  void warn(String message) {
+  public void warn(String message) {
     Environment env = host.env();
     env.reached("a call is dropped");
     if (warnedNanos != 0 && env.nanos() - warnedNanos < 1_000_000_000) {

@@ -90,14 +90,7 @@ final class Runner {
     }
     return failure instanceof StoreCall.Crowded
         ? NO_ROOM
-        : dropped(call.request(), causeOf(failure));
-  }
-
-  static String causeOf(Throwable failure) {
-    if (failure instanceof Invocation.Breach) {
-      return String.valueOf(failure.getMessage());
-    }
-    return failure instanceof StackOverflowError ? "overflowed its stack" : "threw " + failure;
+        : dropped(call.request(), Invocation.causeOf(failure));
   }
 
   private Effect dropped(Request request, String cause) {

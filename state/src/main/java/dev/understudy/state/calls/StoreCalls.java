@@ -12,7 +12,6 @@ import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Track;
 import dev.understudy.state.work.WorkQueue;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class StoreCalls {
   private static final byte[] NOTHING = {};
   private static final int JOB_BYTES = 256;
-  private static final int SHOWN_FRAMES = 6;
 
   public final Track track;
   private final CallHost shared;
@@ -333,12 +331,7 @@ public final class StoreCalls {
       }
       onOutcome(failure == null ? ended.effect() : by.drop(ended, failure));
       if (failure != null && !(failure instanceof StoreCall.Crowded)) {
-        StringBuilder text = new StringBuilder(by.nameOf(request));
-        text.append(" was dropped: it ").append(Runner.causeOf(failure));
-        Arrays.stream(failure.getStackTrace())
-            .limit(SHOWN_FRAMES)
-            .forEach(frame -> text.append("\n\tat ").append(frame));
-        warning = text.toString();
+        warning = by.nameOf(request) + " was dropped: it " + Invocation.describe(failure);
       }
     }
 

@@ -3,6 +3,7 @@ package dev.understudy.state.engine;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Observer;
 import dev.understudy.service.Service;
+import dev.understudy.service.Versions;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.machine.Machine;
 import dev.understudy.state.machine.Position;
@@ -13,6 +14,10 @@ import java.util.function.Supplier;
 /** What an engine works with, and whom it tells. */
 public record Host(
     Environment env, Service service, StateSettings settings, Observer observer, Events events) {
+
+  public Host {
+    service = service.usesStore() ? service : Versions.of(service);
+  }
 
   /** What happens to attached states. */
   public interface Events {

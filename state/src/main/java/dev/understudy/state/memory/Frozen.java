@@ -24,10 +24,9 @@ record Frozen(SnapshotWriter snapshot, long estimatedBytes, Runnable release) {
       Contents contents,
       Consumer<Frozen> then,
       Consumer<IOException> failed) {
-    Machine machine = contents.machine;
-    Identity identity = host.identity(partition, machine.position());
-    byte[] ids = machine.encodeIds();
-    if (identity.usesStore()) {
+    if (host.service().usesStore()) {
+      Identity identity = host.identity(partition, contents.machine.position());
+      byte[] ids = contents.machine.encodeIds();
       GroupTable table = contents.get();
       RowSource rows = table.freeze();
       SnapshotWriter snapshot = new SnapshotWriter(identity, ids, new HeapImage(), rows);
@@ -36,17 +35,20 @@ record Frozen(SnapshotWriter snapshot, long estimatedBytes, Runnable release) {
     }
     Attempt.offload(
         host.env(),
-        () -> save(machine),
-        heap -> {
-          SnapshotWriter snapshot = new SnapshotWriter(identity, ids, heap, null);
-          then.accept(new Frozen(snapshot, ids.length + heap.sizeBytes(), () -> {}));
-        },
+        () -> ofHeap(host, partition, contents),
+        then,
         failure -> failed.accept(new IOException("the service cannot save: " + failure, failure)));
   }
 
-  private static HeapImage save(Machine machine) {
+  /** Saves a heap service, on the worker. */
+  static Frozen ofHeap(Host host, int partition, Contents contents) {
+    Machine machine = contents.machine;
     try {
-      return HeapImage.of(machine.instance());
+      HeapImage heap = HeapImage.of(machine.instance());
+      byte[] ids = machine.encodeIds();
+      Identity identity = host.identity(partition, machine.position());
+      return new Frozen(
+          new SnapshotWriter(identity, ids, heap, null), ids.length + heap.sizeBytes(), () -> {});
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

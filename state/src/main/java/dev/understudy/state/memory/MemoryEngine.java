@@ -7,6 +7,7 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.heap.SlowWrites;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Slabs;
 import dev.understudy.state.work.Ailment;
@@ -27,7 +28,7 @@ public final class MemoryEngine implements Engine {
   private static final int LOADS_AT_ONCE = 4;
 
   final Host host;
-  final ApplyBatch applies;
+  final SlowWrites slowWrites;
   final CheckpointFiles files;
   final Turns saves = new Turns(SAVES_AT_ONCE);
   final Turns smallFreezes = new Turns(Pack.SLOTS);
@@ -45,7 +46,7 @@ public final class MemoryEngine implements Engine {
 
   public MemoryEngine(Host host) {
     this.host = host;
-    applies = new ApplyBatch(host);
+    slowWrites = new SlowWrites(host.env().disk());
     files = new CheckpointFiles(host.env());
     tableSeed = host.env().random().nextLong();
     queue = new WorkQueue(host.env(), host.settings().calls().timeNanos(), new AroundBatches());

@@ -4,19 +4,22 @@ import dev.understudy.env.Completion;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.Rerun;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.heap.HeapCalls;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.work.Track;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One partition's state on the heap. It is busy while it loads, and while a heap service saves. */
+/** One partition's state on the heap. It is busy while it loads. */
 final class MemoryState implements LiveState {
   private static final byte[] NOTHING = {};
 
@@ -36,8 +39,10 @@ final class MemoryState implements LiveState {
   /** Work that came while the state was busy. It is null exactly when the state is not. */
   private @Nullable ArrayDeque<Runnable> held;
 
-  /** Whether the worker is saving the heap service. */
-  private boolean lent;
+  /** Null for a service on a store. */
+  private final @Nullable HeapCalls heap;
+
+  private boolean reloadDue;
 
   private boolean checkpointing;
   private boolean closed;
@@ -45,12 +50,7 @@ final class MemoryState implements LiveState {
   /** The empty state, or that of a checkpoint, which starts to load. */
   MemoryState(MemoryEngine engine, int partition, Position position) {
     this(engine, partition, position, null, 0);
-    if (position.index() == 0) {
-      keep(new Contents(engine.host, engine.tableSeed));
-    } else {
-      held = new ArrayDeque<>(0);
-      engine.loads.take(this::load);
-    }
+    startFromCheckpoint();
   }
 
   MemoryState(
@@ -61,6 +61,14 @@ final class MemoryState implements LiveState {
       long checkpointBytes) {
     this.engine = engine;
     this.partition = partition;
+    heap =
+        engine.host.service().usesStore()
+            ? null
+            : new HeapCalls(
+                engine.callHost,
+                engine.slowWrites,
+                partition,
+                new HeapCalls.Owner(this::reload, this::checkpoint, onReady));
     if (contents != null) {
       keep(contents);
     }
@@ -71,7 +79,9 @@ final class MemoryState implements LiveState {
 
   private void keep(Contents whole) {
     contents = whole.keptIn(engine.slabs);
-    if (engine.host.service().usesStore()) {
+    if (heap != null) {
+      heap.begin(whole.machine);
+    } else {
       calls = new StoreCalls(engine.callHost, partition, new Track(), whole);
     }
   }
@@ -89,7 +99,7 @@ final class MemoryState implements LiveState {
 
   @Override
   public boolean isBusy() {
-    return held != null || engine.busy.holdsBack(onReady);
+    return held != null || (heap != null && heap.isBusy()) || engine.busy.holdsBack(onReady);
   }
 
   @Override
@@ -105,7 +115,7 @@ final class MemoryState implements LiveState {
   @Override
   public void run(Entry draft, Consumer<Entry> then) {
     if (calls == null) {
-      then.accept(draft);
+      then.accept(heap == null ? draft : heap.complete(draft));
     } else {
       calls.run(draft, then);
     }
@@ -124,33 +134,28 @@ final class MemoryState implements LiveState {
     unsavedBytes += entry.weightBytes();
     if (held != null) {
       held.add(() -> applyNow(entry, answer));
-    } else if (contents != null && calls == null) {
-      engine.applies.add(this, entry, answer);
     } else {
       applyNow(entry, answer);
     }
   }
 
-  void applyNow(Entry entry, @Nullable Answer answer) {
+  private void applyNow(Entry entry, @Nullable Answer answer) {
     if (calls != null) {
       calls.apply(entry, answer);
-      return;
-    }
-    Status status = Status.UNCERTAIN;
-    byte[] result = NOTHING;
-    if (contents != null) {
-      result = contents.machine.apply(entry);
-      status = contents.machine.status();
-      engine.host.observer().onApplied(partition, entry, status, result);
-    }
-    if (answer != null) {
-      answer.accept(status, result);
+    } else if (heap != null) {
+      heap.apply(entry, answer);
+    } else if (answer != null) {
+      answer.accept(Status.UNCERTAIN, NOTHING);
     }
   }
 
   @Override
+  public @Nullable Rerun rerun() {
+    return heap;
+  }
+
+  @Override
   public void read(byte[] command, Answer answer) {
-    engine.applies.finish();
     if (held == null) {
       readNow(command, answer);
     } else {
@@ -164,7 +169,7 @@ final class MemoryState implements LiveState {
     } else if (calls != null) {
       calls.read(command, answer);
     } else {
-      answer.accept(Status.OK, contents.machine.read(command));
+      Objects.requireNonNull(heap).read(command, answer);
     }
   }
 
@@ -172,7 +177,7 @@ final class MemoryState implements LiveState {
   public void checkpoint() {
     if (appliedIndex == durable.index()) {
       engine.host.events().onDurable(partition, durable, checkpointBytes);
-    } else if (!checkpointing) {
+    } else if (!checkpointing && (heap == null || heap.maySave(appliedIndex))) {
       checkpointing = true;
       boolean small = calls != null && checkpointBytes + unsavedBytes < SaveQueue.LARGE_BYTES;
       unsavedBytes = 0;
@@ -210,6 +215,9 @@ final class MemoryState implements LiveState {
             durable = frozen.snapshot().position();
             checkpointBytes = engine.files.current(partition).bytes;
             engine.host.events().onDurable(partition, durable, checkpointBytes);
+            if (heap != null) {
+              heap.onCheckpointed(durable.index());
+            }
           }
           onSaveEnded(failure);
         };
@@ -226,6 +234,9 @@ final class MemoryState implements LiveState {
     if (!closed) {
       engine.onSaveEnded(partition, failure);
     }
+    if (reloadDue) {
+      reload();
+    }
   }
 
   @Override
@@ -237,11 +248,13 @@ final class MemoryState implements LiveState {
 
   @Override
   public void close() {
-    engine.applies.finish();
     closed = true;
     if (contents != null && calls != null) {
       calls.close();
       engine.queue.add(calls.track, contents::end);
+    }
+    if (heap != null) {
+      heap.close();
     }
     calls = null;
     contents = null;
@@ -250,7 +263,6 @@ final class MemoryState implements LiveState {
 
   /** Freezes the state after the work given so far. */
   private void freeze(Consumer<Frozen> then, Consumer<IOException> failed) {
-    engine.applies.finish();
     if (held == null) {
       freezeNow(then, failed);
     } else {
@@ -264,16 +276,9 @@ final class MemoryState implements LiveState {
     } else if (calls != null) {
       freezeRows(contents, calls.track, then, failed);
     } else {
-      if (held == null) {
-        held = new ArrayDeque<>(0);
-      }
-      lent = true;
-      Frozen.of(
-          engine.host,
-          partition,
-          contents,
-          frozen -> onReturned(() -> then.accept(frozen), failed),
-          failure -> onReturned(() -> failed.accept(failure), failed));
+      Contents whole = contents;
+      Objects.requireNonNull(heap)
+          .save(appliedIndex, () -> Frozen.ofHeap(engine.host, partition, whole), then, failed);
     }
   }
 
@@ -297,26 +302,33 @@ final class MemoryState implements LiveState {
         });
   }
 
-  private void onReturned(Runnable next, Consumer<IOException> failed) {
-    lent = false;
-    if (closed) {
-      failed.accept(new IOException("the state was dropped"));
-    } else {
-      next.run();
-      resume();
+  /** Runs the work that was held while the state loaded. */
+  private void resume() {
+    ArrayDeque<Runnable> work = held;
+    held = null;
+    if (work != null) {
+      work.forEach(Runnable::run);
+      onReady();
     }
   }
 
-  /** Runs the work that was held, unless some of it makes the state busy again. */
-  private void resume() {
-    while (held != null && (closed || !lent)) {
-      Runnable next = held.poll();
-      if (next != null) {
-        next.run();
-      } else {
-        held = null;
-        onReady();
-      }
+  /** A checkpoint that is being written may let the log drop what follows the present one. */
+  private void reload() {
+    reloadDue = checkpointing;
+    if (!reloadDue && !closed) {
+      appliedIndex = durable.index();
+      contents = null;
+      startFromCheckpoint();
+      onReady();
+    }
+  }
+
+  private void startFromCheckpoint() {
+    if (durable.index() == 0) {
+      keep(new Contents(engine.host, engine.tableSeed));
+    } else {
+      held = new ArrayDeque<>(0);
+      engine.loads.take(this::load);
     }
   }
 

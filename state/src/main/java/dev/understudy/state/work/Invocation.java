@@ -1,5 +1,6 @@
 package dev.understudy.state.work;
 
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * state, it never gets in again.
  */
 public abstract class Invocation {
+  private static final int SHOWN_FRAMES = 6;
   private static final AtomicIntegerFieldUpdater<Invocation> SETTLED =
       AtomicIntegerFieldUpdater.newUpdater(Invocation.class, "settled");
 
@@ -58,6 +60,23 @@ public abstract class Invocation {
   /** Null if the call returned and broke no limit. */
   public final @Nullable Throwable failure() {
     return failure;
+  }
+
+  /** What a call did to fail, as in "overflowed its stack". */
+  public static String causeOf(Throwable failure) {
+    if (failure instanceof Breach) {
+      return String.valueOf(failure.getMessage());
+    }
+    return failure instanceof StackOverflowError ? "overflowed its stack" : "threw " + failure;
+  }
+
+  /** The same for the log, with where it happened. */
+  public static String describe(Throwable failure) {
+    StringBuilder text = new StringBuilder(causeOf(failure));
+    Arrays.stream(failure.getStackTrace())
+        .limit(SHOWN_FRAMES)
+        .forEach(frame -> text.append("\n\tat ").append(frame));
+    return text.toString();
   }
 
   /** Comes before each use of the state, inside a try that clears {@link #inState} at its end. */

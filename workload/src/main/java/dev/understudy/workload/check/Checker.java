@@ -2,6 +2,7 @@ package dev.understudy.workload.check;
 
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.Misuse;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Services;
 import dev.understudy.workload.history.History;
@@ -35,6 +36,12 @@ public final class Checker {
 
   /** The hints are used only for a key whose search gives up. */
   public Checker(BoundService service, Invariants invariants, @Nullable Hints hints) {
+    this(Reruns.unknown(service), invariants, hints);
+  }
+
+  /** The same for a run of the emulator, which knows what each write ran with. */
+  public Checker(Reruns reruns, Invariants invariants, @Nullable Hints hints) {
+    BoundService service = reruns.versions().get(0);
     this.hints = hints;
     this.invariants = invariants;
     if (!invariants.isOwnModel()) {
@@ -45,7 +52,7 @@ public final class Checker {
               Integer.parseInt(
                   Objects.requireNonNull(service.description().settingValues().get("keep"))));
     } else {
-      judge = new ModelJudge(service);
+      judge = new ModelJudge(reruns);
     }
   }
 
@@ -104,7 +111,8 @@ public final class Checker {
   }
 
   private void checkKey(String key, List<Request> requests, List<Finding> found) {
-    Finding finding = judge.judge(requests);
+    Finding misbehaviour = misbehaviourIn(requests);
+    Finding finding = misbehaviour != null ? misbehaviour : judge.judge(requests);
     if (finding != null && (finding.certain() || !isOrderedWithHints(requests))) {
       found.add(finding);
     }
@@ -114,6 +122,19 @@ public final class Checker {
             message ->
                 found.add(
                     new Finding(key, true, "invariant of " + key + ": " + message, List.of())));
+  }
+
+  /** The model would fail in the same way, and so agree. */
+  private @Nullable Finding misbehaviourIn(List<Request> requests) {
+    for (Request request : requests) {
+      String error = request.error();
+      if (error != null && Misuse.isIn(error)) {
+        return Finding.of("the service breaks a rule of the framework (" + error + ")", request);
+      } else if (ModelJudge.wasDropped(request) && !invariants.allowsDroppedCalls()) {
+        return Finding.of("a call of the service was dropped (" + error + ")", request);
+      }
+    }
+    return null;
   }
 
   private boolean isOrderedWithHints(List<Request> requests) {

@@ -15,9 +15,14 @@ public interface Invariants {
 
   /**
    * Whether the service's class can serve as the model of one key. It cannot if an answer depends
-   * on a write's time or randomness, or on another key.
+   * on another key.
    */
   default boolean isOwnModel() {
     return true;
+  }
+
+  /** Whether it is as it should be if a call is dropped, as for a stack overflow or a limit. */
+  default boolean allowsDroppedCalls() {
+    return false;
   }
 }

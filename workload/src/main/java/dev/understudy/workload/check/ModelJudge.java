@@ -26,9 +26,15 @@ import org.jspecify.annotations.Nullable;
 final class ModelJudge implements Judge {
   private static final long SPARE_WORK = 1_000_000;
 
+  /** Where the true ones are not known. They explain any service that does not use them. */
+  private static final Reruns.Inputs GUESSED_INPUTS = new Reruns.Inputs(0, 0, 0);
+
+  private final Reruns reruns;
+  private final List<BoundService> versions;
   private final BoundService service;
 
-  private record Step(Request request, Signature method, byte[] command) {
+  private record Step(
+      Request request, Signature method, byte[] command, Reruns.@Nullable Inputs inputs) {
     boolean explains(byte[] result) {
       try {
         return Objects.equals(method.plainResult(result), request.result())
@@ -39,8 +45,15 @@ final class ModelJudge implements Judge {
     }
   }
 
-  ModelJudge(BoundService service) {
-    this.service = service;
+  ModelJudge(Reruns reruns) {
+    this.reruns = reruns;
+    versions = reruns.versions();
+    service = versions.get(0);
+  }
+
+  /** Whether the framework ended the call, which then changed nothing. */
+  static boolean wasDropped(Request request) {
+    return request.error() != null && request.error().startsWith(ServiceException.DROPPED);
   }
 
   /** Throws {@link IllegalArgumentException} if the service has no such call. */
@@ -58,9 +71,12 @@ final class ModelJudge implements Judge {
     for (Request request :
         requests.stream().sorted(Comparator.comparingLong(Request::startNanos)).toList()) {
       Signature method = service.description().method(request.op());
+      if (wasDropped(request)) {
+        continue;
+      }
       if (request.answered() || (method.write() && request.outcome() == Outcome.UNKNOWN)) {
         (request.answered() ? answered : unanswered)
-            .add(new Step(request, method, command(method, request)));
+            .add(new Step(request, method, command(method, request), reruns.inputsOf(request)));
       }
     }
     Timeline timeline =
@@ -68,10 +84,18 @@ final class ModelJudge implements Judge {
             answered.stream().mapToLong(step -> step.request.startNanos()).toArray(),
             answered.stream().mapToLong(step -> step.request.endNanos()).toArray());
     Run empty = new Run(answered, unanswered, new Placed(timeline), new ModelStore());
-    empty.settle(service.open(empty.store));
+    empty.settle(service.open(empty.store), 0);
     OrderSearch<Run> search = new OrderSearch<>(empty, SPARE_WORK + 100L * requests.size());
-    return Finding.of(
-        search.run(), () -> answered.get(search.furthest().placed.mostUrgent()).request);
+    Finding finding =
+        Finding.of(search.run(), () -> answered.get(search.furthest().placed.mostUrgent()).request);
+    if (finding != null && service.usesContext() && !reruns.isComplete()) {
+      return new Finding(
+          finding.key(),
+          false,
+          "undecided: this answer may depend on a write's time or randomness, which only the emulator can give to the model",
+          finding.requests());
+    }
+    return finding;
   }
 
   /** The service after some of the requests. */
@@ -82,6 +106,9 @@ final class ModelJudge implements Judge {
     private final BitSet guessed = new BitSet(0);
     private byte[] heap = {};
     private long writesHash;
+
+    /** The version that ran the last write. */
+    private int version;
 
     Run(List<Step> answered, List<Step> unanswered, Placed placed, ModelStore store) {
       super(placed);
@@ -125,13 +152,18 @@ final class ModelJudge implements Judge {
 
     private @Nullable Run tryWrite(Step write, int number) {
       Run run = new Run(answered, unanswered, new Placed(placed), store.copy());
-      StateMachine machine = service.open(run.store);
-      try {
-        machine.load(new DataInputStream(new ByteArrayInputStream(heap)));
-      } catch (IOException impossible) {
-        throw new UncheckedIOException(impossible);
+      run.heap = heap;
+      Reruns.Inputs inputs = Objects.requireNonNullElse(write.inputs, GUESSED_INPUTS);
+      if (inputs.version() < version && !service.usesStore()) {
+        return null;
       }
-      byte[] result = machine.write(write.command, 0, 0);
+      StateMachine machine = run.open(inputs.version());
+      byte[] result;
+      try {
+        result = machine.write(write.command, inputs.wallMillis(), inputs.seed());
+      } catch (StackOverflowError dropped) {
+        return null;
+      }
       boolean known = write.request.answered();
       if (known && !write.explains(result)) {
         return null;
@@ -144,12 +176,23 @@ final class ModelJudge implements Judge {
       }
       run.writesHash = writesHash + scramble(known ? number : -2 - number);
       run.haste = haste + (known ? (double) write.request.endNanos() - deadline() : 1e10);
-      run.settle(machine);
+      run.settle(machine, inputs.version());
       return run;
     }
 
+    private StateMachine open(int wanted) {
+      StateMachine machine = versions.get(wanted).open(store);
+      try {
+        machine.load(new DataInputStream(new ByteArrayInputStream(heap)));
+      } catch (IOException impossible) {
+        throw new UncheckedIOException(impossible);
+      }
+      return machine;
+    }
+
     /** Saves the state, and places the reads that it explains. */
-    private void settle(StateMachine machine) {
+    private void settle(StateMachine machine, int ranBy) {
+      version = ranBy;
       ByteArrayOutputStream saved = new ByteArrayOutputStream();
       try {
         machine.save(new DataOutputStream(saved));
@@ -158,6 +201,13 @@ final class ModelJudge implements Judge {
       }
       heap = saved.toByteArray();
       fingerprint = ModelStore.hash(writesHash + store.hash(), heap);
+      // A heap state only moves on to later versions. Rows are read by whichever node leads.
+      for (int reader = service.usesStore() ? 0 : version; reader < versions.size(); reader++) {
+        placeReads(reader == version ? machine : open(reader));
+      }
+    }
+
+    private void placeReads(StateMachine machine) {
       for (int i = placed.next(0, deadline()); i >= 0; i = placed.next(i + 1, deadline())) {
         Step step = answered.get(i);
         if (!step.method.write() && step.explains(machine.read(step.command))) {

@@ -6,6 +6,7 @@ import dev.understudy.service.BoundService;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.workload.check.Checker;
 import dev.understudy.workload.check.Hints;
+import dev.understudy.workload.check.Reruns;
 import dev.understudy.workload.check.Verdict;
 import dev.understudy.workload.history.History;
 import dev.understudy.workload.history.HistoryFile;
@@ -54,6 +55,7 @@ public final class Load {
   private final AtomicLong generation = new AtomicLong();
   private @Nullable Verdict verdict;
   private @Nullable Hints hints;
+  private Reruns reruns;
   private @Nullable UnaryOperator<Request> revision;
 
   /**
@@ -70,6 +72,7 @@ public final class Load {
     }
     this.scenario = scenario;
     this.service = service;
+    reruns = Reruns.unknown(service);
     this.workload = workload;
     this.part = part;
     this.seed = seed;
@@ -130,6 +133,11 @@ public final class Load {
     hints = order;
   }
 
+  /** Tells the check what each write ran with. */
+  public void rerunWith(Reruns known) {
+    reruns = known;
+  }
+
   /** Has the check take each request as this says, since an operator may have given some up. */
   public void revise(UnaryOperator<Request> change) {
     revision = change;
@@ -138,7 +146,7 @@ public final class Load {
   /** Checks every answer, on all cores if there are many. A second call checks nothing again. */
   public Verdict verdict() {
     if (verdict == null) {
-      Checker checker = new Checker(service, workload, hints);
+      Checker checker = new Checker(reruns, workload, hints);
       verdict = revision == null ? checker.check(history()) : checker.check(history(), revision);
     }
     return verdict;

@@ -36,7 +36,7 @@ class InboxJudgeTest {
       int changed = random.nextInt(history.size());
       history.set(changed, change(history.get(changed), random));
       Finding fast = new InboxJudge(histories.keep).judge(history);
-      Finding slow = new ModelJudge(histories.service()).judge(history);
+      Finding slow = new ModelJudge(Reruns.unknown(histories.service())).judge(history);
       assertEquals(slow == null, fast == null, "seed " + seed + ": " + fast + " / " + slow);
       assertTrue(fast == null || (fast.certain() && slow.certain()), "seed " + seed);
       rejected += fast == null ? 0 : 1;

@@ -1,0 +1,57 @@
+package dev.understudy.manager.serve;
+
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.link.NodeLink;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.StoppedReplica;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.report.ReportMessage;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells an operator of a heap service's stopped replicas, and passes on the word to resume. */
+final class Resumptions {
+  private static final int MOST_SHOWN = 50;
+  private static final String STAKES =
+      """
+      Nothing has changed. With --yes, a call that failed is skipped, and a state that differs \
+      becomes the true one. Either may change what clients were told. A restart loses nothing, and \
+      may be enough: with the earlier JDK, or a larger stack, heap or time for a call.""";
+
+  private Resumptions() {}
+
+  static String warning(int node, StoppedReplica stopped) {
+    String state =
+        stopped.blocksPartition()
+            ? "partition %d is out of service, as no replica can go on (see `resume %<d`). On %s, %s"
+            : "partition %d has a replica that cannot lead until it is repaired. On %s, %s";
+    return state.formatted(stopped.partition(), NodeIds.processName(node), stopped.reason());
+  }
+
+  /** The primary logs the decision, so nothing is committed here. */
+  static OperatorMessage.Reply answer(OperatorMessage.Resume request, Fleet fleet) {
+    List<String> lines = new ArrayList<>();
+    for (NodeView view : fleet.views()) {
+      NodeLink link = fleet.link(view);
+      ReportMessage.Report report = view.report();
+      if (link == null || report == null) {
+        continue;
+      }
+      int before = lines.size();
+      report.stopped().stream()
+          .filter(StoppedReplica::blocksPartition)
+          .filter(each -> request.partition() < 0 || each.partition() == request.partition())
+          .forEach(each -> lines.add("partition " + each.partition() + ": " + each.reason()));
+      if (request.confirmed() && lines.size() > before) {
+        link.send(new ReportMessage.Resume(request.partition()));
+      }
+    }
+    if (lines.isEmpty()) {
+      return new OperatorMessage.Refused("no such partition waits to be resumed");
+    }
+    String shown = String.join("\n", lines.subList(0, Math.min(lines.size(), MOST_SHOWN)));
+    String end = request.confirmed() ? "Told to go on. `status` shows when it serves." : STAKES;
+    return new OperatorMessage.Progress(true, 0, shown + "\n" + end);
+  }
+}

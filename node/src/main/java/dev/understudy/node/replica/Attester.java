@@ -1,0 +1,112 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.node.link.PeerMessage.Fitness;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Entry;
+import dev.understudy.state.Rerun;
+import dev.understudy.state.heap.Note;
+import dev.understudy.state.heap.Stop;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a primary adds to a heap service's log: the version of the code, its own digests, and the
+ * way past a stop. It does nothing for a service on a store.
+ */
+final class Attester {
+  private final Primary primary;
+  private final Replica replica;
+  private long useIndex;
+  private long resumptionIndex;
+
+  /** The stop that only an operator can end, as no member is known to have got past it. */
+  private @Nullable Stop impasse;
+
+  Attester(Primary primary) {
+    this.primary = primary;
+    this.replica = primary.replica;
+  }
+
+  Entry complete(Entry opening) {
+    Note.Use use = replica.node.use;
+    return use == null ? opening : use.addTo(opening);
+  }
+
+  void onVersionEnabled(Note.Use use) {
+    if (primary.isLeading()) {
+      useIndex = primary.writes.log(use);
+    }
+  }
+
+  /** Answers a request that cannot be taken, and returns whether it was one. */
+  boolean turnsAway(Caller caller, CallMessage.Request request) {
+    if (impasse != null) {
+      String reason =
+          "partition %d has stopped until an operator resumes it: %s"
+              .formatted(replica.partition, impasse.describe());
+      caller.answer(
+          request.tag(), CallMessage.Status.INVALID, reason.getBytes(StandardCharsets.UTF_8));
+      return true;
+    } else if (request instanceof CallMessage.ReadRequest && replica.commitIndex() < useIndex) {
+      // It may call a method that only the new version has.
+      caller.refuseForNow(request.tag());
+      return true;
+    }
+    return false;
+  }
+
+  boolean isAtImpasse() {
+    return impasse != null;
+  }
+
+  /** Takes the step that is due, and returns whether more may follow. */
+  boolean advance() {
+    Rerun rerun = replica.state.rerun();
+    impasse = null;
+    if (rerun == null || !primary.isServing()) {
+      return false;
+    }
+    Stop stop = rerun.stop();
+    if (stop == null) {
+      Note.Check check = rerun.dueCheck();
+      if (check != null) {
+        primary.writes.log(check);
+      }
+      return check != null || rerun.owesCheck();
+    }
+    // An earlier entry may yet resume it.
+    if (rerun.finishedIndex() >= Math.max(primary.firstIndex(), resumptionIndex)) {
+      getPast(stop);
+    }
+    return true;
+  }
+
+  private void getPast(Stop stop) {
+    if (stop instanceof Stop.Failed failed
+        && failed.term() == primary.term
+        && failed.isFirstRun()) {
+      // Nobody has seen a result from this entry on. If the note commits, every later primary has
+      // it before it answers anything, so nobody will.
+      resumptionIndex = primary.writes.log(failed.skip(false));
+      return;
+    }
+    for (Follower follower : primary.followers) {
+      if (follower.role == Follower.Role.MEMBER && follower.fitness() == Fitness.WHOLE) {
+        replica.node.parts.env().reached("a stopped primary hands over");
+        primary.release(follower.member);
+        return;
+      }
+    }
+    impasse = stop;
+  }
+
+  /** An operator accepts that answers may change. */
+  void resume() {
+    if (impasse != null && primary.isServing()) {
+      resumptionIndex = primary.writes.log(impasse.resumption());
+      replica.node.alarm(
+          replica.partition, "is resumed by an operator after: " + impasse.describe());
+      impasse = null;
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.StoppedReplica;
+import dev.understudy.state.Rerun;
+import dev.understudy.state.heap.Stop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas here whose heap state has stopped. Such a one goes on logging, so it still counts as
+ * a copy, and takes the primary's state. It gives nothing up first, so no data is lost even if all
+ * replicas stop.
+ */
+final class Stops {
+  /** Most stops are ended by a note that is on its way. */
+  private static final long PATIENCE_NANOS = 1_000_000_000L;
+
+  /** A service that is not deterministic differs again at once. */
+  private static final long LONGEST_PAUSE_NANOS = 64 * PATIENCE_NANOS;
+
+  private static final int MOST_REPORTED = 16;
+
+  private final Replicas node;
+  private final Map<Integer, Case> cases = new TreeMap<>();
+
+  private enum Stage {
+    WAITING,
+    ANNOUNCED,
+    COPYING,
+    /** It runs again, and is remembered for a while in case it stops again. */
+    OVER
+  }
+
+  private static final class Case {
+    final Replica replica;
+    Stage stage = Stage.OVER;
+    long sinceNanos;
+    long pauseNanos;
+
+    Case(Replica replica) {
+      this.replica = replica;
+    }
+  }
+
+  Stops(Replicas node) {
+    this.node = node;
+  }
+
+  static @Nullable Stop of(Replica replica) {
+    Rerun rerun = replica.isRemoved() ? null : replica.state.rerun();
+    return rerun == null ? null : rerun.stop();
+  }
+
+  /** The state may have stopped, or gone on. */
+  void review(Replica replica) {
+    Case known = cases.isEmpty() ? null : cases.get(replica.partition);
+    if (of(replica) != null) {
+      if (known == null || known.replica != replica) {
+        known = new Case(replica);
+        cases.put(replica.partition, known);
+      }
+      if (known.stage == Stage.OVER) {
+        moveTo(known, Stage.WAITING);
+      }
+    } else if (known != null && known.stage != Stage.OVER) {
+      if (known.stage == Stage.COPYING && !replica.isRemoved()) {
+        replica.state.cancelRepair();
+      }
+      moveTo(known, Stage.OVER);
+    }
+  }
+
+  void onTick(long nowNanos) {
+    if (cases.isEmpty()) {
+      return;
+    }
+    for (Case each : List.copyOf(cases.values())) {
+      review(each.replica);
+      long waitedNanos = nowNanos - each.sinceNanos;
+      if (each.stage == Stage.OVER && waitedNanos > LONGEST_PAUSE_NANOS) {
+        cases.remove(each.replica.partition);
+      } else if (each.stage == Stage.WAITING && waitedNanos > PATIENCE_NANOS) {
+        announce(each);
+      } else if (each.stage == Stage.ANNOUNCED && waitedNanos > each.pauseNanos) {
+        copy(each);
+      }
+    }
+  }
+
+  private void announce(Case each) {
+    Replica replica = each.replica;
+    Rerun rerun = replica.state.rerun();
+    Stop stop = of(replica);
+    if (rerun != null && stop != null && !replica.isReplaying()) {
+      rerun.releaseWaiting();
+      node.alarm(
+          replica.partition,
+          "has stopped here, and cannot lead until it has another replica's state: "
+              + stop.describe());
+      moveTo(each, Stage.ANNOUNCED);
+    }
+  }
+
+  private void copy(Case each) {
+    Replica replica = each.replica;
+    each.pauseNanos = Math.min(2 * each.pauseNanos + PATIENCE_NANOS, LONGEST_PAUSE_NANOS);
+    moveTo(each, Stage.COPYING);
+    replica.state.repair(
+        () ->
+            node.addressesOf(List.of(replica.config().primary().node())).stream()
+                .filter(primary -> primary.node() != node.self.node())
+                .map(NodeAddress::address)
+                .toList(),
+        () -> {
+          node.parts.env().reached("a stopped replica is repaired");
+          node.parts
+              .env()
+              .log(
+                  Environment.Level.INFO,
+                  "partition " + replica.partition + " runs again, from the primary's state");
+          moveTo(each, Stage.OVER);
+          replica.onRepaired();
+        });
+  }
+
+  private void moveTo(Case each, Stage next) {
+    if (next == Stage.ANNOUNCED || (next == Stage.OVER && each.stage != Stage.WAITING)) {
+      node.parts.managers().reportSoon();
+    }
+    each.stage = next;
+    each.sinceNanos = node.parts.env().nanos();
+  }
+
+  /** Those that keep a partition out of service come first. */
+  List<StoppedReplica> report() {
+    List<StoppedReplica> stopped = new ArrayList<>();
+    for (Case each : cases.values()) {
+      Stop stop = of(each.replica);
+      Primary primary = each.replica.primary();
+      boolean impasse = primary != null && primary.attester.isAtImpasse();
+      if (stop != null && (impasse || each.stage != Stage.WAITING)) {
+        stopped.add(
+            impasse ? 0 : stopped.size(),
+            new StoppedReplica(each.replica.partition, impasse, stop.describe()));
+      }
+    }
+    return stopped.subList(0, Math.min(stopped.size(), MOST_REPORTED));
+  }
+
+  /** Resumes one partition that waits for an operator, or with -1 all of them. */
+  void resume(int partition) {
+    for (Case each : cases.values()) {
+      Primary primary = each.replica.primary();
+      if (primary != null && (partition < 0 || partition == each.replica.partition)) {
+        primary.attester.resume();
+      }
+    }
+  }
+}

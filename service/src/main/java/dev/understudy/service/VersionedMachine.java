@@ -1,0 +1,147 @@
+package dev.understudy.service;
+
+import dev.understudy.api.Store;
+import dev.understudy.protocol.wire.Decoder;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInput;
+import java.io.DataInputStream;
+import java.io.DataOutput;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a heap service, in the version of the code that its log has reached. */
+public final class VersionedMachine implements StateMachine {
+  /** Starts a saved state. The first release began with a length, which is never negative. */
+  private static final int FORMAT = -2;
+
+  private final Versions versions;
+  private final Store store;
+  private long version;
+  private @Nullable StateMachine instance;
+  private byte[] memo = {};
+  private byte @Nullable [] imposedResult;
+
+  /** A digest of the state, and how many bytes it took to save. */
+  public record Sample(int digest, int bytes) {}
+
+  VersionedMachine(Versions versions, Store store) {
+    this.versions = versions;
+    this.store = store;
+    version = versions.first();
+  }
+
+  public long version() {
+    return version;
+  }
+
+  /** Gives a partition that has no history its first version. */
+  public void beginWith(long first) {
+    instance = code(first).open(store);
+    version = first;
+  }
+
+  /** Passes the state to another version, by the old one's save and the new one's load. */
+  public void switchTo(long next) throws IOException {
+    StateMachine successor = code(next).open(store);
+    successor.load(new DataInputStream(new ByteArrayInputStream(saved())));
+    instance = successor;
+    version = next;
+  }
+
+  public Sample sample() throws IOException {
+    byte[] saved = saved();
+    Shape shape = Schema.decode(code(version).schema()).state();
+    Decoder state = new Decoder(saved, Integer.BYTES, saved.length - Integer.BYTES);
+    return new Sample(Long.hashCode(Digests.ofState(shape, state)), saved.length);
+  }
+
+  /** What the framework saves and loads along with the state. */
+  public byte[] memo() {
+    return memo;
+  }
+
+  public void setMemo(byte[] bytes) {
+    memo = bytes;
+  }
+
+  /** Until this is null again, a write gets that result without being run. */
+  public void impose(byte @Nullable [] result) {
+    imposedResult = result;
+  }
+
+  @Override
+  public byte[] write(byte[] command, long wallMillis, long seed) {
+    return write(command, 0, command.length, wallMillis, seed);
+  }
+
+  @Override
+  public byte[] write(byte[] bytes, int offset, int length, long wallMillis, long seed) {
+    return imposedResult != null
+        ? imposedResult
+        : instance().write(bytes, offset, length, wallMillis, seed);
+  }
+
+  @Override
+  public byte[] read(byte[] command) {
+    return instance().read(command);
+  }
+
+  @Override
+  public void save(DataOutput out) throws IOException {
+    out.writeInt(FORMAT);
+    out.writeLong(version);
+    out.writeInt(memo.length);
+    out.write(memo);
+    instance().save(out);
+  }
+
+  @Override
+  public void load(DataInput in) throws IOException {
+    int length = in.readInt();
+    if (length == FORMAT) {
+      version = in.readLong();
+      memo = readBytes(in, in.readInt());
+      instance().load(in);
+    } else if (length >= 0) {
+      InputStream head = new ByteArrayInputStream(ByteBuffer.allocate(4).putInt(length).array());
+      InputStream rest = new ByteArrayInputStream(readBytes(in, length));
+      instance().load(new DataInputStream(new SequenceInputStream(head, rest)));
+    } else {
+      throw new IOException("its heap state has the unknown format " + -length);
+    }
+  }
+
+  private static byte[] readBytes(DataInput in, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    in.readFully(bytes);
+    return bytes;
+  }
+
+  private byte[] saved() throws IOException {
+    ByteArrayOutputStream saved = new ByteArrayOutputStream();
+    instance().save(new DataOutputStream(saved));
+    return saved.toByteArray();
+  }
+
+  private StateMachine instance() {
+    if (instance == null) {
+      instance = code(version).open(store);
+    }
+    return instance;
+  }
+
+  private Service code(long wanted) {
+    Service code = versions.code(wanted);
+    if (code == null) {
+      throw new IllegalStateException(
+          "this node does not keep version %s of the service's code. Copy versions/%<s from another node's directory"
+              .formatted(Versions.name(wanted)));
+    }
+    return code;
+  }
+}

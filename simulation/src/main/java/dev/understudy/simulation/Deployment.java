@@ -1,0 +1,180 @@
+package dev.understudy.simulation;
+
+import dev.understudy.api.Store;
+import dev.understudy.client.RequestId;
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Schemas;
+import dev.understudy.service.Service;
+import dev.understudy.service.StateMachine;
+import dev.understudy.service.Versions;
+import dev.understudy.simulation.check.SameEffects;
+import dev.understudy.workload.check.Reruns;
+import dev.understudy.workload.history.Request;
+import dev.understudy.workload.scenario.Fault;
+import dev.understudy.workload.scenario.Scenario;
+import dev.understudy.workload.scenario.ScenarioException;
+import dev.understudy.workload.scenario.Target;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The version of the service that each node starts with, and what each write ran with. */
+final class Deployment implements Reruns {
+  private final List<BoundService> versions = new ArrayList<>();
+  private final @Nullable SameEffects effects;
+
+  /** For each loop of a node by name, the true time from which it starts with the new version. */
+  private final Map<String, Long> upgradeNanos = new HashMap<>();
+
+  private final Map<Long, Inputs> bySeed = new ConcurrentHashMap<>();
+  private final Map<String, Applied> byId = new ConcurrentHashMap<>();
+
+  private record Applied(long term, Inputs inputs) {}
+
+  Deployment(BoundService service, @Nullable SameEffects effects) {
+    versions.add(service);
+    this.effects = effects;
+  }
+
+  /**
+   * Plans a rolling upgrade over the middle half of the workload, and gives its restarts.
+   *
+   * @param zeroNanos the true time from which the scenario's times count
+   */
+  List<Fault> rollOut(BoundService next, List<Host> nodes, Scenario scenario, long zeroNanos) {
+    String objection = Schemas.objection(next.schema(), versions.get(0).schema());
+    if (objection != null) {
+      throw new ScenarioException("the new version would be refused: " + objection);
+    }
+    versions.add(next);
+    long quarter = scenario.workload().durationNanos() / 4;
+    List<Fault> restarts = new ArrayList<>();
+    for (int node = 0; node < nodes.size(); node++) {
+      long at = quarter + 2 * quarter / nodes.size() * node;
+      nodes.get(node).loops.forEach(loop -> upgradeNanos.put(loop.name(), zeroNanos + at));
+      restarts.add(Fault.of(at, Fault.Kind.RESTART, List.of(Target.parse("node:" + node)), 0));
+    }
+    return restarts;
+  }
+
+  /** The service for a loop of a node that starts now. */
+  Service service(Machine machine) {
+    int own =
+        machine.trueNanos() >= upgradeNanos.getOrDefault(machine.name(), Long.MAX_VALUE) ? 1 : 0;
+    if (versions.get(own).usesStore()) {
+      return hosted(own, machine);
+    }
+    List<Long> kept = LongStream.rangeClosed(1, own + 1L).boxed().toList();
+    return new Versions(kept, own + 1L, version -> hosted((int) version - 1, machine), () -> {});
+  }
+
+  private Service hosted(int version, Machine machine) {
+    return effects == null
+        ? versions.get(version)
+        : effects.watched(new Recorded(version), machine.name(), machine::tell);
+  }
+
+  /** Only an entry that was applied counts: a deposed primary may have run the same id in vain. */
+  void onApplied(Entry entry) {
+    Write write = entry.write();
+    if (write == null || bySeed.isEmpty()) {
+      return;
+    }
+    Inputs inputs = bySeed.get(dev.understudy.state.machine.Machine.seedOf(entry, write));
+    if (inputs != null) {
+      // An id takes effect twice only if an operator gave up the first time.
+      byId.merge(
+          new RequestId(write.client(), write.sequence(), write.issuedMillis()).toString(),
+          new Applied(entry.term(), inputs),
+          (one, other) -> one.term >= other.term ? one : other);
+    }
+  }
+
+  /** How many of the applied writes the new version ran. */
+  long upgradedWrites() {
+    return byId.values().stream().filter(applied -> applied.inputs.version() > 0).count();
+  }
+
+  @Override
+  public List<BoundService> versions() {
+    return versions;
+  }
+
+  @Override
+  public @Nullable Inputs inputsOf(Request write) {
+    Applied applied = byId.get(write.id());
+    return applied == null ? null : applied.inputs;
+  }
+
+  @Override
+  public boolean isComplete() {
+    return effects != null;
+  }
+
+  private final class Recorded implements Service {
+    private final int version;
+    private final Service service;
+
+    Recorded(int version) {
+      this.version = version;
+      service = versions.get(version);
+    }
+
+    @Override
+    public boolean usesStore() {
+      return service.usesStore();
+    }
+
+    @Override
+    public String methodOf(byte[] bytes, int offset, int length) {
+      return service.methodOf(bytes, offset, length);
+    }
+
+    @Override
+    public byte[] schema() {
+      return service.schema();
+    }
+
+    @Override
+    public Gate gate(byte[] enabledSchema, int partitions) {
+      return service.gate(enabledSchema, partitions);
+    }
+
+    @Override
+    public StateMachine open(Store store) {
+      StateMachine machine = service.open(store);
+      return new StateMachine() {
+        @Override
+        public byte[] write(byte[] command, long wallMillis, long seed) {
+          bySeed.putIfAbsent(seed, new Inputs(wallMillis, seed, version));
+          return machine.write(command, wallMillis, seed);
+        }
+
+        @Override
+        public byte[] read(byte[] command) {
+          return machine.read(command);
+        }
+
+        @Override
+        public void save(DataOutput out) throws IOException {
+          machine.save(out);
+        }
+
+        @Override
+        public void load(DataInput in) throws IOException {
+          machine.load(in);
+        }
+      };
+    }
+  }
+}

@@ -1,0 +1,329 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.api.HeapState;
+import dev.understudy.api.Key;
+import dev.understudy.api.Read;
+import dev.understudy.api.Write;
+import dev.understudy.env.Disk.Lane;
+import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import dev.understudy.protocol.operations.OperatorMessage.Refused;
+import dev.understudy.protocol.operations.OperatorMessage.Resume;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Service;
+import dev.understudy.service.Services;
+import dev.understudy.service.Versions;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Replicas of a heap service whose code misbehaves, or is not the same everywhere. */
+public class HeapReplicasTest {
+  private static final int POISON = 666;
+
+  public interface Purse {
+    @Write
+    long deposit(@Key String key, int cents);
+
+    @Write
+    void give(@Key String key, int cents);
+
+    @Read
+    long balance(@Key String key);
+  }
+
+  public static class Plain implements Purse, HeapState<List<Integer>> {
+    List<Integer> deposits = new ArrayList<>();
+
+    @Override
+    public long deposit(String key, int cents) {
+      deposits.add(cents);
+      return balance(key);
+    }
+
+    @Override
+    public void give(String key, int cents) {
+      deposit(key, cents);
+    }
+
+    @Override
+    public long balance(String key) {
+      return deposits.stream().mapToLong(cents -> cents).sum();
+    }
+
+    @Override
+    public List<Integer> save() {
+      return deposits;
+    }
+
+    @Override
+    public void load(List<Integer> state) {
+      deposits = state;
+    }
+  }
+
+  public static class WithFee extends Plain {
+    @Override
+    public long deposit(String key, int cents) {
+      return super.deposit(key, cents - 1);
+    }
+  }
+
+  /** Fails after it has changed its state. */
+  public static class Overflowing extends Plain {
+    @Override
+    public long deposit(String key, int cents) {
+      long sum = super.deposit(key, cents);
+      return cents == POISON ? deposit(key, cents) + 1 : sum;
+    }
+
+    @Override
+    public long balance(String key) {
+      return key.equals("deep") ? balance(key) + 1 : super.balance(key);
+    }
+  }
+
+  /** As a hash table might list the same entries. */
+  public static class SavingBackwards extends Plain {
+    @Override
+    public List<Integer> save() {
+      List<Integer> backwards = new ArrayList<>(deposits);
+      Collections.reverse(backwards);
+      return backwards;
+    }
+  }
+
+  public static class Unloadable extends WithFee {
+    @Override
+    public void load(List<Integer> state) {
+      throw new IllegalStateException("a bad migration");
+    }
+  }
+
+  private static final BoundService PLAIN = Services.bind(Plain.class);
+  private static final BoundService WITH_FEE = Services.bind(WithFee.class);
+  private static final BoundService OVERFLOWING = Services.bind(Overflowing.class);
+
+  private HeapRig rig;
+
+  @AfterEach
+  void close() {
+    rig.close();
+  }
+
+  /** A node whose own version is the last of these. */
+  private static Service keeping(Service... kept) {
+    List<Long> names = kept.length == 1 ? List.of(1L) : List.of(1L, 2L);
+    return new Versions(names, kept.length, name -> kept[(int) name - 1], () -> {});
+  }
+
+  private int backup() {
+    return (rig.primary() + 1) % 3;
+  }
+
+  private static void assertSays(String expected, Object text) {
+    assertTrue(text.toString().contains(expected), text.toString());
+  }
+
+  @Test
+  void aNewVersionRunsOnlyOnceEveryNodeHasItAndNeverAnOldWrite() {
+    rig = new HeapRig(PLAIN, keeping(PLAIN));
+    assertEquals(100L, rig.call("deposit", "k", 100));
+    rig.restart(0, keeping(PLAIN, WITH_FEE));
+    rig.restart(1, keeping(PLAIN, WITH_FEE));
+    assertEquals(200L, rig.call("deposit", "k", 100));
+
+    rig.restartAll(keeping(PLAIN, WITH_FEE));
+
+    assertEquals(200L, rig.call("balance", "k"));
+    assertEquals(299L, rig.call("deposit", "k", 100));
+    assertEquals(List.of(), rig.alarms);
+  }
+
+  @Test
+  void aNodeThatNeverHadTheRunningVersionIsRefused() {
+    rig = new HeapRig(PLAIN, keeping(PLAIN));
+    rig.nodes.get(0).wipe();
+
+    rig.start(0, new Versions(List.of(2L), 2, name -> WITH_FEE, () -> {}));
+    rig.run(3);
+
+    assertSays("has never had it", rig.nodes.get(0).haltReason());
+  }
+
+  @Test
+  void aVersionThatCannotLoadTheStateIsNotUsed() {
+    rig = new HeapRig(PLAIN, keeping(PLAIN));
+    rig.call("deposit", "k", 100);
+
+    for (int node = 0; node < 3; node++) {
+      rig.restart(node, keeping(PLAIN, Services.bind(Unloadable.class)));
+    }
+
+    assertEquals(200L, rig.call("deposit", "k", 100));
+    assertSays("a bad migration", rig.alarms);
+  }
+
+  @Test
+  void aBackupWithAnotherResultNamesTheWriteAndIsRepaired() {
+    rig = new HeapRig(PLAIN, PLAIN);
+    int odd = backup();
+    rig.restart(odd, WITH_FEE);
+    rig.call("deposit", "k", 100);
+
+    rig.await(() -> !rig.alarms.isEmpty());
+    rig.run(3);
+
+    assertEquals(1, rig.alarms.stream().filter(alarm -> alarm.startsWith("node:")).count());
+    assertSays("node:" + odd + " partition 0 has stopped", rig.alarms);
+    assertSays("deposit (request ", rig.alarms);
+    rig.nodes.stream().filter(node -> node.rack() != odd).forEach(node -> node.wipe());
+    rig.start((odd + 1) % 3, PLAIN);
+    assertEquals(100L, rig.call("balance", "k"));
+  }
+
+  @Test
+  void aBackupWhoseStateDiffersUnseenDoesNotLead() {
+    for (int offset = 1; offset <= 2; offset++) {
+      if (rig != null) {
+        rig.close();
+      }
+      rig = new HeapRig(PLAIN, PLAIN);
+      int odd = (rig.primary() + offset) % 3;
+      rig.restart(odd, WITH_FEE);
+      int primary = rig.primary();
+      rig.call("give", "k", 100);
+      rig.await(() -> !rig.alarms.isEmpty());
+
+      rig.nodes.get(primary).kill();
+
+      assertEquals(100L, rig.call("balance", "k"));
+      assertEquals(3 - primary - odd, rig.primary());
+      assertSays("give (request ", rig.alarms);
+      assertSays("left another state", rig.alarms);
+    }
+  }
+
+  @Test
+  void listsInAnotherOrderRaiseNoAlarm() {
+    rig = new HeapRig(PLAIN, PLAIN);
+    rig.restart(backup(), Services.bind(SavingBackwards.class));
+
+    rig.call("deposit", "k", 1);
+    rig.call("deposit", "k", 2);
+    rig.run(5);
+
+    assertEquals(List.of(), rig.alarms);
+  }
+
+  @Test
+  void ifAllReplicasDifferNoneAnswersAndNothingIsLost() {
+    rig = new HeapRig(PLAIN, PLAIN);
+    rig.call("deposit", "k", 100);
+    rig.run(3);
+
+    rig.restartAll(WITH_FEE);
+
+    assertSays("until an operator resumes it: deposit", rig.call("balance", "k"));
+    assertEquals(0, rig.status().serving());
+    assertSays("partition 0 is out of service", rig.status().warnings());
+    rig.nodes.get(0).kill();
+    rig.start(0, PLAIN);
+    rig.run(10);
+    assertEquals(100L, rig.call("balance", "k"));
+    assertEquals(List.of(), rig.status().warnings());
+  }
+
+  @Test
+  void anOperatorCanAcceptTheDifference() {
+    rig = new HeapRig(PLAIN, PLAIN);
+    rig.call("deposit", "k", 100);
+    rig.run(3);
+    rig.ask(new Resume(0, true), Refused.class);
+    rig.restartAll(WITH_FEE);
+
+    assertSays("Nothing has changed", rig.ask(new Resume(0, false), Progress.class).text());
+    rig.run(2);
+    assertEquals(0, rig.status().serving());
+    rig.ask(new Resume(0, true), Progress.class);
+    rig.awaitWhole();
+
+    assertEquals(99L, rig.call("balance", "k"));
+    rig.restartAll(WITH_FEE);
+    assertEquals(198L, rig.call("deposit", "k", 100));
+  }
+
+  @Test
+  void aCallThatOverflowsItsStackFailsAlone() {
+    rig = new HeapRig(PLAIN, OVERFLOWING);
+    rig.call("deposit", "k", 1);
+
+    List<CompletableFuture<Object>> answers =
+        List.of(POISON, 2, POISON, 4).stream()
+            .map(cents -> rig.send("deposit", "k", cents))
+            .toList();
+
+    assertSays("overflowed its stack; it changed nothing", rig.await(answers.get(0)));
+    assertEquals(3L, rig.await(answers.get(1)));
+    assertSays("overflowed its stack", rig.await(answers.get(2)));
+    assertEquals(7L, rig.await(answers.get(3)));
+    assertSays("balance overflowed its stack", rig.call("balance", "deep"));
+    rig.restartAll(OVERFLOWING);
+    assertEquals(7L, rig.call("balance", "k"));
+    assertEquals(List.of(), rig.alarms);
+  }
+
+  @Test
+  void backupsThatSurvivedASkippedWriteUndoIt() {
+    rig = new HeapRig(PLAIN, OVERFLOWING);
+    int primary = rig.primary();
+    rig.restart((primary + 1) % 3, PLAIN);
+    rig.restart((primary + 2) % 3, PLAIN);
+    rig.call("deposit", "k", 1);
+
+    assertSays("overflowed", rig.call("deposit", "k", POISON));
+    rig.nodes.get(primary).kill();
+
+    assertEquals(1L, rig.call("balance", "k"));
+  }
+
+  @Test
+  void anAnsweredWriteThatFailsInAReplayIsSkippedOnlyByAnOperator() {
+    rig = new HeapRig(PLAIN, PLAIN);
+    rig.call("deposit", "k", POISON);
+    rig.call("give", "k", 1);
+
+    rig.restartAll(OVERFLOWING);
+
+    assertSays("deposit (request ", rig.status().warnings());
+    assertSays("overflowed its stack", rig.call("deposit", "k", 1));
+    rig.ask(new Resume(-1, true), Progress.class);
+    rig.awaitWhole();
+    assertEquals(1L, rig.call("balance", "k"));
+  }
+
+  @Test
+  void aWriteDuringWhichTheNodeDiedTwiceIsNotRunAgain() {
+    rig = new HeapRig(PLAIN, PLAIN);
+    rig.call("deposit", "k", 100);
+    int node = backup();
+    rig.nodes.get(node).kill();
+    var disk = rig.nodes.get(node).start().disk();
+    disk.open("slow-write-0-2-1", Lane.LOG).close();
+    disk.open("slow-write-0-2-2", Lane.LOG).close();
+    rig.run(1);
+
+    rig.restart(node, PLAIN);
+    rig.run(5);
+
+    assertSays("runs it no more", rig.alarms);
+    assertEquals(List.of(), rig.status().warnings());
+    assertFalse(rig.nodes.get(node).drive().list().containsKey("slow-write-0-2-1"));
+  }
+}

@@ -1,0 +1,183 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
+import dev.understudy.api.ServiceException;
+import dev.understudy.client.Callback;
+import dev.understudy.client.Client;
+import dev.understudy.client.ClientSettings;
+import dev.understudy.client.Outcome;
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Monitor;
+import dev.understudy.emulator.World;
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.manager.Manager;
+import dev.understudy.manager.ManagerOptions;
+import dev.understudy.manager.Operator;
+import dev.understudy.node.Node;
+import dev.understudy.node.NodeOptions;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Service;
+import dev.understudy.service.TypedMethod;
+import dev.understudy.workload.scenario.Scenario;
+import dev.understudy.workload.scenario.Settings;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Three nodes with one partition, each of which may run other code. A {@link Story} cannot show
+ * what they make of that, since its checkers end the run at the first difference.
+ */
+final class HeapRig implements AutoCloseable {
+  private static final Settings SETTINGS = Scenario.parse("").settings();
+
+  final World world = new World(1);
+  final List<Machine> nodes = new ArrayList<>();
+
+  /** Each with the name of its process in front. */
+  final List<String> alarms = new ArrayList<>();
+
+  private final BoundService contract;
+  private final List<Address> managers;
+  private final Client client;
+  private final Operator operator;
+
+  HeapRig(BoundService contract, Service first) {
+    this.contract = contract;
+    world.monitor(
+        new Monitor() {
+          @Override
+          public void onLog(long nanos, Machine machine, Environment.Level level, String message) {
+            if (level == Environment.Level.ALARM) {
+              alarms.add(machine.name() + " " + message);
+            }
+          }
+        });
+    Machine manager = world.add("manager:0");
+    managers = List.of(manager.address());
+    Manager.start(
+        manager.start(),
+        new ManagerOptions(
+            0,
+            manager.address(),
+            managers,
+            Tuning.plan(SETTINGS, 1, 3, 3),
+            Tuning.policy(SETTINGS)),
+        Observer.NONE);
+    for (int node = 0; node < 3; node++) {
+      nodes.add(world.add("node:" + node, node));
+      start(node, first);
+    }
+    operator = new Operator(world.add("operator").start(), managers);
+    client = Client.start(world.add("client").start(), managers, ClientSettings.DEFAULTS, () -> {});
+    await(client::isReady);
+    awaitWhole();
+  }
+
+  void start(int node, Service service) {
+    Machine machine = nodes.get(node);
+    NodeOptions options =
+        new NodeOptions(
+            NodeIds.of(node, 0),
+            node,
+            machine.address(),
+            managers,
+            Tuning.timing(SETTINGS),
+            Tuning.log(SETTINGS),
+            Tuning.state(SETTINGS));
+    Node.start(machine.start(), options, service, null, Observer.NONE);
+  }
+
+  /** Kills a node, and returns once it has come back with other code. */
+  void restart(int node, Service service) {
+    nodes.get(node).kill();
+    start(node, service);
+    run(4);
+    awaitWhole();
+  }
+
+  void restartAll(Service service) {
+    nodes.forEach(Machine::kill);
+    for (int node = 0; node < nodes.size(); node++) {
+      start(node, service);
+    }
+    run(8);
+  }
+
+  /** Gives the result, what the service threw, or why the call was given up. */
+  CompletableFuture<Object> send(String name, Object... arguments) {
+    TypedMethod method = contract.contract().method(name);
+    CompletableFuture<Object> answer = new CompletableFuture<>();
+    Callback done =
+        (outcome, body) -> {
+          try {
+            answer.complete(
+                outcome == Outcome.OK
+                    ? method.decode(body)
+                    : new String(body, StandardCharsets.UTF_8));
+          } catch (ServiceException thrown) {
+            answer.complete(thrown.detail());
+          }
+        };
+    if (method.signature().write()) {
+      client.write(method.key(arguments), method.encode(arguments), done);
+    } else {
+      client.read(method.key(arguments), method.encode(arguments), done);
+    }
+    return answer;
+  }
+
+  Object call(String name, Object... arguments) {
+    return await(send(name, arguments));
+  }
+
+  <R> R ask(OperatorMessage.Request request, Class<R> expected) {
+    CompletableFuture<OperatorMessage.Reply> reply = new CompletableFuture<>();
+    operator.ask(request, Story.LIMIT.toNanos(), reply::complete);
+    return assertInstanceOf(expected, await(reply));
+  }
+
+  OperatorMessage.Status status() {
+    return ask(new OperatorMessage.AskStatus(), OperatorMessage.Status.class);
+  }
+
+  int primary() {
+    return ask(new OperatorMessage.AskPartition(0), OperatorMessage.PartitionStatus.class)
+        .primary();
+  }
+
+  void awaitWhole() {
+    for (int tries = 0; status().serving() < 1 || status().underReplicated() > 0; tries++) {
+      if (tries == 30) {
+        throw new AssertionError("not whole: " + status());
+      }
+      run(1);
+    }
+  }
+
+  void run(int seconds) {
+    world.runFor(Duration.ofSeconds(seconds));
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    await(future::isDone);
+    return future.join();
+  }
+
+  void await(BooleanSupplier condition) {
+    world.await(condition, Story.LIMIT);
+  }
+
+  @Override
+  public void close() {
+    world.close();
+  }
+}

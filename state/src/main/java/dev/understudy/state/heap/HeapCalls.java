@@ -1,0 +1,480 @@
+package dev.understudy.state.heap;
+
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
+import dev.understudy.service.Dropped;
+import dev.understudy.service.Versions;
+import dev.understudy.state.PartitionState;
+import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.Rerun;
+import dev.understudy.state.calls.CallHost;
+import dev.understudy.state.engine.Host;
+import dev.understudy.state.machine.Machine;
+import dev.understudy.state.work.Invocation;
+import dev.understudy.state.work.Track;
+import dev.understudy.state.work.WorkQueue;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The loop's side of a heap service's partition. It sends entries and reads to the worker, and
+ * stops at an entry that fails or that shows a difference from the primary.
+ *
+ * <p>A change to fields cannot be taken back. So a stop ends by a new {@link Pass} from the last
+ * checkpoint, and no checkpoint or copy is made between an entry and the note that skips it.
+ */
+public final class HeapCalls implements Rerun {
+  private static final byte[] NOTHING = {};
+
+  /** Counted here and not by the queue, which a partition that hangs must not fill. */
+  private static final long BUSY_BYTES = 256 << 10;
+
+  private final CallHost shared;
+  private final Host host;
+  private final SlowWrites slowWrites;
+  private final int partition;
+  private final Owner owner;
+  private final Track track = new Track();
+  private final Unlogged unlogged = new Unlogged();
+
+  /** Those who wait for entries that an ended pass did not run, by index. */
+  private final Map<Long, Answer> waiting = new TreeMap<>();
+
+  private final Map<Long, Skipped> skipped = new TreeMap<>();
+  private Stage stage = new Loading();
+  private long finishedIndex;
+  private long furthestRunIndex;
+  private long lastResumptionIndex;
+  private long lastAcceptIndex;
+  private long queuedBytes;
+
+  private sealed interface Stage {}
+
+  private record Loading() implements Stage {}
+
+  private record Running(Pass pass) implements Stage {}
+
+  private record Stopped(Stop stop, boolean holdsAnswers) implements Stage {}
+
+  private record Closed() implements Stage {}
+
+  /**
+   * The state that these calls belong to.
+   *
+   * @param reload loads the last checkpoint anew, and then calls {@link #begin}
+   */
+  public record Owner(Runnable reload, Runnable checkpoint, Runnable onReady) {}
+
+  private record Skipped(long noteIndex, String reason) {}
+
+  public HeapCalls(CallHost shared, SlowWrites slowWrites, int partition, Owner owner) {
+    this.shared = shared;
+    this.slowWrites = slowWrites;
+    this.partition = partition;
+    this.owner = owner;
+    host = shared.host;
+  }
+
+  /** Starts a pass from a checkpoint or a copy. */
+  public void begin(Machine machine) {
+    long index = machine.position().index();
+    finishedIndex = index;
+    furthestRunIndex = Math.max(furthestRunIndex, index);
+    unlogged.clear();
+    stage = new Running(new Pass(machine, host.service()));
+    onCheckpointed(index);
+    if (skipped.keySet().removeIf(each -> each <= index)) {
+      stop(
+          new Stop.Differs("its checkpoint at entry " + index + " holds a write that was skipped"));
+    }
+  }
+
+  public boolean isBusy() {
+    return stage instanceof Loading || queuedBytes > BUSY_BYTES;
+  }
+
+  /** As {@link PartitionState#run}: a write carries the digests of those before it. */
+  public Entry complete(Entry draft) {
+    Note.Check check = takeCheck();
+    return check == null ? draft : check.addTo(draft);
+  }
+
+  /** As {@link PartitionState#apply}. */
+  public void apply(Entry entry, @Nullable Answer answer) {
+    Note note = Note.of(entry);
+    if (note instanceof Note.Resumption resumption && entry.index() > lastResumptionIndex) {
+      resume(entry.index(), resumption);
+    } else if (stage instanceof Running running) {
+      Apply job = new Apply(running.pass, entry, note, answer);
+      queuedBytes += entry.weightBytes();
+      shared.queue.add(job);
+    } else {
+      passOver(entry, answer);
+    }
+  }
+
+  private void resume(long index, Note.Resumption resumption) {
+    host.env().reached("a heap state goes back to its checkpoint");
+    lastResumptionIndex = index;
+    if (resumption instanceof Note.Skip skip) {
+      skipped.put(skip.index(), new Skipped(index, skip.reason()));
+    }
+    if (resumption.mayChangeAnswers()) {
+      lastAcceptIndex = index;
+    }
+    moveTo(new Loading());
+    // The jobs of the ended pass come back first, and leave their answers.
+    shared.queue.add(track, () -> this, unused -> owner.reload.run());
+  }
+
+  private void passOver(Entry entry, @Nullable Answer answer) {
+    finishedIndex = Math.max(finishedIndex, entry.index());
+    if (answer != null) {
+      waiting.put(entry.index(), answer);
+    }
+    if (stage instanceof Closed || (stage instanceof Stopped stopped && !stopped.holdsAnswers)) {
+      answerWaiting();
+    }
+  }
+
+  private void answerWaiting() {
+    for (Long index : waiting.keySet().toArray(Long[]::new)) {
+      Objects.requireNonNull(waiting.remove(index)).accept(Status.UNCERTAIN, NOTHING);
+    }
+  }
+
+  private void stop(Stop stop) {
+    host.env().reached("a heap state stops");
+    moveTo(new Stopped(stop, true));
+    host.env().atEndOfTurn(owner.onReady);
+  }
+
+  private void moveTo(Stage next) {
+    if (stage instanceof Running running) {
+      running.pass.ended = true;
+    }
+    stage = next;
+  }
+
+  public void read(byte[] command, Answer answer) {
+    if (stage instanceof Running running) {
+      shared.queue.add(new Read(running.pass, command, answer));
+    } else {
+      answer.accept(Status.OVERLOADED, NOTHING);
+    }
+  }
+
+  /** Whether the state, after the entries given so far, is one that others may go on from. */
+  public boolean maySave(long appliedIndex) {
+    return stage instanceof Running && appliedIndex >= lastResumptionIndex;
+  }
+
+  /** Saves the state on the worker, after the entries given so far. */
+  public <T> void save(
+      long appliedIndex, Supplier<T> saving, Consumer<T> then, Consumer<IOException> failed) {
+    if (stage instanceof Running running && maySave(appliedIndex)) {
+      shared.queue.add(new Save<>(running.pass, saving, then, failed));
+    } else {
+      failed.accept(new IOException("the state has stopped"));
+    }
+  }
+
+  /** The entries through that index will not be applied here again. */
+  public void onCheckpointed(long index) {
+    skipped.values().removeIf(each -> each.noteIndex <= index);
+    slowWrites.forget(partition, 0, index);
+  }
+
+  public void close() {
+    moveTo(new Closed());
+    answerWaiting();
+  }
+
+  @Override
+  public @Nullable Stop stop() {
+    return stage instanceof Stopped stopped ? stopped.stop : null;
+  }
+
+  @Override
+  public long finishedIndex() {
+    return finishedIndex;
+  }
+
+  @Override
+  public void releaseWaiting() {
+    if (stage instanceof Stopped stopped) {
+      stage = new Stopped(stopped.stop, false);
+      answerWaiting();
+    }
+  }
+
+  @Override
+  public boolean owesCheck() {
+    return stage instanceof Loading
+        || queuedBytes > 0
+        || (stage instanceof Running && unlogged.isOwed());
+  }
+
+  @Override
+  public Note.@Nullable Check dueCheck() {
+    return isPastResumptions() ? unlogged.takeIfDue(host.env().nanos()) : null;
+  }
+
+  @Override
+  public Note.@Nullable Check takeCheck() {
+    return isPastResumptions() ? unlogged.take() : null;
+  }
+
+  private boolean isPastResumptions() {
+    return stage instanceof Running && finishedIndex >= lastResumptionIndex;
+  }
+
+  /** The service's code, run for one pass. */
+  private abstract class Job extends Invocation implements WorkQueue.Task {
+    final Pass pass;
+
+    Job(Pass pass) {
+      this.pass = pass;
+    }
+
+    /** Whether its outcome still counts. It is asked on the loop. */
+    final boolean isCurrent() {
+      return stage instanceof Running running && running.pass == pass;
+    }
+
+    abstract String call();
+
+    @Override
+    protected final String name() {
+      return "The call " + call() + " in partition " + partition;
+    }
+
+    @Override
+    public final Track track() {
+      return track;
+    }
+
+    @Override
+    public final boolean isCall() {
+      return true;
+    }
+
+    @Override
+    public @Nullable Invocation run() {
+      return pass.ended ? null : this;
+    }
+
+    @Override
+    public final int weightBytes() {
+      return 0;
+    }
+  }
+
+  private final class Apply extends Job {
+    private final Entry entry;
+    private final @Nullable Note note;
+    private final @Nullable Answer answer;
+    private final @Nullable String skipReason;
+    private final boolean heedsChecks;
+    private final boolean isGivenUp;
+    private Pass.@Nullable Outcome outcome;
+
+    Apply(Pass pass, Entry entry, @Nullable Note note, @Nullable Answer answer) {
+      super(pass);
+      this.entry = entry;
+      this.note = note;
+      this.answer = answer;
+      Skipped skip = skipped.isEmpty() ? null : skipped.get(entry.index());
+      skipReason = skip == null ? null : skip.reason;
+      heedsChecks = entry.index() > lastAcceptIndex;
+      isGivenUp = skipReason == null && slowWrites.isGivenUp(partition, entry.index());
+    }
+
+    @Override
+    protected void body() {
+      if (isGivenUp) {
+        throw new Breach("has twice been slow and not ended well, so this node runs it no more");
+      }
+      outcome = pass.apply(entry, note, skipReason, heedsChecks);
+    }
+
+    /** Saving and loading take as long, and as much room, as the state is large. */
+    @Override
+    protected boolean isLimited() {
+      return entry.write() != null;
+    }
+
+    @Override
+    protected void onSetAside() {
+      if (isLimited()) {
+        slowWrites.onSlow(partition, entry.index());
+      }
+    }
+
+    @Override
+    String call() {
+      Write write = entry.write();
+      if (write != null) {
+        return Pass.callOf(host.service(), write).toString();
+      }
+      return note instanceof Note.Use use
+          ? "load (for version " + Versions.name(use.version()) + ")"
+          : "save";
+    }
+
+    @Override
+    public void conclude() {
+      if (failure() != null) {
+        pass.ended = true;
+      }
+    }
+
+    @Override
+    public void finish() {
+      boolean wasBusy = isBusy();
+      queuedBytes -= entry.weightBytes();
+      Throwable failure = failure();
+      if (!isCurrent()) {
+        passOver(entry, answer);
+      } else if (failure != null) {
+        String text = name() + " failed at entry " + entry.index() + ": it " + describe(failure);
+        if (note instanceof Note.Use) {
+          host.env().log(Environment.Level.ALARM, text);
+        } else {
+          shared.warn(text);
+        }
+        boolean isFirstRun = entry.index() > furthestRunIndex;
+        stop(new Stop.Failed(entry.index(), entry.term(), call(), causeOf(failure), isFirstRun));
+        passOver(entry, answer);
+      } else {
+        report(Objects.requireNonNull(outcome));
+      }
+      if (wasBusy && !isBusy()) {
+        owner.onReady.run();
+      }
+    }
+
+    private void report(Pass.Outcome ran) {
+      long index = entry.index();
+      if (ran.difference() != null) {
+        stop(new Stop.Differs(ran.difference()));
+        passOver(entry, answer);
+        return;
+      }
+      finishedIndex = index;
+      furthestRunIndex = Math.max(furthestRunIndex, index);
+      if (skipReason == null) {
+        slowWrites.forget(partition, index, index);
+      }
+      keepDigest(ran);
+      host.observer().onApplied(partition, entry, ran.status(), ran.result());
+      Answer caller = answer != null || waiting.isEmpty() ? answer : waiting.remove(index);
+      if (caller != null) {
+        caller.accept(ran.status(), ran.result());
+      }
+      if (index == lastResumptionIndex || ran.hasSwitched()) {
+        // Until then, each restart would meet the failure again, or need the earlier version.
+        owner.checkpoint.run();
+      }
+    }
+
+    private void keepDigest(Pass.Outcome ran) {
+      Environment env = host.env();
+      if (note instanceof Note.Check check) {
+        unlogged.onStated(check);
+      } else if (note instanceof Note.Resumption) {
+        unlogged.wantSample();
+      }
+      if (entry.write() != null) {
+        unlogged.onWrite(entry.index(), ran.digest(), env.nanos());
+      } else if (ran.stateBytes() >= 0) {
+        unlogged.onSample(entry.index(), ran.digest(), ran.stateBytes(), env.nanos());
+      }
+    }
+  }
+
+  /** A read changes nothing, so it can fail alone. */
+  private final class Read extends Job {
+    private final byte[] command;
+    private final Answer answer;
+    private byte[] result = NOTHING;
+
+    Read(Pass pass, byte[] command, Answer answer) {
+      super(pass);
+      this.command = command;
+      this.answer = answer;
+    }
+
+    @Override
+    protected void body() {
+      result = pass.read(command);
+    }
+
+    @Override
+    String call() {
+      return host.service().methodOf(command, 0, command.length);
+    }
+
+    @Override
+    public void finish() {
+      Throwable failure = failure();
+      if (!isCurrent()) {
+        answer.accept(Status.OVERLOADED, NOTHING);
+      } else if (failure != null) {
+        shared.warn(name() + " was dropped: it " + describe(failure));
+        answer.accept(Status.OK, Dropped.result(call() + " " + causeOf(failure)));
+      } else {
+        answer.accept(Status.OK, result);
+      }
+    }
+  }
+
+  private final class Save<T> extends Job {
+    private final Supplier<T> saving;
+    private final Consumer<T> then;
+    private final Consumer<IOException> failed;
+    private @Nullable T saved;
+
+    Save(Pass pass, Supplier<T> saving, Consumer<T> then, Consumer<IOException> failed) {
+      super(pass);
+      this.saving = saving;
+      this.then = then;
+      this.failed = failed;
+    }
+
+    @Override
+    protected void body() {
+      pass.prepareToSave();
+      saved = saving.get();
+    }
+
+    @Override
+    protected boolean isLimited() {
+      return false;
+    }
+
+    @Override
+    String call() {
+      return "save";
+    }
+
+    @Override
+    public void finish() {
+      Throwable failure = failure();
+      if (!isCurrent()) {
+        failed.accept(new IOException("the state has stopped"));
+      } else if (failure != null) {
+        failed.accept(new IOException("the service cannot save: " + failure, failure));
+      } else {
+        then.accept(Objects.requireNonNull(saved));
+      }
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.understudy.state.heap;
+
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Family;
+import org.jspecify.annotations.Nullable;
+
+/** What a primary tells a heap service's replicas through the log. A new kind goes last. */
+public sealed interface Note {
+  /**
+   * Later entries run with this version of the code.
+   *
+   * @param orKeep the primary's own version, which the state keeps if it has it. The managers may
+   *     have enabled that one without this primary having heard.
+   */
+  record Use(long version, long orKeep) implements Note {}
+
+  /**
+   * What the primary got for earlier entries.
+   *
+   * @param digests four bytes for each entry from the first on
+   * @param samples whether this entry's own digest is to be that of the whole state
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Check(long firstIndex, byte[] digests, boolean samples) implements Note {
+    long endIndex() {
+      return firstIndex + digests.length / Integer.BYTES;
+    }
+
+    int digestAt(long index) {
+      int offset = (int) (index - firstIndex) * Integer.BYTES;
+      return new Decoder(digests, offset, Integer.BYTES).getInt();
+    }
+  }
+
+  /** Ends a stop. Every replica goes back to its checkpoint, and applies the log anew. */
+  sealed interface Resumption extends Note {
+    /** If so, the checks before this entry no longer count. */
+    boolean mayChangeAnswers();
+  }
+
+  /** That entry is not run. If it is a write, it fails with the reason. */
+  record Skip(long index, String reason, boolean mayChangeAnswers) implements Resumption {}
+
+  /** The state that the primary now gets is the true one. */
+  record Accept() implements Resumption {
+    @Override
+    public boolean mayChangeAnswers() {
+      return true;
+    }
+  }
+
+  Codec<Note> CODEC =
+      new Family<Note>().with(Use.class).with(Check.class).with(Skip.class).with(Accept.class);
+
+  static @Nullable Note of(Entry entry) {
+    return entry.note().length == 0 ? null : CODEC.decode(new Decoder(entry.note()));
+  }
+
+  default Entry addTo(Entry entry) {
+    return entry.withNote(CODEC.toBytes(this));
+  }
+}

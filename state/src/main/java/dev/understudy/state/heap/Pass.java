@@ -1,0 +1,119 @@
+package dev.understudy.state.heap;
+
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
+import dev.understudy.service.Digests;
+import dev.understudy.service.Dropped;
+import dev.understudy.service.Service;
+import dev.understudy.service.VersionedMachine;
+import dev.understudy.state.machine.Machine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over a partition's log, from a checkpoint on. It runs on the worker. A failed write may
+ * have left anything in the service's fields, so it ends the pass.
+ */
+final class Pass {
+  /** Stands for a state that cannot be saved, which the next checkpoint reports. */
+  private static final VersionedMachine.Sample UNSAVED = new VersionedMachine.Sample(0, 0);
+
+  private final Machine machine;
+  private final Service service;
+  private final VersionedMachine instance;
+  private final Ledger ledger;
+
+  /** Once set, by any thread, no more work begins. */
+  volatile boolean ended;
+
+  /**
+   * What came of an entry.
+   *
+   * @param stateBytes -1 unless the digest is that of the state
+   * @param difference how this replica differs from the primary, in which case nothing was applied
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Outcome(
+      Status status,
+      byte[] result,
+      int digest,
+      int stateBytes,
+      boolean hasSwitched,
+      @Nullable String difference) {}
+
+  Pass(Machine machine, Service service) {
+    this.machine = machine;
+    this.service = service;
+    instance = (VersionedMachine) machine.instance();
+    ledger = new Ledger(instance.memo());
+  }
+
+  /**
+   * Applies an entry and its note.
+   *
+   * @param skipReason null unless the service's code is to be left out
+   * @param heedsChecks false if an operator has accepted the differences up to here
+   */
+  Outcome apply(
+      Entry entry, @Nullable Note note, @Nullable String skipReason, boolean heedsChecks) {
+    String difference = note instanceof Note.Check check ? ledger.settle(check) : null;
+    if (difference != null && heedsChecks) {
+      ended = true;
+      return new Outcome(Status.UNCERTAIN, new byte[0], 0, -1, false, difference);
+    }
+    instance.impose(skipReason == null ? null : Dropped.result(skipReason));
+    byte[] result = machine.apply(entry);
+    Status status = machine.status();
+    Write write = entry.write();
+    if (write != null) {
+      int digest = status == Status.OK ? Digests.ofResult(result) : status.ordinal();
+      ledger.onWrite(entry.index(), callOf(service, write), digest);
+      return new Outcome(status, result, digest, -1, false, null);
+    } else if (note instanceof Note.Check check && check.samples()) {
+      VersionedMachine.Sample sample = skipReason == null ? sample() : UNSAVED;
+      ledger.onSample(entry.index(), sample.digest());
+      return new Outcome(status, result, sample.digest(), sample.bytes(), false, null);
+    }
+    boolean switched =
+        note instanceof Note.Use use && skipReason == null && use(use, entry.index());
+    return new Outcome(status, result, 0, -1, switched, null);
+  }
+
+  static Ledger.Call callOf(Service service, Write write) {
+    return Ledger.Call.of(service.methodOf(write.bytes(), write.offset(), write.length()), write);
+  }
+
+  private VersionedMachine.Sample sample() {
+    try {
+      return instance.sample();
+    } catch (IOException | RuntimeException unsaved) {
+      return UNSAVED;
+    }
+  }
+
+  /** Returns whether the state has passed from one version to another. */
+  private boolean use(Note.Use use, long index) {
+    try {
+      if (index == 1) {
+        instance.beginWith(use.version());
+      } else if (instance.version() != use.version() && instance.version() != use.orKeep()) {
+        instance.switchTo(use.version());
+        return true;
+      }
+      return false;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  byte[] read(byte[] command) {
+    return machine.read(command);
+  }
+
+  /** Comes before the state is saved. */
+  void prepareToSave() {
+    instance.setMemo(ledger.encode());
+  }
+}
