@@ -16,7 +16,7 @@ Both are from three rounds of one loop, on a virtual machine busy with other wor
   right. But a current slot with a bad checksum must give nothing: the older slot would prove too little.
 - **Named by the directory's path, not by the disk's id.** Two copies of a directory then have a file each, and a wiped node reuses its file, so files do not pile up.
   The proof names the disk inside.
-- **A lock, and writing in place.** The first design replaced the file at each start, to have one writer for each file. It would have carried over the proof of a process that was still
+- **A lock, and writing in place.** Replacing the file at each start, to have one writer for each file, was considered first. It would have carried over the proof of a process that was still
   running on a moved directory, and went on acknowledging. A file whose lock is held gives no proof.
 - **The directory is recorded in a link beside the file.** It was first inside the file, but the sweep for orphans would have had to open other loops' files, and closing
   any descriptor drops a process's POSIX lock.
