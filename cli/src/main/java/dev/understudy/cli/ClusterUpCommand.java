@@ -8,7 +8,9 @@ import dev.understudy.cli.cluster.LocalProcess;
 import dev.understudy.cli.cluster.Shape;
 import dev.understudy.cli.options.LaunchOptions;
 import dev.understudy.cli.options.OutputOptions;
+import dev.understudy.cli.options.ServiceOptions;
 import dev.understudy.cli.support.Failure;
+import dev.understudy.cli.support.Hosts;
 import dev.understudy.cli.support.Json;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.simulation.Tuning;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -93,7 +96,6 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     // A mistake should show before any process starts.
-    launch.service.bind();
     Tuning.timing(launch.tuning.settings());
     boolean existed = ClusterFile.existsIn(directory);
     try (LocalCluster cluster = new LocalCluster(directory, false, this::plan);
@@ -125,7 +127,16 @@ final class ClusterUpCommand implements Callable<Integer> {
   }
 
   private ClusterFile plan() throws IOException {
-    return ClusterFile.existsIn(directory) ? changed(ClusterFile.read(directory)) : fresh();
+    ClusterFile file =
+        ClusterFile.existsIn(directory) ? changed(ClusterFile.read(directory)) : fresh();
+    Hosts.requireReachable(
+        file.shape().host(),
+        file.shape().hosts().stream().map(host -> host.split("/", -1)[0]).toList());
+    // The service as the nodes will get it, since options that were not given are remembered.
+    CommandLine.populateCommand(
+            new ServiceOptions(), file.launch().service().toArray(String[]::new))
+        .bind();
+    return file;
   }
 
   private ClusterFile fresh() {

@@ -89,7 +89,8 @@ final class GatewayCommand implements Callable<Integer> {
       clients.get(0).service(service.bind().contract().type());
     }
     Resending resending = allowWritesWithoutId ? Resending.TRUSTED : Resending.NEEDS_IDS;
-    try (Gateway gateway = new Gateway(clients, address, security, maxConnections, resending)) {
+    try (Gateway gateway =
+        new Gateway(clients, address, security, Gateway.Limits.of(maxConnections, resending))) {
       Thread drain = new Thread(() -> drain(gateway), "drain");
       Runtime.getRuntime().addShutdownHook(drain);
       System.out.printf(

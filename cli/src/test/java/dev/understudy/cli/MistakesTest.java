@@ -1,14 +1,17 @@
 package dev.understudy.cli;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.understudy.cli.cluster.FreePorts;
+import dev.understudy.cli.support.Hosts;
 import dev.understudy.cli.support.Waiting;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,6 +56,14 @@ class MistakesTest {
     }
     node(1, port, "--loops=1").refuses(2, "belongs to \"node:0");
     node(0, port, "--loops=2").refuses(2, "belongs to \"node:0 --loops 1");
+  }
+
+  @Test
+  void aHostThatOnlyThisMachineCanReachIsRefused() {
+    Hosts.requireReachable("localhost", List.of("127.0.0.2"));
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> Hosts.requireReachable("localhost", List.of("0.0.0.0")));
   }
 
   @Test

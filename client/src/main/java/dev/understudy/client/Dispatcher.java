@@ -181,7 +181,8 @@ final class Dispatcher implements Link.Listener {
     Link link = oldest.link;
     if (link != null
         && now - oldest.sentNanos >= links.pace.beyondUsual(RESEND_AFTER_NANOS)
-        && link.isDrained()) {
+        && link.isDrained()
+        && (lane.relayed || !link.carriesLargeAnswers(now))) {
       env.reached("client resends an unanswered call");
       lane.relayChoice++;
       lane.recall(false);

@@ -25,6 +25,8 @@ final class Link implements Channel.Handler<CallMessage> {
   /** A node that wakes from a pause greets a new connection and answers an old one together. */
   private static final long HEAD_START_NANOS = 20_000_000;
 
+  private static final int LARGE_BYTES = 64 << 10;
+
   /** Hears from links. */
   interface Listener {
     void onMessage(Link link, CallMessage message);
@@ -49,6 +51,7 @@ final class Link implements Channel.Handler<CallMessage> {
 
   private long rivalNanos;
   private long heardNanos;
+  private long largeAnswerNanos;
   private long nextDialNanos;
   private long ticket;
   private long patienceNanos = FIRST_PATIENCE_NANOS;
@@ -123,6 +126,11 @@ final class Link implements Channel.Handler<CallMessage> {
 
   boolean wasHeardSince(long nanos) {
     return heardNanos > nanos;
+  }
+
+  /** Whether an answer may be late only because it waits behind large ones. */
+  boolean carriesLargeAnswers(long now) {
+    return now - largeAnswerNanos < FIRST_PATIENCE_NANOS;
   }
 
   boolean isDrained() {
@@ -245,7 +253,8 @@ final class Link implements Channel.Handler<CallMessage> {
   @Override
   public void onMessage(Channel<CallMessage> from, CallMessage message) {
     heard();
-    if (message instanceof CallMessage.Response) {
+    if (message instanceof CallMessage.Response response) {
+      largeAnswerNanos = response.body().length >= LARGE_BYTES ? heardNanos : largeAnswerNanos;
       patienceNanos = FIRST_PATIENCE_NANOS;
     }
     links.listener.onMessage(this, message);

@@ -1,9 +1,14 @@
 package dev.understudy.gateway;
 
 import dev.understudy.runtime.SendBudget;
+import dev.understudy.service.Signature;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The memory that one thread's connections together may hold. */
 final class Budget {
+  private static final int FIRST_GUESS_BYTES = 256 << 10;
+
   final Pool commands;
 
   /** Results that wait for earlier replies, or for their client to read. */
@@ -12,9 +17,23 @@ final class Budget {
   /** Replies that the socket has not taken yet. */
   final SendBudget unsent = new SendBudget();
 
+  private final Map<Integer, Integer> recentResultBytes = new HashMap<>();
+
   Budget(long bytesEach) {
     commands = new Pool(bytesEach);
     results = new Pool(bytesEach);
+  }
+
+  /** About the largest that the method has returned lately. */
+  int expectedResultBytes(Signature method) {
+    return recentResultBytes.getOrDefault(method.id(), FIRST_GUESS_BYTES);
+  }
+
+  void onResult(Signature method, int bytes) {
+    int expected = expectedResultBytes(method);
+    if (bytes != expected) {
+      recentResultBytes.put(method.id(), Math.max(bytes, expected - 1 - expected / 8));
+    }
   }
 
   /** Counts bytes against a limit. */

@@ -32,10 +32,21 @@ public final class Gateway implements AutoCloseable {
 
   private final List<Loop> loops = new ArrayList<>();
   private final Security security;
-  private final int maxConnections;
-  private final Resending resending;
+  private final Limits limits;
   private final ChannelGroup connections;
   private final Channel listener;
+
+  /**
+   * What a gateway takes from its clients.
+   *
+   * @param bytes for all open commands, and as much again for results that wait to be sent
+   */
+  public record Limits(int connections, long bytes, Resending resending) {
+    public static Limits of(int connections, Resending resending) {
+      return new Limits(
+          connections, Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8), resending);
+    }
+  }
 
   /** What the connections on one thread share. */
   private record Loop(Cluster cluster, Catalog catalog, Budget budget) {}
@@ -47,19 +58,13 @@ public final class Gateway implements AutoCloseable {
    * @throws SetupException if the port is taken, or is beyond loopback and unprotected
    */
   public Gateway(List<Cluster> clients, Address address, Security security, int maxConnections) {
-    this(clients, address, security, maxConnections, Resending.NEEDS_IDS);
+    this(clients, address, security, Limits.of(maxConnections, Resending.NEEDS_IDS));
   }
 
-  public Gateway(
-      List<Cluster> clients,
-      Address address,
-      Security security,
-      int maxConnections,
-      Resending resending) {
-    this.resending = resending;
+  public Gateway(List<Cluster> clients, Address address, Security security, Limits limits) {
     this.security = security;
-    this.maxConnections = maxConnections;
-    long bytes = Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8) / clients.size();
+    this.limits = limits;
+    long bytes = limits.bytes() / clients.size();
     clients.forEach(each -> loops.add(new Loop(each, new Catalog(each), new Budget(bytes))));
     connections = new DefaultChannelGroup(clients.get(0).environment().eventLoop());
     ChannelFuture bound =
@@ -123,7 +128,7 @@ public final class Gateway implements AutoCloseable {
       if (tls != null) {
         channel.pipeline().addLast(tls.accepting().newHandler(channel.alloc()));
       }
-      boolean admitted = connections.size() < maxConnections;
+      boolean admitted = connections.size() < limits.connections();
       if (admitted) {
         connections.add(channel);
         CommandAssembler assembler = new CommandAssembler(loop.budget().commands);
@@ -133,7 +138,8 @@ public final class Gateway implements AutoCloseable {
                 new LineEnds(assembler),
                 new RedisDecoder(true),
                 assembler,
-                new Session(channel, loop.cluster(), loop.catalog(), loop.budget(), resending));
+                new Session(
+                    channel, loop.cluster(), loop.catalog(), loop.budget(), limits.resending()));
       }
       loop.cluster()
           .environment()

@@ -66,6 +66,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
   /** A command, and in time its reply. */
   private static final class Exchange {
     final int bytes;
+    int expectedResultBytes;
     int resultBytes;
     boolean resp3;
 
@@ -143,6 +144,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
       flushSoon();
       return;
     }
+    // Results that would find no room are best not asked for.
+    exchange.expectedResultBytes = budget.expectedResultBytes(exchange.invocation.method());
+    pipelinedBytes += exchange.expectedResultBytes;
     Exchange previous = lastOnKey.put(exchange.invocation.key(), exchange);
     if (previous == null) {
       call(exchange);
@@ -188,6 +192,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
 
   private void onDone(
       Exchange exchange, Catalog.Invocation call, byte[] result, @Nullable Throwable failure) {
+    if (failure == null) {
+      budget.onResult(call.method(), result.length);
+    }
     boolean large = failure == null && result.length > SMALL_RESULT_BYTES;
     boolean goesStraightOut = large && exchanges.peek() == exchange && takesReplies();
     boolean hasRoom = !large || goesStraightOut || hold(exchange, call, result.length);
@@ -224,7 +231,6 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
       return false;
     }
     exchange.resultBytes = bytes;
-    pipelinedBytes += bytes;
     return true;
   }
 
@@ -260,7 +266,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
     while (hasReplyDue() && out.readableBytes() < BATCH_BYTES) {
       Exchange done = exchanges.remove();
       Replies.write(done.reply, done.resp3, out);
-      pipelinedBytes -= done.bytes + done.resultBytes;
+      pipelinedBytes -= done.bytes + done.expectedResultBytes;
       budget.commands.giveBack(done.bytes);
       budget.results.giveBack(done.resultBytes);
     }

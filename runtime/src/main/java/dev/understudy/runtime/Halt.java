@@ -13,7 +13,7 @@ public final class Halt extends Error {
    */
   public static void process(Throwable cause) {
     try {
-      if (cause instanceof Halt) {
+      if (cause instanceof Halt || cause instanceof SetupException) {
         System.err.println("understudy: stopped: " + cause.getMessage());
       } else {
         System.err.print("understudy: stopped by an unexpected failure: ");

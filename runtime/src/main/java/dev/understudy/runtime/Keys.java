@@ -27,6 +27,7 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
@@ -42,6 +43,7 @@ public final class Keys {
   private final X500Name issuer =
       new X500Name("CN=Understudy authority " + Long.toHexString(random.nextLong()));
   private final KeyPair authority = newPair();
+  private final JcaX509ExtensionUtils extensions = new JcaX509ExtensionUtils();
   private final Path directory;
   private final Duration validity;
 
@@ -98,17 +100,25 @@ public final class Keys {
     return new GeneralName(numeric ? GeneralName.iPAddress : GeneralName.dNSName, host);
   }
 
-  private X509v3CertificateBuilder draft(X500Name subject, KeyPair pair) {
+  private X509v3CertificateBuilder draft(X500Name subject, KeyPair pair) throws IOException {
     Instant now = Instant.now();
     // Valid since yesterday, for machines whose clocks are behind.
     Date from = Date.from(now.minus(Duration.ofDays(1)));
     return new JcaX509v3CertificateBuilder(
-        issuer,
-        new BigInteger(127, random),
-        from,
-        Date.from(now.plus(validity)),
-        subject,
-        pair.getPublic());
+            issuer,
+            new BigInteger(127, random),
+            from,
+            Date.from(now.plus(validity)),
+            subject,
+            pair.getPublic())
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            extensions.createSubjectKeyIdentifier(pair.getPublic()))
+        .addExtension(
+            Extension.authorityKeyIdentifier,
+            false,
+            extensions.createAuthorityKeyIdentifier(authority.getPublic()));
   }
 
   private void sign(String name, X509v3CertificateBuilder draft)

@@ -42,6 +42,7 @@ final class Loop {
   private volatile boolean stopped;
 
   Loop(String name, Consumer<Throwable> onFatal) {
+    Natives.requireEpoll();
     this.name = name;
     this.onFatal = onFatal;
     CompletableFuture<Poller> made = new CompletableFuture<>();
@@ -55,6 +56,11 @@ final class Loop {
             });
     poller = made.join();
     netty = (SingleThreadEventLoop) group.next();
+    // Memory can run out in Netty's own code, which would end the thread and leave the process.
+    netty
+        .terminationFuture()
+        .addListener(
+            ended -> fail(new IllegalStateException("the thread of " + name + " has ended")));
   }
 
   SingleThreadEventLoop netty() {

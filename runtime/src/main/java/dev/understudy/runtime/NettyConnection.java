@@ -279,9 +279,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLException {
     if (event instanceof SslHandshakeCompletionEvent handshake) {
       if (!handshake.isSuccess()) {
-        reject(
-            "TLS failed (the other side went away, lacks --tls, or has keys made apart): "
-                + handshake.cause().getClass().getSimpleName());
+        reject(network.explainTls(handshake.cause()));
         return;
       }
       Rights proved = Tls.rightsOf(context.pipeline().get(SslHandler.class).engine().getSession());
@@ -448,7 +446,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     Throwable root =
         cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
     if (root instanceof SSLException) {
-      reject("TLS failed: " + root.getMessage());
+      reject(network.explainTls(root));
     } else if (root instanceof Error) {
       loop.fail(root);
     } else {

@@ -144,6 +144,10 @@ final class NettyNetwork implements Network {
     };
   }
 
+  String explainTls(Throwable failure) {
+    return "TLS failed: " + Objects.requireNonNull(options.security().tls()).explain(failure);
+  }
+
   /** Strangers can cause these at will, so at most one a second is logged. */
   void warn(String message) {
     long now = System.nanoTime();

@@ -1,54 +1,148 @@
 package dev.understudy.runtime;
 
 import dev.understudy.env.Rights;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import java.io.File;
-import java.nio.file.Files;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Mutual TLS 1.3 under the cluster's own authority. A certificate's organizational unit names its
- * rights.
- *
- * @param accepting for listeners; it demands a certificate
+ * rights. New connections use the files as they were a second or two ago.
  */
-public record Tls(SslContext accepting, SslContext dialing) {
+public final class Tls {
   static final List<Rights> ROLES = List.of(Rights.CLIENT, Rights.OPERATOR, Rights.SERVER);
   static final String AUTHORITY = "ca";
 
-  /** Reads {@code ca.pem}, and for a client {@code client.pem} and {@code client.key}. */
+  private static final Logger LOG = LoggerFactory.getLogger("tls");
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+  private static final Duration REMIND_EVERY = Duration.ofHours(1);
+
+  private final Path directory;
+  private final String role;
+  private volatile Credentials current;
+  private Credentials.Pem inUse;
+  private final Map<String, Instant> warned = new HashMap<>();
+
+  private Tls(Path directory, String role) {
+    this.directory = directory;
+    this.role = role;
+    inUse = Credentials.Pem.read(directory, role);
+    current = Credentials.of(inUse);
+  }
+
+  /**
+   * Reads {@code ca.pem}, and for a client {@code client.pem} and {@code client.key}.
+   *
+   * @throws SetupException if they are not a usable set, or the role's certificate has expired
+   */
   public static Tls load(Path directory, Rights role) {
-    File authority = existing(directory.resolve(AUTHORITY + ".pem"));
-    File certificate = existing(directory.resolve(nameOf(role) + ".pem"));
-    File key = existing(directory.resolve(nameOf(role) + ".key"));
-    try {
-      return new Tls(
-          SslContextBuilder.forServer(certificate, key)
-              .trustManager(authority)
-              .clientAuth(ClientAuth.REQUIRE)
-              .protocols("TLSv1.3")
-              .build(),
-          // Nodes move between hosts, so a dialer checks the other side's role instead of its name.
-          SslContextBuilder.forClient()
-              .keyManager(certificate, key)
-              .trustManager(authority)
-              .endpointIdentificationAlgorithm(null)
-              .protocols("TLSv1.3")
-              .build());
-    } catch (SSLException | IllegalArgumentException bad) {
-      throw new SetupException(
-          "cannot use the keys in " + directory + ": " + bad.getMessage(), bad);
+    Tls tls = new Tls(directory, nameOf(role));
+    tls.warnOfExpiry();
+    WeakReference<Tls> watched = new WeakReference<>(tls);
+    Thread watcher = new Thread(() -> watch(watched), "tls-keys");
+    watcher.setDaemon(true);
+    watcher.start();
+    return tls;
+  }
+
+  /** For listeners; it demands a certificate. */
+  public SslContext accepting() {
+    return current.accepting;
+  }
+
+  /** For a listener that has something for callers without a certificate too. */
+  public SslContext acceptingAnyone() {
+    return current.acceptingAnyone;
+  }
+
+  public SslContext dialing() {
+    return current.dialing;
+  }
+
+  /** When the certificates in use expire, by their file's name. */
+  public Map<String, Instant> expiries() {
+    Credentials now = current;
+    return Map.of(role + ".pem", now.own.end(), AUTHORITY + ".pem", now.authority.end());
+  }
+
+  /** A blocked read of the files must hold up no loop, so they have a thread of their own. */
+  private static void watch(WeakReference<Tls> watched) {
+    do {
+      LockSupport.parkNanos(LOOK_EVERY.toNanos());
+    } while (look(watched.get()));
+  }
+
+  private static boolean look(@Nullable Tls tls) {
+    if (tls != null) {
+      tls.reload();
+      tls.warnOfExpiry();
     }
+    return tls != null;
+  }
+
+  private void reload() {
+    try {
+      Credentials.Pem found = Credentials.Pem.read(directory, role);
+      if (!found.isSameAs(inUse)) {
+        current = Credentials.of(found);
+        inUse = found;
+        LOG.info("new connections use the new keys in {}", directory);
+      }
+    } catch (SetupException unusable) {
+      warn("the earlier keys stay in use: " + unusable.getMessage());
+    }
+  }
+
+  private void warnOfExpiry() {
+    Instant now = Instant.now();
+    for (Credentials.Term term : List.of(current.own, current.authority)) {
+      if (term.isEnding(now)) {
+        warn((term.isOver(now) ? "ALARM: " : "") + term.describe(now) + ": renew it");
+      }
+    }
+  }
+
+  private void warn(String message) {
+    Instant now = Instant.now();
+    warned.values().removeIf(when -> when.plus(REMIND_EVERY).isBefore(now));
+    if (warned.putIfAbsent(message, now) == null) {
+      LOG.warn(message);
+    }
+  }
+
+  /** Why a connection failed, in terms of what to mend. */
+  String explain(Throwable failure) {
+    Instant now = Instant.now();
+    if (current.own.isOver(now)) {
+      return current.own.describe(now);
+    }
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateExpiredException) {
+        return "the other side's certificate has expired (" + cause.getMessage() + ")";
+      } else if (cause instanceof CertificateNotYetValidException) {
+        return "the other side's certificate is not valid yet: check both clocks";
+      }
+    }
+    return failure instanceof SSLPeerUnverifiedException
+        ? String.valueOf(failure.getMessage())
+        : "the other side went away, lacks --tls, or has keys made apart (" + failure + ")";
   }
 
   /** What the other side's verified certificate allows. */
@@ -71,12 +165,5 @@ public record Tls(SslContext accepting, SslContext dialing) {
 
   static String nameOf(Rights role) {
     return role.name().toLowerCase(Locale.ROOT);
-  }
-
-  private static File existing(Path file) {
-    if (!Files.isReadable(file)) {
-      throw new SetupException("cannot read " + file + " (`understudy keys DIR` makes the keys)");
-    }
-    return file.toFile();
   }
 }

@@ -7,14 +7,17 @@ import dev.understudy.node.NodeOptions;
 import dev.understudy.node.NodeStats;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
+import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.state.DiskStore;
+import dev.understudy.state.work.Ailment;
 import org.jspecify.annotations.Nullable;
 
 /** A node on one loop. */
 public final class NodeRole implements Role, Observer {
   private final Node node;
   private final String loop;
+  private final MethodMeters meters;
   private long copies;
   private long copiedBytes;
 
@@ -22,6 +25,7 @@ public final class NodeRole implements Role, Observer {
       Environment env, NodeOptions options, Service service, @Nullable DiskStore store) {
     loop = Integer.toString(NodeIds.loop(options.node()));
     node = Node.start(env, options, service, store, this);
+    meters = new MethodMeters(Schema.decode(service.schema()));
   }
 
   @Override
@@ -36,12 +40,29 @@ public final class NodeRole implements Role, Observer {
   }
 
   @Override
+  public boolean isServing() {
+    return node.isRegistered();
+  }
+
+  @Override
+  public boolean needsRestart() {
+    return node.ailment() != null;
+  }
+
+  @Override
+  public @Nullable String doom() {
+    Ailment ailment = node.ailment();
+    return ailment != null && ailment.fatal() ? ailment.reason() : null;
+  }
+
+  @Override
   public void leave(Runnable mayStop) {
     node.leave(mayStop);
   }
 
   @Override
   public void measure(Metrics metrics) {
+    meters.measure(metrics, loop);
     NodeStats stats = node.stats();
     metrics
         .labelled("loop", loop)

@@ -1,13 +1,13 @@
 package dev.understudy.cli.server;
 
+import dev.understudy.cli.support.Hosts;
 import dev.understudy.cli.support.Ranges;
 import dev.understudy.cli.support.Waiting;
-import dev.understudy.cli.web.Metrics;
-import dev.understudy.cli.web.Response;
 import dev.understudy.cli.web.WebServer;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Rights;
+import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.Ports;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
@@ -18,22 +18,20 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The life of a node's or manager's process: its loops, its endpoints and its orderly stop. */
-public final class Server {
+public final class Server implements Endpoints.Roles {
   /** Ends the line that tells whoever started the process that it is part of the cluster. */
   public static final String READY = " is ready";
 
   private static final long HANDOVER_SECONDS = 15;
-
-  private static final long ANSWER_SECONDS = 2;
+  private static final long DOOM_CHECK_NANOS = 200_000_000;
 
   private final String name;
   private final ServerOptions options;
@@ -42,6 +40,7 @@ public final class Server {
   private final List<Hosted> hosted = new ArrayList<>();
   private final @Nullable FaultFile faults;
   private volatile boolean leaving;
+  private volatile int exitCode;
 
   /** Makes a loop's role. It runs on that loop. */
   public interface Starter {
@@ -52,6 +51,7 @@ public final class Server {
 
   /** See {@link RealEnvironment#setTurnGap} for the gap. */
   public Server(String name, ServerOptions options, long turnGapNanos) throws IOException {
+    Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> Halt.process(failure));
     this.name = name;
     this.options = options;
     security = options.security.security(Rights.SERVER);
@@ -84,6 +84,9 @@ public final class Server {
           security.bindable(
               options.listening(Ranges.require("--http-port", options.httpPort, 1, 65_535))));
     }
+    if (options.bind == null) {
+      Hosts.requireReachable(options.host, options.managers().stream().map(Address::host).toList());
+    }
     Nameplate.claim(options.directory, identity);
     for (int loop = 0; loop < subdirectories.size(); loop++) {
       Path directory = options.directory.resolve(subdirectories.get(loop));
@@ -100,15 +103,33 @@ public final class Server {
       faults.follow();
     }
     if (options.httpPort != 0) {
-      WebServer.start(options.listening(options.httpPort), security, this::answer);
+      WebServer.start(
+          options.listening(options.httpPort), security, new Endpoints(this, security.tls()));
     }
     Runtime.getRuntime().addShutdownHook(new Thread(this::handOver, "handover"));
-    while (!isReady().join()) {
+    while (leaving || !all(Role::isReady).join()) {
       Waiting.millis(20);
     }
     System.out.println(name + READY);
-    Waiting.forever();
-    return 0;
+    System.err.println("understudy: stopped: " + awaitDoom());
+    exitCode = 1;
+    // Exiting runs the handover.
+    return exitCode;
+  }
+
+  private String awaitDoom() {
+    CompletableFuture<String> doom = new CompletableFuture<>();
+    hosted.forEach(each -> each.loop().execute(() -> watchForDoom(each, doom)));
+    return doom.join();
+  }
+
+  private static void watchForDoom(Hosted each, CompletableFuture<String> doom) {
+    String reason = each.role().doom();
+    if (reason == null) {
+      each.loop().schedule(DOOM_CHECK_NANOS, () -> watchForDoom(each, doom));
+    } else {
+      doom.complete(reason);
+    }
   }
 
   private void host(RuntimeOptions runtime, int loop, Path directory, Starter starter) {
@@ -119,41 +140,18 @@ public final class Server {
     hosted.add(new Hosted(real, real.call(() -> starter.start(env, loop, directory)).join()));
   }
 
-  private CompletableFuture<Boolean> isReady() {
-    return onEveryLoop(Role::isReady).thenApply(each -> !leaving && !each.contains(false));
+  @Override
+  public CompletableFuture<Boolean> all(Predicate<Role> test) {
+    CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
+    for (Hosted each : hosted) {
+      all = all.thenCombine(each.loop().call(() -> test.test(each.role())), Boolean::logicalAnd);
+    }
+    return all;
   }
 
-  private <T> CompletableFuture<List<T>> onEveryLoop(Function<Role, T> task) {
-    List<CompletableFuture<T>> answers =
-        hosted.stream().map(each -> each.loop().call(() -> task.apply(each.role()))).toList();
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-        .thenApply(all -> answers.stream().map(CompletableFuture::join).toList());
-  }
-
-  private CompletableFuture<Response> answer(String path, Map<String, List<String>> query) {
-    CompletableFuture<Response> response =
-        switch (path) {
-          case "/health" -> isReady().thenApply(turned -> Response.text(200, "ok"));
-          case "/ready" ->
-              isReady()
-                  .thenApply(
-                      ready ->
-                          ready ? Response.text(200, "ready") : Response.text(503, "not ready"));
-          case "/metrics" -> {
-            Metrics metrics = new Metrics();
-            yield onEveryLoop(
-                    role -> {
-                      role.measure(metrics);
-                      return role;
-                    })
-                .thenApplyAsync(measured -> metrics.withProcess().toResponse());
-          }
-          default ->
-              CompletableFuture.completedFuture(
-                  Response.text(404, "there are /metrics, /health and /ready"));
-        };
-    return response.completeOnTimeout(
-        Response.text(503, "a loop is not turning"), ANSWER_SECONDS, TimeUnit.SECONDS);
+  @Override
+  public boolean isLeaving() {
+    return leaving;
   }
 
   /** Everything acknowledged is on disk already, so nothing but the handover is left to do. */
@@ -172,7 +170,7 @@ public final class Server {
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
     }
-    Runtime.getRuntime().halt(0);
+    Runtime.getRuntime().halt(exitCode);
   }
 
   private static boolean stopAtEndOfInput() throws IOException {

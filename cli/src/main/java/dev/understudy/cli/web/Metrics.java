@@ -1,10 +1,13 @@
 package dev.understudy.cli.web;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
@@ -22,6 +25,7 @@ public final class Metrics {
 
   private final Map<String, GaugeSnapshot.Builder> gauges = new TreeMap<>();
   private final Map<String, CounterSnapshot.Builder> counters = new TreeMap<>();
+  private final Map<String, HistogramSnapshot.Builder> histograms = new TreeMap<>();
 
   /** Adds values that share their labels. */
   public final class Series {
@@ -54,6 +58,22 @@ public final class Metrics {
       }
       return this;
     }
+
+    /** Each count is of the values above the previous bound, up to its own. */
+    public Series histogram(String name, String help, double[] bounds, long[] counts, double sum) {
+      synchronized (Metrics.this) {
+        histograms
+            .computeIfAbsent(
+                name, absent -> HistogramSnapshot.builder().name(PREFIX + name).help(help))
+            .dataPoint(
+                HistogramDataPointSnapshot.builder()
+                    .labels(labels)
+                    .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, counts))
+                    .sum(sum)
+                    .build());
+      }
+      return this;
+    }
   }
 
   public Series labelled(String... namesAndValues) {
@@ -81,6 +101,7 @@ public final class Metrics {
     MetricSnapshots.Builder all = MetricSnapshots.builder();
     gauges.values().forEach(each -> all.metricSnapshot(each.build()));
     counters.values().forEach(each -> all.metricSnapshot(each.build()));
+    histograms.values().forEach(each -> all.metricSnapshot(each.build()));
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(text, all.build());

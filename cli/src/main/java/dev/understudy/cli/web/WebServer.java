@@ -36,9 +36,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A read-only HTTP server on a loop of its own. Under TLS it answers only operators and servers.
+ * A read-only HTTP server on a loop of its own. Under TLS, all but its public paths are for
+ * operators and servers only.
  */
 public final class WebServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 256;
@@ -52,6 +54,11 @@ public final class WebServer implements AutoCloseable {
   /** Answers GET requests. It must not block. */
   public interface Site {
     CompletableFuture<Response> get(String path, Map<String, List<String>> query);
+
+    /** Whether a path needs no certificate. */
+    default boolean isPublic(String path) {
+      return false;
+    }
   }
 
   private WebServer(Security security, Site site) {
@@ -98,7 +105,7 @@ public final class WebServer implements AutoCloseable {
             });
     Tls tls = security.tls();
     if (tls != null) {
-      channel.pipeline().addLast(tls.accepting().newHandler(channel.alloc()));
+      channel.pipeline().addLast(tls.acceptingAnyone().newHandler(channel.alloc()));
     }
     channel.pipeline().addLast(new HttpServerCodec(), new Exchange());
   }
@@ -118,8 +125,7 @@ public final class WebServer implements AutoCloseable {
     private boolean asked;
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, Object message)
-        throws SSLPeerUnverifiedException {
+    protected void channelRead0(ChannelHandlerContext context, Object message) {
       if (message instanceof HttpRequest request && !asked) {
         asked = true;
         var unused =
@@ -129,12 +135,7 @@ public final class WebServer implements AutoCloseable {
       }
     }
 
-    private CompletableFuture<Response> answer(ChannelHandlerContext context, HttpRequest request)
-        throws SSLPeerUnverifiedException {
-      SslHandler tls = context.pipeline().get(SslHandler.class);
-      if (tls != null && Tls.rightsOf(tls.engine().getSession()) == Rights.CLIENT) {
-        return refuse(403, "this needs an operator's certificate");
-      }
+    private CompletableFuture<Response> answer(ChannelHandlerContext context, HttpRequest request) {
       if (request.decoderResult().isFailure()) {
         return refuse(400, "malformed request");
       }
@@ -143,9 +144,19 @@ public final class WebServer implements AutoCloseable {
       }
       try {
         QueryStringDecoder uri = new QueryStringDecoder(request.uri());
-        return site.get(uri.path(), uri.parameters());
+        return site.isPublic(uri.path()) || mayLook(context.pipeline().get(SslHandler.class))
+            ? site.get(uri.path(), uri.parameters())
+            : refuse(403, "this needs an operator's certificate");
       } catch (IllegalArgumentException bad) {
         return refuse(400, String.valueOf(bad.getMessage()));
+      }
+    }
+
+    private static boolean mayLook(@Nullable SslHandler tls) {
+      try {
+        return tls == null || Tls.rightsOf(tls.engine().getSession()) != Rights.CLIENT;
+      } catch (SSLPeerUnverifiedException anonymous) {
+        return false;
       }
     }
 
@@ -163,6 +174,7 @@ public final class WebServer implements AutoCloseable {
       http.headers()
           .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
           .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+          .set(HttpHeaderNames.ALLOW, "GET, HEAD")
           .set(HttpHeaderNames.CONNECTION, "close")
           .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
           .set(

@@ -18,6 +18,7 @@ import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.env.Address;
 import dev.understudy.gateway.Gateway;
+import dev.understudy.gateway.Resending;
 import dev.understudy.inbox.Inbox;
 import dev.understudy.inbox.Message;
 import dev.understudy.remote.CallFailedException;
@@ -223,6 +224,26 @@ class CallingTest {
   }
 
   @Test
+  void readsWhoseResultsFindNoRoomRunLaterAndKeepTheirOrder() throws IOException {
+    StringBuilder sent = new StringBuilder();
+    List<String> wanted = new ArrayList<>();
+    for (int user = 0; user < 40; user++) {
+      inbox.blocking().append("big" + user, "m".repeat(20_000));
+      sent.append("INBOX.LIST big%s 9\nINBOX.APPEND big%s later\n".formatted(user, user));
+      wanted.addAll(List.of("*1", ">> 11 >>", ":2"));
+    }
+    // Room for the commands, and for no list that has to wait.
+    try (Gateway small =
+        new Gateway(
+            List.of(cluster.client()),
+            new Address("127.0.0.1", 0),
+            Security.LOOPBACK,
+            new Gateway.Limits(9, 30_000, Resending.NEEDS_IDS))) {
+      assertLinesMatch(wanted, exchange(small, sent.toString()).lines().toList());
+    }
+  }
+
+  @Test
   void nothingRunsBetweenARefusedMultiAndItsEnd() throws IOException {
     String transaction = "MULTI\nINBOX.APPEND multi m\n%s\nINBOX.UNREAD multi\n";
     assertLinesMatch(
@@ -355,7 +376,11 @@ class CallingTest {
 
   /** Sends bytes to the gateway, and returns all that it answers. */
   private static String exchange(String bytes) throws IOException {
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.gateway().port())) {
+    return exchange(cluster.gateway(), bytes);
+  }
+
+  private static String exchange(Gateway gateway, String bytes) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.port())) {
       socket.getOutputStream().write(bytes.getBytes(ISO_8859_1));
       socket.shutdownOutput();
       return new String(socket.getInputStream().readAllBytes(), UTF_8);

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes clients' connections, checks their requests, and passes them to the right replica. */
 public final class Calls {
+  private static final long CROWD_PERIOD_NANOS = 16_000_000_000L;
+
   /** A client that does not read its answers is not read from either. */
   private static final long MAX_BACKLOG_BYTES = 8 << 20;
 
@@ -34,6 +36,7 @@ public final class Calls {
   private final Locator locator;
   private final Relay relay;
   private final List<ClientConnection> muted = new ArrayList<>();
+  private @Nullable CallMeter meter;
   private Service.Gate gate;
 
   public Calls(NodeParts parts, Replicas replicas, Service.Gate gate) {
@@ -43,6 +46,10 @@ public final class Calls {
     locator = new Locator(parts.clock(), replicas);
     relay = new Relay(parts);
     parts.switchboard().accept(Hello.Purpose.CALLS, CallMessage.CODEC, ClientConnection::new);
+  }
+
+  public void setMeter(@Nullable CallMeter listener) {
+    meter = listener;
   }
 
   public void setGate(Service.Gate newGate) {
@@ -84,6 +91,32 @@ public final class Calls {
         : ((CallMessage.ReadRequest) request).command();
   }
 
+  /** Times one request. */
+  private final class Metered implements Caller {
+    private final Caller client;
+    private final byte[] command;
+    private final CallMeter listener;
+    private final long cameNanos = parts.env().nanos();
+
+    Metered(Caller client, Request request, CallMeter listener) {
+      this.client = client;
+      this.listener = listener;
+      command = commandOf(request);
+    }
+
+    @Override
+    public void answer(long tag, Status status, byte[] body) {
+      listener.onAnswered(command, status, body, parts.env().nanos() - cameNanos);
+      client.answer(tag, status, body);
+    }
+
+    @Override
+    public void redirect(long tag, int partition, Status status) {
+      listener.onAnswered(command, status, EMPTY, parts.env().nanos() - cameNanos);
+      client.redirect(tag, partition, status);
+    }
+  }
+
   private final class ClientConnection implements Channel.Handler<CallMessage>, Caller {
     private @Nullable Channel<CallMessage> channel;
     private int toldPartition;
@@ -111,7 +144,10 @@ public final class Calls {
     /** The first request is taken whatever its size, so that large ones get through too. */
     private boolean hasRoomFor(Request request) {
       if (!isOverdue) {
-        return !parts.env().rarely("a request is refused as one of a crowd");
+        // Only in passing, since a lasting crowd would leave each client a few calls at a time.
+        boolean mayPretend =
+            parts.clock().turnNanos() % CROWD_PERIOD_NANOS < CROWD_PERIOD_NANOS / 16;
+        return !(mayPretend && parts.env().rarely("a request is refused as one of a crowd"));
       } else if (shareLeftBytes <= 0) {
         return false;
       }
@@ -135,8 +171,11 @@ public final class Calls {
     public void onMessage(Channel<CallMessage> from, CallMessage message) {
       if (message instanceof Request request) {
         if (hasRoomFor(request)) {
-          onRequest(this, request);
+          onRequest(meter == null ? this : new Metered(this, request, meter), request);
         } else {
+          if (meter != null) {
+            meter.onAnswered(commandOf(request), Status.OVERLOADED, EMPTY, 0);
+          }
           replicas.countRefusal();
           send(CallMessage.Response.crowded(request.tag()));
         }

@@ -406,6 +406,14 @@ public final class Replicas implements Links.Listener {
         .toList();
   }
 
+  /** False while its disk has stopped, it hears no peer, or it serves none of what it leads. */
+  public boolean isServing() {
+    NodeStats now = stats();
+    return !links.isDiskHung()
+        && !links.hearsNoPeer()
+        && (now.primaries() == 0 || now.serving() > 0);
+  }
+
   public NodeStats stats() {
     int primaries = 0;
     for (Replica replica : byPartition.values()) {

@@ -1,0 +1,183 @@
+package dev.understudy.runtime;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import javax.net.ssl.SSLException;
+
+/** One role's keys as they were at one moment, ready for use. */
+final class Credentials {
+  private static final Duration LONGEST_NOTICE = Duration.ofDays(30);
+
+  final SslContext accepting;
+  final SslContext acceptingAnyone;
+  final SslContext dialing;
+
+  /** The first to expire among the role's own certificates. */
+  final Term own;
+
+  /** The last to expire among the authorities, since an old one may be kept beside a new one. */
+  final Term authority;
+
+  private final PrivateKey key;
+  private final X509Certificate[] chain;
+  private final X509Certificate[] authorities;
+
+  /** What the three files hold. */
+  record Pem(Path certificateFile, byte[] authority, byte[] certificate, byte[] key) {
+    static Pem read(Path directory, String role) {
+      Path certificate = directory.resolve(role + ".pem");
+      return new Pem(
+          certificate,
+          bytesOf(directory.resolve(Tls.AUTHORITY + ".pem")),
+          bytesOf(certificate),
+          bytesOf(directory.resolve(role + ".key")));
+    }
+
+    private static byte[] bytesOf(Path file) {
+      try {
+        return Files.readAllBytes(file);
+      } catch (IOException failure) {
+        throw new SetupException(
+            "cannot read " + file + " (`understudy keys DIR` makes the keys)", failure);
+      }
+    }
+
+    boolean isSameAs(Pem other) {
+      return Arrays.equals(authority, other.authority)
+          && Arrays.equals(certificate, other.certificate)
+          && Arrays.equals(key, other.key);
+    }
+  }
+
+  /** When a file's certificate is valid. */
+  record Term(Path file, Instant start, Instant end) {
+    boolean isOver(Instant now) {
+      return now.isAfter(end);
+    }
+
+    /** Short-lived certificates are renewed well before their last quarter, and need no warning. */
+    boolean isEnding(Instant now) {
+      Duration left = Duration.between(now, end);
+      return left.compareTo(LONGEST_NOTICE) < 0
+          && left.multipliedBy(4).compareTo(Duration.between(start, end)) < 0;
+    }
+
+    String describe(Instant now) {
+      return "the certificate in %s %s at %s"
+          .formatted(file, isOver(now) ? "expired" : "expires", end);
+    }
+  }
+
+  /** Throws {@link SetupException} unless the files make a usable set. */
+  static Credentials of(Pem pem) {
+    Credentials made;
+    try {
+      made = new Credentials(pem);
+    } catch (GeneralSecurityException | IOException | IllegalArgumentException bad) {
+      throw new SetupException(
+          "cannot use the keys in " + pem.certificateFile().getParent() + ": " + bad.getMessage(),
+          bad);
+    }
+    Instant now = Instant.now();
+    if (made.own.isOver(now)) {
+      throw new SetupException(made.own.describe(now) + ": put a new one and its key there");
+    }
+    return made;
+  }
+
+  private Credentials(Pem pem) throws GeneralSecurityException, IOException {
+    Path authorityFile = pem.certificateFile().resolveSibling(Tls.AUTHORITY + ".pem");
+    chain = certificates(pem.certificate(), pem.certificateFile());
+    authorities = certificates(pem.authority(), authorityFile);
+    // The JDK's own form of the key, whichever provider has parsed it.
+    key =
+        KeyFactory.getInstance(chain[0].getPublicKey().getAlgorithm())
+            .generatePrivate(
+                new PKCS8EncodedKeySpec(
+                    KeyReader.read(new ByteArrayInputStream(pem.key())).getEncoded()));
+    requireKeyFits(pem.certificateFile());
+    own = termsByEnd(chain, pem.certificateFile()).get(0);
+    authority = termsByEnd(authorities, authorityFile).get(authorities.length - 1);
+    accepting = listener(ClientAuth.REQUIRE);
+    acceptingAnyone = listener(ClientAuth.OPTIONAL);
+    // Nodes move between hosts, so a dialer checks the other side's role instead of its name.
+    dialing =
+        SslContextBuilder.forClient()
+            .keyManager(key, chain)
+            .trustManager(authorities)
+            .endpointIdentificationAlgorithm(null)
+            .protocols("TLSv1.3")
+            .build();
+  }
+
+  private SslContext listener(ClientAuth demand) throws SSLException {
+    return SslContextBuilder.forServer(key, chain)
+        .trustManager(authorities)
+        .clientAuth(demand)
+        .protocols("TLSv1.3")
+        .build();
+  }
+
+  /** The files are replaced one by one, so a reader can see a new one beside an old one. */
+  private void requireKeyFits(Path certificateFile) throws GeneralSecurityException {
+    Signature signature =
+        Signature.getInstance(
+            switch (key.getAlgorithm()) {
+              case "EC" -> "SHA256withECDSA";
+              case "RSA" -> "SHA256withRSA";
+              default -> key.getAlgorithm();
+            });
+    signature.initSign(key);
+    byte[] signed = signature.sign();
+    signature.initVerify(chain[0].getPublicKey());
+    if (!signature.verify(signed)) {
+      throw new KeyException("the key does not belong to " + certificateFile.getFileName());
+    }
+  }
+
+  private static X509Certificate[] certificates(byte[] pem, Path file)
+      throws GeneralSecurityException {
+    X509Certificate[] all =
+        CertificateFactory.getInstance("X.509")
+            .generateCertificates(new ByteArrayInputStream(pem))
+            .toArray(X509Certificate[]::new);
+    if (all.length == 0) {
+      throw new KeyException(file.getFileName() + " holds no certificate");
+    }
+    return all;
+  }
+
+  private static List<Term> termsByEnd(X509Certificate[] certificates, Path file) {
+    return Arrays.stream(certificates)
+        .map(
+            each -> new Term(file, each.getNotBefore().toInstant(), each.getNotAfter().toInstant()))
+        .sorted(Comparator.comparing(Term::end))
+        .toList();
+  }
+
+  /** Netty offers its reader of keys only to subclasses. */
+  private abstract static class KeyReader extends SslContext {
+    static PrivateKey read(InputStream pem) throws GeneralSecurityException, IOException {
+      return toPrivateKey(pem, null);
+    }
+  }
+}

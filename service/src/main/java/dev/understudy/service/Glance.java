@@ -1,0 +1,25 @@
+package dev.understudy.service;
+
+import dev.understudy.api.ServiceException;
+import dev.understudy.protocol.wire.Decoder;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what a command or a result says of itself, without decoding its values. */
+public final class Glance {
+  private Glance() {}
+
+  /** The {@link Signature#id} that a command names, or 0 if it is too short to name one. */
+  public static int methodOf(byte[] command) {
+    return command.length < Integer.BYTES ? 0 : new Decoder(command).getInt();
+  }
+
+  /** What the method threw, or null if it returned. */
+  public static @Nullable ServiceException thrownIn(byte[] result) {
+    try {
+      Results.open(result);
+      return null;
+    } catch (ServiceException thrown) {
+      return thrown;
+    }
+  }
+}
