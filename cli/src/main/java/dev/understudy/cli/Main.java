@@ -58,6 +58,7 @@ public final class Main {
     commands.put("remove-manager", OperatorCommands.RemoveManager.class);
     commands.put("write-off", OperatorCommands.WriteOff.class);
     commands.put("resume", ResumeCommand.class);
+    commands.put("rebuild-managers", RebuildCommand.class);
     commands.put("recover", RecoverCommand.class);
     commands.put("incident", IncidentCommand.class);
     commands.put("replay", ReplayCommand.class);

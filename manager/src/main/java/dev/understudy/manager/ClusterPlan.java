@@ -32,7 +32,7 @@ public record ClusterPlan(
     return Records.codec(ClusterPlan.class).toBytes(this);
   }
 
-  static Optional<ClusterPlan> decode(byte[] bytes) {
+  public static Optional<ClusterPlan> decode(byte[] bytes) {
     try {
       return Optional.of(Records.codec(ClusterPlan.class).fromBytes(bytes));
     } catch (MalformedException bad) {

@@ -20,6 +20,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.report.Charter;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.raft.Raft;
 import java.util.List;
@@ -39,6 +40,7 @@ final class Leadership implements NodeLinks.Listener {
   private final Departures departures;
   private final Operations operations;
   private final StatusQueue statuses;
+  private @Nullable Charter charter;
 
   Leadership(
       Environment env,
@@ -99,6 +101,7 @@ final class Leadership implements NodeLinks.Listener {
   void onNode(NodeEntry entry, @Nullable NodeRecord before) {
     if (before == null) {
       fleet.add(entry);
+      charter = null;
     }
     pusher.enqueueByUrgency(entry.record().node());
   }
@@ -109,6 +112,9 @@ final class Leadership implements NodeLinks.Listener {
 
   void onApplied(long index, Batch batch) {
     batch.events.forEach(agenda::announce);
+    if (!batch.removedNodes.isEmpty()) {
+      charter = null;
+    }
     if (batch.enabledSchema.length > 0) {
       fleet.views().forEach(view -> pusher.enqueue(view.node()));
     }
@@ -192,9 +198,20 @@ final class Leadership implements NodeLinks.Listener {
     judges.suspicions().onComplaints(view, suspicions, sentNanos);
   }
 
+  private Charter charter() {
+    if (charter == null) {
+      List<Integer> nodes = state.entries().stream().map(entry -> entry.record().node()).toList();
+      charter = Charter.of(state.plan().encode(), nodes);
+    }
+    return charter;
+  }
+
   private void onReport(NodeLink link, NodeView view, ReportMessage.Report report) {
     judges.vitals().onReport(view, report);
     pusher.onReport(view, report.syncedVersion());
+    if (state.isLaidOut() && !agenda.isRushed()) {
+      link.keepTold(charter());
+    }
     if (report.leaving()) {
       departures.onLeaving(view);
     }

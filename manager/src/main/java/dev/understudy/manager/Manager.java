@@ -1,8 +1,10 @@
 package dev.understudy.manager;
 
 import dev.understudy.env.Environment;
+import dev.understudy.manager.group.Coordinator;
 import dev.understudy.manager.group.Hearing;
 import dev.understudy.manager.group.ManagerWriteOffs;
+import dev.understudy.manager.group.Rebuilds;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.link.NodeLinks;
 import dev.understudy.manager.serve.RouteServer;
@@ -17,6 +19,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
@@ -50,6 +53,7 @@ public final class Manager {
   private final RouteServer routes;
   private final Raft raft;
   private final Hearing hearing;
+  private final Rebuilds rebuilds;
   private final List<Runnable> leavers = new ArrayList<>();
   private ClusterState state;
   private @Nullable Leadership leadership;
@@ -70,7 +74,13 @@ public final class Manager {
     switchboard = new Switchboard(env, 0, self());
     links =
         new NodeLinks(
-            env, switchboard, this::addresses, this::fleetSize, this::onGroupMessage, counter);
+            env,
+            switchboard,
+            this::addresses,
+            this::fleetSize,
+            this::epoch,
+            this::onGroupMessage,
+            counter);
     routes =
         new RouteServer(
             env,
@@ -82,6 +92,9 @@ public final class Manager {
     switchboard.accept(Hello.Purpose.OPERATIONS, OperatorMessage.CODEC, Operators::new);
     raft = Raft.start(env, switchboard, options.raft(), new Log());
     hearing = new Hearing(env, raft, options.id(), this::tellLeader);
+    rebuilds =
+        new Rebuilds(
+            new Coordinator(env, options.id(), options.address(), raft, links, () -> state));
   }
 
   /** Recovers from the disk, listens, and joins the other managers. */
@@ -161,6 +174,10 @@ public final class Manager {
     return Math.max(state.entries().size(), plan == null ? 0 : plan.expectedNodes());
   }
 
+  private long epoch() {
+    return raft.epoch();
+  }
+
   private Member self() {
     return new Member(options.id(), 0, 0);
   }
@@ -198,6 +215,8 @@ public final class Manager {
       hearing.onReach(link.life().node(), reach);
     } else if (message instanceof ReportMessage.Offer offer) {
       hearing.onOffer(link.life().node(), offer);
+    } else if (message instanceof RebuildMessage rebuilding) {
+      rebuilds.onMessage(link, rebuilding);
     }
   }
 
@@ -292,7 +311,10 @@ public final class Manager {
       if (env.nanos() - greetedNanos > OperatorMessage.FRESH_NANOS) {
         channel.close();
       } else if (message instanceof OperatorMessage.Request request) {
-        if (leadership == null) {
+        OperatorMessage.Reply ofRebuild = rebuilds.answer(request);
+        if (ofRebuild != null) {
+          channel.send(ofRebuild);
+        } else if (leadership == null) {
           channel.send(answerWithoutLeading(request));
         } else {
           answer(leadership, request, channel::send);

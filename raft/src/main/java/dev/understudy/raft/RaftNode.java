@@ -121,7 +121,9 @@ final class RaftNode implements Raft {
 
   @Override
   public void abandon() {
-    Objects.requireNonNull(replica).abandon();
+    if (replica != null) {
+      replica.abandon();
+    }
   }
 
   @Override

@@ -194,6 +194,12 @@ final class Replica implements Links.Listener {
 
   /** See {@link Raft#refound}. */
   void refound(long cluster, long epoch, List<Seat> learners, byte[] command) {
+    if (epoch <= epoch()) {
+      return;
+    } else if (startingOver) {
+      env.schedule(TICK_NANOS, () -> refound(cluster, epoch, learners, command));
+      return;
+    }
     startOver(
         "it founds epoch " + epoch,
         () -> {

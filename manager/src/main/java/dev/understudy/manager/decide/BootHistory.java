@@ -11,6 +11,10 @@ final class BootHistory {
 
   /** Whether a disk that registers now lacks something that its last registered boot had synced. */
   static boolean isRolledBack(NodeRecord before, long markPosition, List<Mark> history) {
+    if (before.life().isLost()) {
+      // Rebuilt managers have registered no boot to compare with.
+      return false;
+    }
     int at = positionOf(before.life(), history);
     if (at >= 0) {
       return history.get(at).position() < markPosition;

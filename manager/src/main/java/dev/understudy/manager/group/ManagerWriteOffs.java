@@ -19,6 +19,10 @@ public final class ManagerWriteOffs {
           + " was, decisions that only it and they held are forgotten, and acknowledged writes may"
           + " go with them; `rebuild-managers` does not take that risk.";
 
+  private static final String AND_NODES =
+      " With --absent, every node that partitions then wait for is written off too; name the"
+          + " manager to go one step at a time.";
+
   private final Raft raft;
 
   public ManagerWriteOffs(Raft raft) {
@@ -71,7 +75,10 @@ public final class ManagerWriteOffs {
     }
     String names = ids.stream().map(id -> "manager:" + id).collect(Collectors.joining(" "));
     if (!request.confirmed()) {
-      return new Progress(true, 0, "would write off " + names + ". " + AT_STAKE);
+      return new Progress(
+          true,
+          0,
+          "would write off " + names + ". " + AT_STAKE + (request.absent() ? AND_NODES : ""));
     }
     ids.forEach(raft::writeOff);
     return new Progress(true, 0, "wrote off " + names);

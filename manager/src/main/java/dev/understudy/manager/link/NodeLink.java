@@ -3,27 +3,43 @@ package dev.understudy.manager.link;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.report.Charter;
+import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
 import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A connection from one life of a node. */
 public final class NodeLink {
   private final Member life;
   private final Channel<ReportMessage> channel;
   private final Observer observer;
+  private final long cluster;
+  private final LongSupplier epoch;
+  private long toldEpoch;
+  private @Nullable Charter toldCharter;
   long syncedVersion = -1;
   List<Suspicion> suspicions = List.of();
   long complainedNanos;
 
-  NodeLink(Member life, Channel<ReportMessage> channel, Observer observer) {
-    this.life = life;
+  NodeLink(Hello hello, Channel<ReportMessage> channel, LongSupplier epoch, Observer observer) {
+    this.life = hello.sender();
+    this.cluster = hello.cluster();
+    this.epoch = epoch;
     this.channel = channel;
     this.observer = observer;
   }
 
   public Member life() {
     return life;
+  }
+
+  /** The cluster that the node was in when it dialled, or 0. */
+  public long cluster() {
+    return cluster;
   }
 
   /** The synced version in its last ping, or -1 before the first. */
@@ -41,8 +57,20 @@ public final class NodeLink {
   }
 
   public void send(ReportMessage message) {
+    if (toldEpoch != epoch.getAsLong()) {
+      toldEpoch = epoch.getAsLong();
+      send(new RebuildMessage.Epoch(toldEpoch));
+    }
     observer.onManagerMessages(1);
     channel.send(message);
+  }
+
+  /** Sends the charter, unless this connection has carried its roster. */
+  public void keepTold(Charter charter) {
+    if (toldCharter == null || !toldCharter.roster().equals(charter.roster())) {
+      toldCharter = charter;
+      send(new RebuildMessage.Keep(charter));
+    }
   }
 
   public long backlogBytes() {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public final class NodeLinks {
 
   private final Environment env;
   private final IntSupplier fleetSize;
+  private final LongSupplier epoch;
   private long nextArrivalNanos;
   private final Supplier<List<NodeAddress>> managers;
   private final Observer observer;
@@ -48,10 +50,12 @@ public final class NodeLinks {
       Switchboard switchboard,
       Supplier<List<NodeAddress>> managers,
       IntSupplier fleetSize,
+      LongSupplier epoch,
       BiConsumer<NodeLink, ReportMessage.ForGroup> group,
       Observer observer) {
     this.group = group;
     this.fleetSize = fleetSize;
+    this.epoch = epoch;
     this.env = env;
     this.managers = managers;
     this.observer = observer;
@@ -100,7 +104,7 @@ public final class NodeLinks {
 
     @Override
     public void onOpen(Channel<ReportMessage> channel, Hello hello) {
-      link = new NodeLink(hello.sender(), channel, observer);
+      link = new NodeLink(hello, channel, epoch, observer);
     }
 
     @Override

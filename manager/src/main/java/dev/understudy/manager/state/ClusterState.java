@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** The committed state and its indexes. Followers keep all of it, so they can lead at once. */
 public final class ClusterState {
   private static final int HISTORY_EVENTS = 5000;
-  private static final int INDEX_BITS = 40;
+  static final int INDEX_BITS = 40;
 
   private final LongSupplier clock;
   private final Listener listener;

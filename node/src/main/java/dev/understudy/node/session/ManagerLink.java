@@ -5,6 +5,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
@@ -41,6 +42,7 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
   private long sentNanos;
 
   private int manager = NodeIds.NONE;
+  private long epoch;
   private boolean rejected;
   private List<Suspicion> complained = List.of();
   private long complainedNanos;
@@ -104,6 +106,11 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
         && Math.min(channel.unacknowledgedNanos(), env.nanos() - sentNanos) >= UNACKNOWLEDGED_NANOS;
   }
 
+  /** That of the group which the manager is in. */
+  long epoch() {
+    return epoch;
+  }
+
   /** The id that the manager last gave. */
   int manager() {
     return manager;
@@ -151,6 +158,7 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
     cancelTimer();
     manager = hello.sender().node();
     complained = List.of();
+    epoch = 0;
     rejected = false;
     failedDials = 0;
     listener.onOpen(this);
@@ -160,7 +168,11 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
   public void onMessage(Channel<ReportMessage> from, ReportMessage message) {
     cancelTimer();
     pauseNanos = FIRST_PAUSE_NANOS;
-    listener.onMessage(this, message);
+    if (message instanceof RebuildMessage.Epoch told) {
+      epoch = told.epoch();
+    } else {
+      listener.onMessage(this, message);
+    }
   }
 
   @Override

@@ -38,11 +38,10 @@ public final class ManagerSession implements Managers {
   private final Verifications verifications;
   private final Confirmations confirmations;
   private final Reporter reporter;
+  private final Recollection recollection;
   private final Map<Integer, Address> addresses = new HashMap<>();
   private final List<Runnable> leavers = new ArrayList<>();
   private long syncedVersion;
-
-  private record Identity(byte[] schema, int rack, Address address) {}
 
   private ManagerSession(
       Environment env,
@@ -65,6 +64,7 @@ public final class ManagerSession implements Managers {
     verifications =
         new Verifications(
             env, group, proposal -> petitions.propose(proposal, Petitions.Urgency.ROUTINE));
+    recollection = new Recollection(env, log, identity, node, () -> syncedVersion);
     confirmations = new Confirmations(env, group);
   }
 
@@ -188,8 +188,8 @@ public final class ManagerSession implements Managers {
   }
 
   private void onInvite(ManagerLink link, ReportMessage.Invite invite) {
-    if (log.cluster() == 0) {
-      log.join(invite.cluster(), () -> register(link, invite));
+    if (log.cluster() == 0 || (log.cluster() == invite.cluster() && log.epoch() < link.epoch())) {
+      log.join(invite.cluster(), link.epoch(), () -> register(link, invite));
     } else {
       register(link, invite);
     }
@@ -203,6 +203,7 @@ public final class ManagerSession implements Managers {
       return;
     }
 
+    // A boot that registers again, with rebuilt managers, has already answered for its losses.
     link.send(
         new ReportMessage.Register(
             invite.registeredBoot(),
@@ -211,9 +212,9 @@ public final class ManagerSession implements Managers {
             identity.schema(),
             log.mark(),
             log.earlierBoots(),
-            log.lostUnknownPartitions(),
+            syncedVersion == 0 && log.lostUnknownPartitions(),
             log.provenBoots(),
-            log.isBehindProof(),
+            syncedVersion == 0 && log.isBehindProof(),
             node.heldPartitions(),
             node.damagedPartitions()));
   }
@@ -280,6 +281,12 @@ public final class ManagerSession implements Managers {
 
     @Override
     public void onMessage(ManagerLink link, ReportMessage message) {
+      if (link.epoch() < log.epoch()) {
+        group.onNotLeader(link);
+      }
+      if (recollection.takes(link, message)) {
+        return;
+      }
       boolean newLeader =
           message instanceof ReportMessage.FromLeader word && group.onLeader(link, word.raftTerm());
       if (message instanceof ReportMessage.Reported answer) {

@@ -170,7 +170,7 @@ public sealed interface ReportMessage {
       implements ReportMessage {}
 
   /** About the managers' own group. Any manager acts on it, whether it leads or not. */
-  sealed interface ForGroup extends ReportMessage {}
+  sealed interface ForGroup extends ReportMessage permits Reach, Offer, RebuildMessage {}
 
   /**
    * The managers that a node reaches, while that is not all of them.
@@ -217,6 +217,14 @@ public sealed interface ReportMessage {
           .with(Create.class)
           .with(Reach.class)
           .with(Offer.class)
+          .with(RebuildMessage.Keep.class)
+          .with(RebuildMessage.Epoch.class)
+          .with(RebuildMessage.Outdated.class)
+          .with(RebuildMessage.Recall.class)
+          .with(RebuildMessage.Stored.class)
+          .with(RebuildMessage.Inventory.class)
+          .with(RebuildMessage.Enlist.class)
+          .with(RebuildMessage.Enlisted.class)
           .with(Knock.class)
           .with(Appointment.class)
           .with(Confirm.class)

@@ -1,0 +1,210 @@
+package dev.understudy.manager.group;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.manager.ClusterPlan;
+import dev.understudy.manager.link.NodeLink;
+import dev.understudy.manager.state.Batch;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.Health;
+import dev.understudy.manager.state.NodeEntry;
+import dev.understudy.manager.state.NodeRecord;
+import dev.understudy.manager.state.RebuiltState;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.report.Charter;
+import dev.understudy.protocol.report.RebuildMessage;
+import dev.understudy.service.Schemas;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Asks a cluster's nodes what they store, in rounds, and makes the managers' state of it. */
+final class Census {
+  private static final int ASKED_AT_ONCE = 1000;
+  private static final long ASK_AGAIN_NANOS = 2_000_000_000L;
+  private static final Address UNKNOWN = new Address("unknown.invalid", 0);
+
+  final long cluster;
+  private final Environment env;
+  private final ClusterState remembered;
+  private final Set<Integer> roster = new TreeSet<>();
+  private final Set<Integer> writtenOffMachines = new TreeSet<>();
+  private final Map<Integer, Config> highest = new TreeMap<>();
+  private final Map<Integer, Answer> answers = new TreeMap<>();
+  private final Map<Integer, Question> questions = new TreeMap<>();
+  private @Nullable ClusterPlan plan;
+  private long epoch;
+  private long highestTerm;
+
+  private record Question(NodeLink link, long atNanos) {}
+
+  private record Answer(long disk, RebuildMessage.Inventory inventory) {}
+
+  /** What this manager remembers only adds nodes to wait for, and details of absent ones. */
+  Census(Environment env, long cluster, ClusterState remembered) {
+    this.env = env;
+    this.cluster = cluster;
+    this.remembered = remembered;
+    if (remembered.isLaidOut()) {
+      plan = remembered.plan();
+      remembered.entries().forEach(entry -> roster.add(entry.record().node()));
+    }
+  }
+
+  /** See {@link RebuildMessage.Recall#epoch}. */
+  void beginRound(long newEpoch) {
+    epoch = newEpoch;
+    answers.clear();
+    questions.clear();
+  }
+
+  void ask(List<NodeLink> links) {
+    int asked = 0;
+    for (NodeLink link : links) {
+      int node = link.life().node();
+      Question last = questions.get(node);
+      if (!answers.containsKey(node)
+          && (last == null || env.nanos() - last.atNanos >= ASK_AGAIN_NANOS)
+          && asked++ < ASKED_AT_ONCE) {
+        link.send(new RebuildMessage.Recall(cluster, epoch));
+        // An ended life's connection may still be open, and must not keep the new one unasked.
+        if (last == null || last.link == link) {
+          questions.put(node, new Question(link, env.nanos()));
+        }
+      }
+    }
+  }
+
+  void onStored(List<Config> configs) {
+    for (Config config : configs) {
+      highest.merge(config.partition(), config, (a, b) -> a.version() >= b.version() ? a : b);
+      highestTerm = Math.max(highestTerm, RebuiltState.raftTermOf(config.version()));
+    }
+  }
+
+  void onInventory(Member life, RebuildMessage.Inventory inventory) {
+    highestTerm = Math.max(highestTerm, RebuiltState.raftTermOf(inventory.syncedVersion()));
+    if (inventory.epoch() != epoch) {
+      highestTerm = Math.max(highestTerm, inventory.epoch());
+    }
+    Charter charter = inventory.charter();
+    if (charter != null) {
+      plan = ClusterPlan.decode(charter.plan()).orElse(plan);
+      charter.nodes().forEach(roster::add);
+    }
+    if (inventory.askedEpoch() == epoch) {
+      answers.put(life.node(), new Answer(life.disk(), inventory));
+    }
+  }
+
+  /** Of any group but the one that this round is for. */
+  long highestTerm() {
+    return highestTerm;
+  }
+
+  int answered() {
+    return answers.size();
+  }
+
+  /** False until a node that stores the charter has answered, or this manager remembers it. */
+  boolean knowsTheCluster() {
+    return plan != null && !answers.isEmpty();
+  }
+
+  /** The machines that have neither answered in this round nor been written off, ascending. */
+  List<Integer> awaitedMachines() {
+    List<Integer> awaited = awaitedOf(roster);
+    return awaited.isEmpty() ? awaitedOf(everyone()) : awaited;
+  }
+
+  void writeOff(List<Integer> machines) {
+    writtenOffMachines.addAll(machines);
+  }
+
+  boolean isWrittenOff(int machine) {
+    return writtenOffMachines.contains(machine);
+  }
+
+  /** The whole state, once nobody is awaited. */
+  Batch state(long newEpoch) {
+    Map<Integer, Long> disks = new TreeMap<>();
+    Map<Integer, List<Integer>> holders = new TreeMap<>();
+    Set<Integer> everyone = everyone();
+    answers.keySet().retainAll(everyone);
+    answers.forEach(
+        (node, answer) -> {
+          disks.put(node, answer.disk);
+          for (int partition : answer.inventory.unconfigured()) {
+            holders.computeIfAbsent(partition, none -> new ArrayList<>()).add(node);
+          }
+        });
+    Batch batch = new Batch();
+    everyone.forEach(node -> batch.nodes.add(record(node, batch.newSchemas)));
+    batch.enabledSchema = batch.newSchemas.stream().reduce(Schemas::common).orElseThrow();
+    RebuiltState rebuilt = new RebuiltState(Objects.requireNonNull(plan), newEpoch, disks);
+    List<Integer> absent = everyone.stream().filter(node -> !disks.containsKey(node)).toList();
+    for (int partition = 0; partition < plan.partitions(); partition++) {
+      Config last = highest.get(partition);
+      batch.configs.add(
+          last == null
+              ? rebuilt.from(partition, holders.getOrDefault(partition, List.of()), absent)
+              : rebuilt.after(last));
+    }
+    rebuilt.complete(batch);
+    return batch;
+  }
+
+  /** No boot is registered and every node is down, until it registers as after a restart. */
+  private NodeRecord record(int node, List<byte[]> schemas) {
+    NodeEntry entry = remembered.find(node);
+    Answer answer = answers.get(node);
+    int schema = 0;
+    int rack = entry == null ? 0 : entry.record().rack();
+    Address address = entry == null ? UNKNOWN : entry.record().address();
+    if (answer != null) {
+      rack = answer.inventory.rack();
+      address = answer.inventory.address();
+      byte[] own = answer.inventory.schema();
+      while (schema < schemas.size() && !Arrays.equals(schemas.get(schema), own)) {
+        schema++;
+      }
+      if (schema == schemas.size()) {
+        schemas.add(own);
+      }
+    }
+    Member life = new Member(node, answer == null ? 0 : answer.disk, Member.LOST);
+    boolean draining = entry != null && entry.record().draining();
+    return new NodeRecord(life, rack, address, List.of(), List.of(), schema, Health.DOWN, draining);
+  }
+
+  /** A charter may be older than a configuration, or be missing from nodes that hold data. */
+  private Set<Integer> everyone() {
+    Set<Integer> nodes = new TreeSet<>(roster);
+    highest.values().forEach(config -> Arrays.stream(config.nodeIds()).forEach(nodes::add));
+    answers.forEach(
+        (node, answer) -> {
+          if (!answer.inventory.unconfigured().isEmpty()) {
+            nodes.add(node);
+          }
+        });
+    return nodes;
+  }
+
+  private List<Integer> awaitedOf(Set<Integer> nodes) {
+    return nodes.stream()
+        .filter(node -> !answers.containsKey(node))
+        .map(NodeIds::machine)
+        .filter(machine -> !isWrittenOff(machine))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+}

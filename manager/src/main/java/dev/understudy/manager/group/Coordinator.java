@@ -1,0 +1,17 @@
+package dev.understudy.manager.group;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.manager.link.NodeLinks;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.raft.Raft;
+import java.util.function.Supplier;
+
+/** What a manager lends to a rebuild. */
+public record Coordinator(
+    Environment env,
+    int id,
+    Address address,
+    Raft raft,
+    NodeLinks links,
+    Supplier<ClusterState> state) {}

@@ -1,0 +1,305 @@
+package dev.understudy.manager.group;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.manager.link.NodeLink;
+import dev.understudy.manager.state.Batch;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.operations.OperatorMessage.NotLeader;
+import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import dev.understudy.protocol.operations.OperatorMessage.Refused;
+import dev.understudy.protocol.operations.OperatorMessage.Reply;
+import dev.understudy.protocol.report.RebuildMessage;
+import dev.understudy.protocol.report.RebuildMessage.Enlisted;
+import dev.understudy.raft.Raft;
+import dev.understudy.raft.Seat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to make a new group of managers from what the nodes store. Nothing changes until
+ * every node has answered once. Then each stores the new epoch and answers again, so that the old
+ * group can decide nothing that these answers miss.
+ */
+final class Rebuild {
+  private static final long TICK_NANOS = 100_000_000L;
+
+  /** Time for every node that runs to reach a manager that has just started, and to answer. */
+  private static final long ANSWER_NANOS = 3_000_000_000L;
+
+  /** Leaves room for terms that only absent managers and clients have heard of. */
+  private static final int TERM_GAP = 1000;
+
+  private static final int MAX_NAMES = 20;
+
+  final Cause cause;
+  private final Coordinator self;
+  private final Environment env;
+  private final Raft raft;
+  private final List<Address> managers;
+  private final BooleanSupplier groupHasFailed;
+  private final Muster muster;
+  private final long oldEpoch;
+  private Phase phase = Phase.SURVEY;
+  private Reply reply = progress("asking the managers");
+  private @Nullable Census census;
+  private long roundNanos;
+  private long longestSurveyNanos = ANSWER_NANOS;
+
+  /** False until it is known that no other manager should. */
+  private boolean coordinates;
+
+  private long emptyCluster;
+  private long epoch;
+
+  /** Why it runs. */
+  enum Cause {
+    DRY_RUN,
+    ORDER
+  }
+
+  private enum Phase {
+    SURVEY,
+    FENCE,
+    FOUNDED,
+    ENDED
+  }
+
+  Rebuild(Coordinator self, List<Address> managers, Cause cause, BooleanSupplier groupHasFailed) {
+    this.groupHasFailed = groupHasFailed;
+    this.self = self;
+    this.env = self.env();
+    this.raft = self.raft();
+    this.managers = managers;
+    this.cause = cause;
+    this.muster = new Muster(env, managers);
+    this.oldEpoch = raft.epoch();
+    this.roundNanos = env.nanos();
+    tick();
+  }
+
+  /** How far it has come, or how it ended. */
+  Reply reply() {
+    return reply;
+  }
+
+  boolean hasEnded() {
+    return phase == Phase.ENDED;
+  }
+
+  /** The nodes' answers, while they are being gathered. */
+  @Nullable Census census() {
+    return phase == Phase.SURVEY || phase == Phase.FENCE ? census : null;
+  }
+
+  /** Whether the nodes that have not answered have had the time to. */
+  boolean isOverdue() {
+    return env.nanos() - roundNanos >= ANSWER_NANOS;
+  }
+
+  void end(Reply last) {
+    phase = Phase.ENDED;
+    reply = last;
+    muster.close();
+  }
+
+  private void tick() {
+    if (hasEnded()) {
+      return;
+    }
+    env.schedule(TICK_NANOS, this::tick);
+    boolean ordered = cause == Cause.ORDER && coordinates;
+    muster.call(new RebuildMessage.Enlist(self.address(), ordered, emptyCluster));
+    if (raft.epoch() != oldEpoch && raft.epoch() != epoch && emptyCluster == 0) {
+      end(new Refused("another manager has rebuilt the group meanwhile"));
+    } else if (phase == Phase.FOUNDED) {
+      awaitVoters();
+    } else if (phase == Phase.FENCE && census != null) {
+      fence(census);
+    } else if (muster.isComplete() && areManagersReady(muster.answers())) {
+      survey();
+    }
+  }
+
+  private boolean areManagersReady(List<Enlisted> present) {
+    Enlisted led = present.stream().filter(Enlisted::led).findFirst().orElse(null);
+    List<Enlisted> joined = present.stream().filter(each -> each.cluster() != 0).toList();
+    if (joined.stream().map(Enlisted::cluster).distinct().count() > 1) {
+      end(new Refused("these managers belong to different clusters; list only this one's"));
+    } else if (present.stream().map(Enlisted::id).distinct().count()
+        < present.stream().map(Enlisted::address).distinct().count()) {
+      end(new Refused("two of these managers have the same number"));
+    } else if (led != null && !present.stream().allMatch(Enlisted::empty)) {
+      end(new Refused("the managers have a leader, and need no rebuilding"));
+    } else if (led != null && cause == Cause.DRY_RUN) {
+      end(
+          done(
+              "would leave the cluster that these managers have created, which has no nodes,"
+                  + " and rebuild the one whose nodes call them"));
+    } else if (led != null || joined.stream().anyMatch(each -> each.cluster() == emptyCluster)) {
+      coordinates = true;
+      emptyCluster = joined.get(0).cluster();
+      roundNanos = env.nanos();
+      reply = progress("leaving a cluster that has no nodes");
+    } else if (raft.cluster() == 0 && !joined.isEmpty()) {
+      // The nodes are sure to know that one's address, and it remembers them.
+      end(new NotLeader(joined.get(0).address()));
+    } else {
+      coordinates = true;
+      return true;
+    }
+    return false;
+  }
+
+  private void survey() {
+    long[] clusters =
+        raft.cluster() != 0
+            ? new long[] {raft.cluster()}
+            : self.links().all().stream()
+                .mapToLong(NodeLink::cluster)
+                .filter(cluster -> cluster != 0)
+                .distinct()
+                .toArray();
+    if (clusters.length > 1
+        || (census != null && LongStream.of(clusters).anyMatch(this::isOther))) {
+      end(new Refused("nodes of several clusters call these managers; stop the strangers"));
+      return;
+    } else if (census == null && clusters.length == 1) {
+      census = new Census(env, clusters[0], self.state().get());
+    }
+    boolean complete = hasEveryAnswer() && groupHasFailed.getAsBoolean();
+    if (cause == Cause.DRY_RUN && (complete || isOverdue())) {
+      end(done(stakes()));
+    } else if (complete && census != null && env.nanos() - roundNanos > longestSurveyNanos) {
+      // Nodes that answered long ago may be gone, and the rest would be fenced in vain.
+      longestSurveyNanos *= 2;
+      beginRound(census, 0);
+    } else if (complete && census != null) {
+      phase = Phase.FENCE;
+      beginRound(census, nextEpoch(census));
+    }
+  }
+
+  private boolean isOther(long cluster) {
+    return census != null && census.cluster != cluster;
+  }
+
+  private void fence(Census asked) {
+    if (asked.highestTerm() >= epoch) {
+      beginRound(asked, nextEpoch(asked));
+    } else if (hasEveryAnswer()) {
+      Batch batch = asked.state(epoch);
+      String what = "the managers were rebuilt from " + asked.answered() + " nodes";
+      batch.events.add(
+          new Event(0, env.wallMillis(), Event.Kind.LAID_OUT, NodeIds.NONE, NodeIds.NONE, what));
+      env.reached("manager: the group is rebuilt from the nodes");
+      env.log(Environment.Level.WARN, what);
+      phase = Phase.FOUNDED;
+      reply = progress("the other managers are joining");
+      raft.refound(asked.cluster, epoch, learners(), batch.encode());
+    }
+  }
+
+  /** The number keeps two coordinators from choosing the same epoch. */
+  private long nextEpoch(Census asked) {
+    long managersTerm = muster.answers().stream().mapToLong(Enlisted::term).max().orElse(0);
+    long highest = Math.max(Math.max(raft.term(), managersTerm), asked.highestTerm());
+    return (highest / TERM_GAP + 2) * TERM_GAP + self.id() % TERM_GAP;
+  }
+
+  private void beginRound(Census asked, long roundEpoch) {
+    epoch = roundEpoch;
+    roundNanos = env.nanos();
+    asked.beginRound(roundEpoch);
+    asked.ask(self.links().all());
+  }
+
+  private boolean hasEveryAnswer() {
+    if (census == null) {
+      reply = progress(waitingFor(List.of()));
+      return false;
+    }
+    census.ask(self.links().all());
+    List<Integer> awaited = census.awaitedMachines();
+    boolean all = census.knowsTheCluster() && awaited.isEmpty();
+    reply = progress(all || !isOverdue() ? "asking the nodes" : waitingFor(awaited));
+    return all;
+  }
+
+  private static String waitingFor(List<Integer> machines) {
+    if (machines.isEmpty()) {
+      return "the rebuild waits for a node that knows the cluster; start the nodes with these"
+          + " managers";
+    }
+    String names =
+        machines.stream()
+            .limit(MAX_NAMES)
+            .map(NodeIds::processName)
+            .collect(Collectors.joining(" "));
+    boolean more = machines.size() > MAX_NAMES;
+    return ("the rebuild waits for %s%s, which may hold the latest writes. Start what can be"
+            + " started, and for what is gone for good run `understudy write-off %s --yes`")
+        .formatted(
+            names,
+            more ? " and " + (machines.size() - MAX_NAMES) + " more" : "",
+            more ? "--absent" : names);
+  }
+
+  private String stakes() {
+    List<Integer> awaited = census == null ? List.of() : census.awaitedMachines();
+    String names =
+        muster.answers().stream()
+            .map(each -> "manager:" + each.id())
+            .collect(Collectors.joining(" "));
+    return "would make a new group of %s from what %d nodes store. The managers' history is lost,"
+            .formatted(names, census == null ? 0 : census.answered())
+        + " and every partition pauses to change its primary. "
+        + (census != null && census.knowsTheCluster() && awaited.isEmpty()
+            ? "Every node has answered, so no write is at stake."
+            : "But " + waitingFor(awaited));
+  }
+
+  /** A listed manager that is down keeps its place, and joins when it is back. */
+  private List<Seat> learners() {
+    List<Seat> seats = new ArrayList<>();
+    muster.answers().forEach(each -> addLearner(seats, each.id(), each.address()));
+    for (Seat old : raft.seats()) {
+      if (managers.contains(old.address())) {
+        addLearner(seats, old.id(), old.address());
+      }
+    }
+    return seats;
+  }
+
+  private void addLearner(List<Seat> seats, int id, Address address) {
+    if (id != self.id()
+        && seats.stream().noneMatch(seat -> seat.id() == id || seat.address().equals(address))) {
+      seats.add(new Seat(id, address, 0, false));
+    }
+  }
+
+  private void awaitVoters() {
+    List<Seat> seats = raft.seats();
+    List<Integer> present = muster.answers().stream().map(Enlisted::id).toList();
+    if (raft.epoch() == epoch
+        && raft.leader() != null
+        && !seats.isEmpty()
+        && seats.stream().allMatch(seat -> seat.voter() || !present.contains(seat.id()))) {
+      long voters = seats.stream().filter(Seat::voter).count();
+      end(done("the managers are rebuilt, and " + voters + " of them vote"));
+    }
+  }
+
+  private static Reply progress(String text) {
+    return new Progress(false, 1, text);
+  }
+
+  private static Reply done(String text) {
+    return new Progress(true, 0, text);
+  }
+}

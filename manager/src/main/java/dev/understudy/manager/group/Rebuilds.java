@@ -1,0 +1,152 @@
+package dev.understudy.manager.group;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.manager.link.NodeLink;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
+import dev.understudy.protocol.operations.OperatorMessage.NotLeader;
+import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import dev.understudy.protocol.operations.OperatorMessage.RebuildManagers;
+import dev.understudy.protocol.operations.OperatorMessage.Refused;
+import dev.understudy.protocol.operations.OperatorMessage.Reply;
+import dev.understudy.protocol.operations.OperatorMessage.Request;
+import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
+import dev.understudy.protocol.report.RebuildMessage;
+import dev.understudy.raft.Raft;
+import dev.understudy.raft.RaftOptions;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A manager's part in rebuilds: it coordinates one, or sends operators to the one that does. */
+public final class Rebuilds {
+  /** Longer than the pause between two repeats of an operator's command. */
+  private static final long LAPSE_NANOS = 5_000_000_000L;
+
+  private final Coordinator self;
+  private final Environment env;
+  private final Raft raft;
+  private @Nullable Rebuild own;
+  private long askedNanos;
+  private @Nullable Address coordinator;
+  private long enlistedNanos;
+  private long outdatedEpoch;
+  private long outdatedUntilNanos;
+
+  public Rebuilds(Coordinator self) {
+    this.self = self;
+    this.env = self.env();
+    this.raft = self.raft();
+  }
+
+  public void onMessage(NodeLink link, RebuildMessage message) {
+    Census census = own == null ? null : own.census();
+    if (message instanceof RebuildMessage.Enlist enlist) {
+      onEnlist(link, enlist);
+    } else if (message instanceof RebuildMessage.Outdated) {
+      if (raft.isLeader() && !isOutdated()) {
+        env.log(
+            Environment.Level.ALARM,
+            "nodes refuse these managers, since a rebuild has begun; if no other group is running,"
+                + " run `understudy rebuild-managers --yes`");
+      }
+      outdatedEpoch = raft.epoch();
+      outdatedUntilNanos = env.nanos() + 2 * LAPSE_NANOS;
+    } else if (census != null && message instanceof RebuildMessage.Stored stored) {
+      census.onStored(stored.configs());
+    } else if (census != null && message instanceof RebuildMessage.Inventory inventory) {
+      census.onInventory(link.life(), inventory);
+    }
+  }
+
+  /** Null if the request has nothing to do with a rebuild. */
+  public @Nullable Reply answer(Request request) {
+    if (request instanceof RebuildManagers order) {
+      return onOrder(order);
+    } else if (!(request instanceof AskStatus || request instanceof WriteOff)) {
+      return null;
+    }
+    Census census = own == null || own.cause != Rebuild.Cause.ORDER ? null : own.census();
+    if (own == null || census == null) {
+      return !isLed() && isEnlistedWithin(LAPSE_NANOS / 5) ? new NotLeader(coordinator) : null;
+    } else if (!own.isOverdue()) {
+      return new NotLeader(self.address());
+    }
+    return request instanceof WriteOff off
+        ? writeOff(off, census)
+        : new Leaderless(((Progress) own.reply()).text(), List.of(), census.awaitedMachines());
+  }
+
+  private boolean isEnlistedWithin(long nanos) {
+    return coordinator != null && env.nanos() - enlistedNanos < nanos;
+  }
+
+  /** Whether nodes have lately refused this group. */
+  private boolean isOutdated() {
+    return outdatedEpoch == raft.epoch() && env.nanos() < outdatedUntilNanos;
+  }
+
+  private boolean isLed() {
+    return raft.leader() != null && !isOutdated();
+  }
+
+  private void onEnlist(NodeLink link, RebuildMessage.Enlist enlist) {
+    boolean empty = self.state().get().entries().isEmpty();
+    if (enlist.ordered() && !enlist.coordinator().equals(self.address())) {
+      coordinator = enlist.coordinator();
+      enlistedNanos = env.nanos();
+    }
+    if (enlist.ordered()
+        && empty
+        && (raft.cluster() == 0 || raft.cluster() == enlist.emptyCluster())) {
+      raft.abandon();
+    }
+    link.send(
+        new RebuildMessage.Enlisted(
+            self.id(), self.address(), raft.cluster(), raft.term(), isLed(), empty));
+  }
+
+  private Reply onOrder(RebuildManagers order) {
+    Rebuild.Cause cause = order.confirmed() ? Rebuild.Cause.ORDER : Rebuild.Cause.DRY_RUN;
+    boolean repeated = env.nanos() - askedNanos < LAPSE_NANOS;
+    askedNanos = env.nanos();
+    Rebuild last = own;
+    if (order.managers().size() > RaftOptions.MAX_MANAGERS) {
+      return new Refused("a cluster has at most " + RaftOptions.MAX_MANAGERS + " managers");
+    } else if (last != null && last.cause == cause && (repeated || !last.hasEnded())) {
+      own = last.hasEnded() && !(last.reply() instanceof NotLeader) ? null : last;
+      return last.reply();
+    } else if (last != null && !last.hasEnded() && !order.confirmed()) {
+      return new Progress(true, 0, "a rebuild is under way: " + ((Progress) last.reply()).text());
+    } else if (isEnlistedWithin(LAPSE_NANOS)) {
+      return new NotLeader(coordinator);
+    } else if (last != null) {
+      last.end(new Refused("it was replaced"));
+    }
+    own = new Rebuild(self, order.managers(), cause, () -> raft.isLeaderless() || isOutdated());
+    return own.reply();
+  }
+
+  private static Reply writeOff(WriteOff request, Census census) {
+    List<Integer> awaited = census.awaitedMachines();
+    List<Integer> machines = request.absent() ? awaited : request.machines();
+    if (!request.managers().isEmpty()
+        || machines.isEmpty()
+        || !machines.stream()
+            .allMatch(each -> awaited.contains(each) || census.isWrittenOff(each))) {
+      return new Refused("a rebuild is under way, and only what it waits for can be written off");
+    }
+    String names = machines.stream().map(NodeIds::processName).collect(Collectors.joining(" "));
+    if (!request.confirmed()) {
+      return new Progress(
+          true,
+          0,
+          "would rebuild the managers without %s. A write is lost if no other node has it."
+              .formatted(names));
+    }
+    census.writeOff(machines);
+    return new Progress(true, 0, "wrote off " + names);
+  }
+}

@@ -1,0 +1,98 @@
+package dev.understudy.node.session;
+
+import static dev.understudy.env.Completion.orFail;
+
+import dev.understudy.env.Completion;
+import dev.understudy.env.Disk;
+import dev.understudy.env.DiskFile;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.report.Charter;
+import dev.understudy.protocol.wire.Checksums;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.Records;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of the charter: checksum, length, format, then the record. It is written in
+ * place, since every node has one and the leader sends it again to each new boot.
+ */
+final class CharterFile {
+  private static final String NAME = "charter";
+  private static final int FORMAT = 1;
+  private static final int HEADER_BYTES = 8;
+  private static final long RETRY_NANOS = 5_000_000_000L;
+  private static final Codec<Charter> CODEC = Records.codec(Charter.class);
+
+  private final Environment env;
+  private @Nullable Charter charter;
+  private byte[] bytes = {};
+  private boolean read;
+
+  CharterFile(Environment env) {
+    this.env = env;
+    long length = env.disk().filesAtStart().getOrDefault(NAME, 0L);
+    read = length == 0;
+    if (!read) {
+      DiskFile file = env.disk().open(NAME, Disk.Lane.BULK);
+      file.read(0, Math.toIntExact(length), this::onRead, failure -> read = true);
+      file.close();
+    }
+  }
+
+  boolean hasBeenRead() {
+    return read;
+  }
+
+  @Nullable Charter charter() {
+    return charter;
+  }
+
+  void store(Charter next) {
+    Encoder out = new Encoder(64).putInt(0).putInt(0).putByte(FORMAT);
+    CODEC.encode(next, out);
+    out.setInt(Integer.BYTES, out.length());
+    out.setInt(0, checksum(out.array(), out.length()));
+    charter = next;
+    if (!Arrays.equals(bytes, out.toBytes())) {
+      bytes = out.toBytes();
+      write();
+    }
+  }
+
+  private void write() {
+    Completion done =
+        failure -> {
+          if (failure != null) {
+            env.schedule(RETRY_NANOS, this::write);
+          }
+        };
+    DiskFile file = env.disk().open(NAME, Disk.Lane.BULK);
+    file.writeAndSync(
+        0, bytes, bytes.length, orFail(() -> env.disk().syncDirectory(Disk.Lane.BULK, done), done));
+    file.close();
+  }
+
+  private void onRead(byte[] found) {
+    read = true;
+    if (charter != null || found.length <= HEADER_BYTES) {
+      return;
+    }
+    Decoder in = new Decoder(found);
+    int checksum = in.getInt();
+    int length = in.getInt();
+    if (length > HEADER_BYTES
+        && length <= found.length
+        && checksum == checksum(found, length)
+        && in.getByte() == FORMAT) {
+      charter = CODEC.decode(in);
+      bytes = Arrays.copyOf(found, length);
+    }
+  }
+
+  private static int checksum(byte[] bytes, int length) {
+    return Checksums.of(bytes, Integer.BYTES, length - Integer.BYTES);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.understudy.protocol.report;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What a cluster is made of. Every node stores it, so that rebuilt managers know whom to wait for.
+ *
+ * @param plan as the managers encode it
+ */
+public record Charter(byte[] plan, List<Run> roster) {
+  /** Nodes with consecutive ids. */
+  public record Run(int first, int count) {}
+
+  /** The nodes must be in ascending order. */
+  public static Charter of(byte[] plan, Collection<Integer> nodes) {
+    List<Run> runs = new ArrayList<>();
+    for (int node : nodes) {
+      Run last = runs.isEmpty() ? null : runs.get(runs.size() - 1);
+      if (last != null && last.first + last.count == node) {
+        runs.set(runs.size() - 1, new Run(last.first, last.count + 1));
+      } else {
+        runs.add(new Run(node, 1));
+      }
+    }
+    return new Charter(plan, List.copyOf(runs));
+  }
+
+  public IntStream nodes() {
+    return roster.stream().flatMapToInt(run -> IntStream.range(run.first, run.first + run.count));
+  }
+
+  @Override
+  public String toString() {
+    return "Charter" + roster;
+  }
+}

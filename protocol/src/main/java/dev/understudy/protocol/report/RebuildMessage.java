@@ -1,0 +1,76 @@
+package dev.understudy.protocol.report;
+
+import dev.understudy.env.Address;
+import dev.understudy.protocol.Config;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is said to rebuild the managers from the nodes, and to keep the old group out afterwards.
+ * One manager coordinates, and none needs to lead.
+ */
+public sealed interface RebuildMessage extends ReportMessage.ForGroup {
+  /** From the leader, for the node to store. */
+  record Keep(Charter charter) implements RebuildMessage {}
+
+  /** Tells a node the epoch of what follows on this connection. It is 0 until this is sent. */
+  record Epoch(long epoch) implements RebuildMessage {}
+
+  /** The node has joined a later epoch, and ignores this leader. */
+  record Outdated() implements RebuildMessage {}
+
+  /**
+   * Asks a node of that cluster, or of none, for any {@link Stored} and then an {@link Inventory}.
+   *
+   * @param epoch 0 only asks. Any other is stored before the node answers, unless it has a later.
+   */
+  record Recall(long cluster, long epoch) implements RebuildMessage {}
+
+  /** Some of a node's configurations. */
+  record Stored(List<Config> configs) implements RebuildMessage {
+    @Override
+    public String toString() {
+      return "Stored[" + configs.size() + " configurations]";
+    }
+  }
+
+  /**
+   * Ends a node's answer.
+   *
+   * @param askedEpoch from the {@link Recall}
+   * @param unconfigured partitions of which it has data and no configuration
+   */
+  record Inventory(
+      long askedEpoch,
+      long epoch,
+      long syncedVersion,
+      int rack,
+      Address address,
+      byte[] schema,
+      @Nullable Charter charter,
+      List<Integer> unconfigured)
+      implements RebuildMessage {
+    @Override
+    public String toString() {
+      return "Inventory[for epoch " + askedEpoch + ", in epoch " + epoch + "]";
+    }
+  }
+
+  /**
+   * From the coordinator to the other managers, again and again. Answered with {@link Enlisted}.
+   *
+   * @param ordered whether an operator has said to go ahead
+   * @param emptyCluster a cluster that no node has joined, which its managers should leave; or 0
+   */
+  record Enlist(Address coordinator, boolean ordered, long emptyCluster)
+      implements RebuildMessage {}
+
+  /**
+   * A manager, as it sees itself.
+   *
+   * @param led whether it knows of a leader that the nodes obey
+   * @param empty whether it knows of no node
+   */
+  record Enlisted(int id, Address address, long cluster, long term, boolean led, boolean empty)
+      implements RebuildMessage {}
+}

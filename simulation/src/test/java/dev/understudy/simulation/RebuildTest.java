@@ -1,0 +1,195 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.manager.Operator;
+import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Drain;
+import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
+import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import dev.understudy.protocol.operations.OperatorMessage.RebuildManagers;
+import dev.understudy.protocol.operations.OperatorMessage.Refused;
+import dev.understudy.protocol.operations.OperatorMessage.Reply;
+import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Managers that have lost their disks are made again from what the nodes store. */
+class RebuildTest {
+  /** With all three gone, the managers first create a cluster of their own. */
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "3, false", "3, true"})
+  void theClusterComesBackWithItsDataAndItsRacks(int wiped, boolean nodesReboot) {
+    try (Story story = new Story(1, "fleet.nodes", 6L, "fleet.racks", 3L, "fleet.partitions", 8L)) {
+      story.client.append("before");
+      StoryOperator operator = new StoryOperator(story);
+      List<String> places = places(operator);
+      wipeManagers(story, wiped);
+      for (int node = 0; nodesReboot && node < 6; node++) {
+        story.cluster.nodes.get(node).mayHalt = true;
+        story.stop(node, Machine::powerLoss);
+        story.start(node);
+      }
+      story.run(ofSeconds(3));
+      Command command = new Command(story);
+      assertTrue(command.run(false).startsWith("would "));
+      assertEquals("the managers are rebuilt, and 3 of them vote", command.run(true));
+      operator.awaitWhole();
+      assertEquals(places, places(operator));
+      story.cluster.managers.get(story.cluster.managerLeader()).hold(Machine::powerLoss);
+      story.stop(story.primary(), Machine::powerLoss);
+      story.client.append("after");
+      assertEquals(List.of("before", "after"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void aWorkingGroupIsLeftAlone() {
+    try (Story story = new Story(1)) {
+      StoryOperator operator = new StoryOperator(story);
+      RebuildManagers order = new RebuildManagers(story.cluster.managerAddresses, true);
+      operator.ask(order, Progress.class);
+      story.run(ofSeconds(1));
+      assertTrue(operator.ask(order, Refused.class).reason().contains("have a leader"));
+    }
+  }
+
+  /** The node that is left stores a configuration that names none of the present members. */
+  @Test
+  void itWaitsForNodesThatOnlyTheCharterNames() {
+    try (Story story = new Story(1, "fleet.nodes", 6L)) {
+      List<Integer> first = story.config().nodes();
+      StoryOperator operator = new StoryOperator(story);
+      for (int node : first) {
+        story.stop(node, Machine::powerLoss);
+        operator.finish(new Drain(node));
+      }
+      story.client.append("on the others");
+      List<Integer> second = story.config().nodes();
+      wipeManagers(story, 3);
+      second.forEach(node -> story.stop(node, Machine::powerLoss));
+      first.forEach(node -> story.cluster.nodes.get(node).mayHalt = true);
+      story.run(ofSeconds(1));
+      new Command(story).startAndInterrupt();
+      story.run(ofSeconds(2));
+      first.forEach(story::start);
+      story.run(ofSeconds(20));
+      Leaderless wait = operator.ask(new AskStatus(), Leaderless.class);
+      assertEquals(second.stream().sorted().toList(), wait.awaitedMachines());
+      second.forEach(story::start);
+      assertEquals(List.of("on the others"), story.client.bodies());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNodeThatIsWrittenOffMayReturn(boolean byName) {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      int absent = story.primary();
+      wipeManagers(story, 2);
+      story.node(absent).isolate();
+      story.expectWriteOff(absent);
+      new Command(story).startAndInterrupt();
+      StoryOperator operator = new StoryOperator(story);
+      Leaderless wait = operator.ask(new AskStatus(), Leaderless.class);
+      assertTrue(wait.explanation().contains("write-off node:" + absent), wait.explanation());
+      List<Integer> named = byName ? List.of(absent) : List.of();
+      operator.ask(new WriteOff(named, List.of(), !byName, true), Progress.class);
+      story.client.append("after");
+      story.node(absent).rejoin();
+      story.awaitWhole(3);
+      assertEquals(List.of("before", "after"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void theOldGroupIsRefusedByTheNodesAndThenJoinsTheNew() {
+    try (Story story = new Story(1)) {
+      int minority = (story.cluster.managerLeader() + 1) % 3;
+      Machine alone = story.managers().get(minority);
+      List<Machine> old = story.managers().stream().filter(each -> each != alone).toList();
+      Runnable mendManagers = story.world.cut(old, List.of(alone));
+      Runnable mendNodes = story.world.cut(old, story.nodes());
+      story.cluster.managers.forEach(manager -> manager.mayHalt = true);
+      new Command(story, List.of(alone.address())).run(true);
+      story.client.append("rebuilt");
+      long version = story.config().version();
+      mendNodes.run();
+      story.awaitEvent("which is from before a rebuild");
+      story.run(ofSeconds(5));
+      assertEquals(version, story.config().version());
+      mendManagers.run();
+      new StoryOperator(story)
+          .awaitStatus(status -> status.managers().stream().allMatch(each -> each.voter()));
+      story.stop(story.primary(), Machine::powerLoss);
+      assertEquals(List.of("rebuilt"), story.client.bodies());
+    }
+  }
+
+  private static void wipeManagers(Story story, int count) {
+    List<Host> wiped = story.cluster.managers.subList(0, count);
+    wiped.forEach(manager -> manager.hold(Machine::wipe));
+    wiped.forEach(Host::release);
+  }
+
+  /** The command, which makes a new client for each repeat. */
+  private static final class Command {
+    private final Story story;
+    private final Environment env;
+    private final List<Address> reached;
+
+    Command(Story story) {
+      this(story, story.cluster.managerAddresses);
+    }
+
+    Command(Story story, List<Address> reached) {
+      this.story = story;
+      this.env = story.world.add("command").start();
+      this.reached = reached;
+    }
+
+    void startAndInterrupt() {
+      for (int repeat = 0; repeat < 3; repeat++) {
+        assertFalse(ask(true).done());
+      }
+    }
+
+    String run(boolean confirmed) {
+      return IntStream.range(0, 30)
+          .mapToObj(repeat -> ask(confirmed))
+          .filter(Progress::done)
+          .findFirst()
+          .orElseThrow()
+          .text();
+    }
+
+    private Progress ask(boolean confirmed) {
+      story.run(ofMillis(500));
+      List<Reply> replies = new ArrayList<>();
+      RebuildManagers request = new RebuildManagers(story.cluster.managerAddresses, confirmed);
+      new Operator(env, reached).ask(request, ofSeconds(10).toNanos(), replies::add);
+      story.await(() -> !replies.isEmpty());
+      return assertInstanceOf(Progress.class, replies.get(0), replies.toString());
+    }
+  }
+
+  private static List<String> places(StoryOperator operator) {
+    List<NodeStatus> nodes = operator.nodes();
+    return nodes.stream().map(node -> node.address() + " in rack " + node.rack()).toList();
+  }
+}
