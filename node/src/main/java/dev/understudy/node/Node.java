@@ -3,6 +3,7 @@ package dev.understudy.node;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
 import dev.understudy.log.SharedLog;
+import dev.understudy.node.calls.CallMeter;
 import dev.understudy.node.calls.Calls;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's node: recovers its disk, registers with the managers, and then runs its replicas. */
 public final class Node {
+  private static final long STUCK_NANOS = 30_000_000_000L;
+
   private final Environment env;
   private final NodeOptions options;
   private final Service service;
@@ -35,6 +38,7 @@ public final class Node {
   private final long bootNanos;
   private @Nullable NodeLog openLog;
   private @Nullable Running running;
+  private @Nullable CallMeter meter;
 
   private Node(Environment env, NodeOptions options, Service service, Observer observer) {
     this.env = env;
@@ -96,6 +100,23 @@ public final class Node {
   /** What a call has done to this process that only a restart mends, if anything. */
   public @Nullable Ailment ailment() {
     return running == null ? null : running.state.ailment();
+  }
+
+  /** Whether it is registered, and nothing keeps it from serving its replicas. */
+  public boolean isServing() {
+    return running != null && running.replicas != null && running.replicas.isServing();
+  }
+
+  /** Whether work on the state has long stood still though the disk takes the log's writes. */
+  public boolean isStoreStuck() {
+    return running != null
+        && running.state.stalledNanos() > STUCK_NANOS
+        && running.log.syncNanos() < STUCK_NANOS / 10;
+  }
+
+  /** Has every request timed. It must be asked for in the turn that started the node. */
+  public void meterCalls(CallMeter listener) {
+    meter = listener;
   }
 
   public NodeStats stats() {
@@ -187,6 +208,7 @@ public final class Node {
         versions.onAdmitted();
       }
       setVersion();
+      calls.setMeter(meter);
       replicas.assign(configs);
       // Nodes that start together should not all beat together.
       env.schedule(env.random().nextLong(options.timing().tickNanos()), tick);
