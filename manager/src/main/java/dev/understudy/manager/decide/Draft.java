@@ -198,13 +198,17 @@ final class Draft {
     touched = true;
   }
 
-  /** Starts again from one node's copy. The others may hold writes that are given up. */
-  void restartFrom(Member source) {
+  /**
+   * Starts again from one node's copy. The others may hold writes that are given up.
+   *
+   * @param kept the entry that the operator was promised, without which no term may begin
+   */
+  void restartFrom(Member source, EntryId kept) {
     base.nodes().forEach(this::lose);
     learners.clear();
     forget(source.node());
     members.add(source);
-    floor = EntryId.START;
+    floor = kept;
     forced = true;
     appoint(source, false);
   }

@@ -7,6 +7,7 @@ import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Notes;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
@@ -44,18 +45,18 @@ final class Overrides {
     round.raiseVersionFloor(held.version());
   }
 
-  static boolean force(Draft draft, long version, Member source, Fleet fleet, Agenda agenda) {
+  static void force(
+      Draft draft, long version, Member source, EntryId kept, Fleet fleet, Agenda agenda) {
     NodeView view = fleet.find(source.node());
     if (draft.base.version() != version
         || draft.isChanged()
         || view == null
         || !view.life().equals(source)) {
-      return false;
+      return;
     }
-    draft.restartFrom(source);
+    draft.restartFrom(source, kept);
     String reason = "an operator restarted partition " + draft.partition + " on " + view.name();
     agenda.note(Event.Kind.PARTITION_FORCED, draft.partition, reason);
-    return true;
   }
 
   /** Declares an absent node's disk lost, so that nothing waits for its answer (rule 2). */

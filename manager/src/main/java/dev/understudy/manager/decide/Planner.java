@@ -13,6 +13,7 @@ import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal;
@@ -185,12 +186,8 @@ public final class Planner {
   }
 
   /** Restarts a partition from one node's copy, if it is still at that version. */
-  public void force(int partition, long version, Member source, Consumer<Boolean> then) {
-    submit(
-        round -> {
-          boolean done = Overrides.force(round.draft(partition), version, source, fleet, agenda);
-          round.afterCommit.add(() -> then.accept(done));
-        });
+  public void force(int partition, long version, Member source, EntryId kept) {
+    submit(round -> Overrides.force(round.draft(partition), version, source, kept, fleet, agenda));
   }
 
   /** Forgets those of the nodes that drain and that nothing names, then calls back. */

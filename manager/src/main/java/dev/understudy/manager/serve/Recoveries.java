@@ -7,6 +7,7 @@ import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage;
@@ -178,7 +179,8 @@ final class Recoveries {
     }
     for (Inspection each : due) {
       int partition = each.config.partition();
-      planner.force(partition, state.config(partition).version(), hostOf(each), done -> {});
+      EntryId kept = new EntryId(each.best().lastTerm(), each.best().lastIndex());
+      planner.force(partition, state.config(partition).version(), hostOf(each), kept);
     }
     planner.afterCommit(() -> force(due, accepted, attempts - 1, then));
   }
@@ -190,7 +192,17 @@ final class Recoveries {
         && offer.standsFor(config)
         && offer.isMetBy(found.best())
         && !isRecovered(found, accepted)
-        && !view.isServing(config);
+        && !view.isServing(config)
+        && !hasSomeoneReturned(found);
+  }
+
+  /** A node that came too late to be inspected may hold more, and may be about to serve it. */
+  private boolean hasSomeoneReturned(Inspection found) {
+    long sinceNanos = agenda.now() - 2 * INSPECTION_NANOS;
+    return found.absent().stream()
+        .map(fleet::find)
+        .anyMatch(
+            node -> node != null && node.health().isAlive() && node.changedNanos() > sinceNanos);
   }
 
   /** For an empty start, one of the partition's own nodes if it can be, or else the emptiest. */

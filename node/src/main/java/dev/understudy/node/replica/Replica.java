@@ -374,7 +374,10 @@ final class Replica {
         .filter(
             member -> member.node() != config.primary().node() && config.isComplete(member.node()))
         .forEach(member -> sources.add(member.node()));
-    sources.add(config.primary().node());
+    // A primary that is no member may yet turn out to hold a history that was given up.
+    if (config.isComplete(config.primary().node())) {
+      sources.add(config.primary().node());
+    }
     // Only a term that began on doubted logs can have left a former with another history.
     if (member && config.evidence().doubtedOpenings().isEmpty()) {
       config.formers().stream()

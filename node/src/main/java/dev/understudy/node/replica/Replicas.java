@@ -13,6 +13,7 @@ import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Invariant;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
@@ -189,11 +190,11 @@ public final class Replicas implements Links.Listener {
       PartitionState state = parts.state().partition(partition);
       if (state.recoverableEnd() != null) {
         state.recover();
-      } else {
+        parts.log().partition(partition).setDamaged(false);
+      } else if (config.evidence().floor().equals(EntryId.START)) {
         parts.state().remove(partition);
         parts.log().remove(partition);
       }
-      parts.log().partition(partition).setDamaged(false);
     }
     Replica replica = new Replica(this, config);
     byPartition.put(partition, replica);
