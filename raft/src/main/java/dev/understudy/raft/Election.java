@@ -114,7 +114,9 @@ final class Election {
   void onAskVote(Envelope.Sender from, RaftMessage.AskVote ask, Consumer<RaftMessage> reply) {
     boolean loyal =
         !ask.invited()
-            && (replica.leads() || (env.nanos() < loyalUntilNanos && !isLeaderUnreachable()));
+            && (replica.leads()
+                || (ask.trial() && isDeciding())
+                || (env.nanos() < loyalUntilNanos && !isLeaderUnreachable()));
     if (!ask.trial() && !loyal) {
       replica.observeTerm(ask.term());
     }
@@ -164,7 +166,11 @@ final class Election {
     if (owedVote != null && replica.storage.arePromisesSynced()) {
       owedVote.run();
       owedVote = null;
+      // The candidate may need a vote that is still behind another write, on as slow a disk.
+      long syncNanos = replica.storage.syncNanos();
+      loyalUntilNanos = Math.max(loyalUntilNanos, env.nanos() + syncNanos);
       holdBack();
+      standIn(deadlineNanos - env.nanos() + syncNanos);
     }
     count();
   }
@@ -188,6 +194,9 @@ final class Election {
       holdBack();
     } else if (replica.leads()) {
       holdBack();
+    } else if (phase == Phase.STANDING && now - stoodAtNanos < 2 * replica.storage.syncNanos()) {
+      // The votes take a write or two, and ours shows how long that is.
+      standIn(RETRY_NANOS);
     } else {
       replica.follower.forgetLeader();
       retryLater();
@@ -195,6 +204,11 @@ final class Election {
         canvass(Phase.TRIAL, replica.term() + 1, false);
       }
     }
+  }
+
+  /** Whether it is storing a vote, so that an election is under way which may well succeed. */
+  private boolean isDeciding() {
+    return (owedVote != null || phase == Phase.STANDING) && !replica.storage.arePromisesSynced();
   }
 
   private boolean isVoter() {
@@ -253,8 +267,7 @@ final class Election {
   /** Waits longer after each lost election, in case disks or links are slower than the wait. */
   private void retryLater() {
     long base = RETRY_NANOS << Math.min(failures, MAX_BACKOFF_DOUBLINGS);
-    long disk = Math.min(replica.storage.lastSyncNanos(), 1_000_000_000);
-    standIn(base + env.random().nextLong(base) + disk);
+    standIn(base + env.random().nextLong(base) + replica.storage.syncNanos());
   }
 
   private long stagger(int leader) {

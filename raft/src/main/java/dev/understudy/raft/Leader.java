@@ -13,6 +13,9 @@ final class Leader {
   private static final int QUORUM_TICKS = 12;
   private static final int HANDOVER_TICKS = 15;
 
+  /** With a stopped disk, how long it leads on although too few of the others work. */
+  private static final int STOPPED_TICKS = 30;
+
   private final Replica replica;
   private final RaftLog log;
   private final Map<Integer, Feed> feeds = new TreeMap<>();
@@ -21,6 +24,7 @@ final class Leader {
   private final Set<Long> electors;
   private @Nullable Feed successor;
   private int handoverTicks;
+  private int stoppedTicks;
   private boolean successorInvited;
   private boolean pumpDue;
   private boolean closed;
@@ -129,12 +133,14 @@ final class Leader {
       replica.stepDown("a majority of the managers has stopped answering, or has been rebooted");
       return;
     }
+    stoppedTicks = replica.storage.isHealthy() ? 0 : stoppedTicks + 1;
     if (successor != null && ++handoverTicks > HANDOVER_TICKS) {
       successor = null;
       if (!replica.storage.isHealthy()) {
         replica.stepDown("its disk has stopped");
       }
-    } else if (!replica.storage.isHealthy() && membership.isMajority(this::isWorking)) {
+    } else if (stoppedTicks > (membership.isMajority(this::isWorking) ? 0 : STOPPED_TICKS)) {
+      // A successor may reach managers that this one does not.
       replica.env.reached("raft: leader's disk stopped");
       handOver(Raft.ANY);
     }

@@ -20,6 +20,7 @@ final class Storage {
   private static final long BATCH_BYTES = 2 << 20;
   private static final long SLACK_BYTES = 8 << 20;
   private static final long STALL_NANOS = 1_000_000_000;
+  private static final long SLOW_NANOS = 50_000_000;
   private static final long RETRY_NANOS = 250_000_000;
   private static final int KEPT_MARKS = 2 * RaftOptions.MAX_MANAGERS;
 
@@ -90,8 +91,10 @@ final class Storage {
     return durableIndex;
   }
 
-  long lastSyncNanos() {
-    return lastSyncNanos;
+  /** How long a write takes, going by the last and by the one under way. At most a second. */
+  long syncNanos() {
+    long runningNanos = writingSinceNanos == 0 ? 0 : env.nanos() - writingSinceNanos;
+    return Math.min(Math.max(lastSyncNanos, runningNanos), STALL_NANOS);
   }
 
   /** False while writes fail, or one has taken too long. */
@@ -167,7 +170,8 @@ final class Storage {
   }
 
   void saveMarks() {
-    if (marksChanged) {
+    // On a slow disk this write would double the wait of the next that matters.
+    if (marksChanged && lastSyncNanos < SLOW_NANOS) {
       requestWrite();
     }
   }

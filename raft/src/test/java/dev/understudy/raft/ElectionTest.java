@@ -94,6 +94,27 @@ class ElectionTest {
     assertTrue(group.commitsWithin(ofSeconds(6)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void disksThatAllTurnSlowAsTheLeaderDiesElectAnotherInAFewSyncs(int size) {
+    for (int seed = 0; seed < 30; seed++) {
+      Group group = Group.running(seed, size);
+      group.world.runFor(ofMillis(1000 + seed));
+      group.world.machines().forEach(machine -> machine.drive().slow(ofMillis(800)));
+      group.awaitLeader().machine.powerLoss();
+      assertTrue(group.commitsWithin(ofSeconds(5)), "seed " + seed);
+    }
+  }
+
+  @Test
+  void aLeaderWithAStoppedDiskGivesWayToTheOneFollowerThatItReaches() {
+    Group group = Group.running(1, 3);
+    Group.Manager leader = group.awaitLeader();
+    group.world.cut(Group.machines(leader), Group.machines(group.followers().get(0)));
+    leader.machine.drive().stall(true);
+    assertTrue(group.commitsWithin(ofSeconds(3)));
+  }
+
   @Test
   void entriesOfAnEarlierTermCommitOnlyWithOneOfTheNewTerm() {
     Group group = Group.running(1, 3, new Limits(1024, 1 << 20, 1 << 20), 0);

@@ -25,6 +25,7 @@ import java.util.random.RandomGenerator;
  */
 final class FaultRun {
   private final RandomGenerator random;
+  private final boolean reboots;
   private final Group group;
   private final World world;
   private final TreeSet<Integer> wanted = new TreeSet<>();
@@ -38,6 +39,12 @@ final class FaultRun {
   private boolean ending;
 
   FaultRun(long seed) {
+    this(seed, true);
+  }
+
+  /** Without reboots of intact or restored disks, no manager is doubted and nothing may wait. */
+  FaultRun(long seed, boolean reboots) {
+    this.reboots = reboots;
     random = new SeededRandom(seed);
     Limits limits =
         new Limits(
@@ -93,7 +100,9 @@ final class FaultRun {
   }
 
   private void writeOffTheRest(List<Group.Manager> survivors) {
-    assertTrue(survivors.stream().anyMatch(each -> each.raft.sureOfDisk() == 0), "needless wait");
+    assertTrue(
+        reboots && survivors.stream().anyMatch(each -> each.raft.sureOfDisk() == 0),
+        "needless wait");
     for (Group.Manager survivor : survivors) {
       Wait wait = survivor.raft.waiting();
       if (wait != null) {
@@ -140,7 +149,7 @@ final class FaultRun {
     List<Machine> other = Group.machines(group.get(random.nextInt(group.managers.size())));
     switch (random.nextInt(26)) {
       case 0 -> stop(victim, machine::kill);
-      case 1 -> stop(victim, machine::powerLoss);
+      case 1 -> stop(victim, reboots ? machine::powerLoss : machine::kill);
       case 2 -> {
         paused.add(victim.id);
         machine.pause();
@@ -153,7 +162,9 @@ final class FaultRun {
       case 8 -> machine.drive().stall(true);
       case 9 -> machine.drive().fill(true);
       case 10 -> machine.drive().failSyncs(1 + random.nextInt(3));
-      case 11 -> group.managers.forEach(each -> stop(each, each.machine::powerLoss));
+      case 11 ->
+          group.managers.forEach(
+              each -> stop(each, reboots ? each.machine::powerLoss : each.machine::kill));
       case 12 -> {
         if (victim.leads() && !paused.contains(victim.id)) {
           victim.raft.transferLeadership(Raft.ANY);
@@ -208,7 +219,7 @@ final class FaultRun {
   /** To an image of any age, with a reboot or without, whoever has heard of it since. */
   private void rollBack(Group.Manager victim) {
     Drive.Snapshot backup = backups.get(victim.id);
-    if (backup != null && mayLoseDiskOf(victim)) {
+    if (reboots && backup != null && mayLoseDiskOf(victim)) {
       unsettled = true;
       lostDisk = 0;
       Machine machine = victim.machine;

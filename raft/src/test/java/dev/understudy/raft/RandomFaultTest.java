@@ -40,8 +40,15 @@ class RandomFaultTest {
     }
   }
 
+  @Test
+  void withoutRebootsAMajorityNeverWaits() {
+    for (long seed = 0; seed < 30; seed++) {
+      new FaultRun(seed, false).run();
+    }
+  }
+
   @ParameterizedTest
-  @ValueSource(longs = {292, 374, 486, 680, 803, 1083})
+  @ValueSource(longs = {292, 374, 486, 680, 803, 1083, 569, 693, 967})
   void aSeedThatOnceFailedPasses(long seed) {
     new FaultRun(seed).run();
   }

@@ -2,6 +2,7 @@ package dev.understudy.simulation;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
@@ -13,6 +14,7 @@ import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -75,6 +77,16 @@ class ManagerEvidenceTest {
       story.world.heal();
       story.awaitWhole(3);
       assertEquals(List.of("after the split"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void aNodeThatIsStoppedWithTheManagersDoesNotWaitLongForAHandover() {
+    try (Story story = new Story(1)) {
+      story.cluster.managers.forEach(manager -> manager.hold(Machine::kill));
+      story.cluster.nodes.get(0).leave(() -> {}, () -> {});
+      story.run(ofSeconds(4));
+      assertFalse(story.node(0).isRunning());
     }
   }
 }

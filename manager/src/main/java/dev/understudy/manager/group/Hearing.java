@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 public final class Hearing {
   private static final long WAITING_WEIGHT = 1 << 20;
   private static final long FIRST_PATIENCE_NANOS = 100_000_000L;
+  private static final long HANDOVER_NANOS = 800_000_000L;
   private static final long OFFER_EVERY_NANOS = 400_000_000L;
 
   /** Patience doubles with each recent leader, so that a lossy link cannot keep moving it. */
@@ -31,6 +32,7 @@ public final class Hearing {
   private final Map<Integer, Said> byNode = new TreeMap<>();
   private final ArrayDeque<Long> leaderChangesNanos = new ArrayDeque<>();
   private long leaderTerm;
+  private long handingOverUntilNanos;
   private boolean weighingDue;
 
   /** The first time is since when it has reached those managers. */
@@ -67,8 +69,10 @@ public final class Hearing {
 
   public void onOffer(int follower, ReportMessage.Offer offer) {
     if (offer.raftTerm() == raft.term()
+        && env.nanos() >= handingOverUntilNanos
         && offer.weight() > weightCutFrom(follower, 0)
         && raft.transferLeadership(follower)) {
+      handingOverUntilNanos = env.nanos() + HANDOVER_NANOS;
       env.reached("manager: the leadership moves to where the nodes reach it");
       env.log(
           Environment.Level.WARN,

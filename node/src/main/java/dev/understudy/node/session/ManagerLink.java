@@ -42,6 +42,7 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
   private long sentNanos;
 
   private int manager = NodeIds.NONE;
+  private long cluster;
   private long epoch;
   private boolean rejected;
   private List<Suspicion> complained = List.of();
@@ -106,6 +107,11 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
         && Math.min(channel.unacknowledgedNanos(), env.nanos() - sentNanos) >= UNACKNOWLEDGED_NANOS;
   }
 
+  /** The cluster that the manager was in at the last greeting, or 0. */
+  long cluster() {
+    return cluster;
+  }
+
   /** That of the group which the manager is in. */
   long epoch() {
     return epoch;
@@ -158,6 +164,7 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
     cancelTimer();
     manager = hello.sender().node();
     complained = List.of();
+    cluster = hello.cluster();
     epoch = 0;
     rejected = false;
     failedDials = 0;

@@ -25,6 +25,7 @@ public final class ManagerSession implements Managers {
 
   private static final long UNSETTLED_REPORT_NANOS = 500_000_000L;
   private static final long LEAVE_PATIENCE_NANOS = 10_000_000_000L;
+  private static final long LEADERLESS_NANOS = 3_000_000_000L;
   private static final long REGISTER_PATIENCE_NANOS = 2_000_000_000L;
 
   private final Environment env;
@@ -38,6 +39,7 @@ public final class ManagerSession implements Managers {
   private final Verifications verifications;
   private final Confirmations confirmations;
   private final Reporter reporter;
+  private final FirstJoin firstJoin;
   private final Recollection recollection;
   private final Map<Integer, Address> addresses = new HashMap<>();
   private final List<Runnable> leavers = new ArrayList<>();
@@ -49,6 +51,7 @@ public final class ManagerSession implements Managers {
       NodeLog log,
       NodeState state,
       Identity identity,
+      List<Address> managers,
       Listener node) {
     this.env = env;
     this.switchboard = switchboard;
@@ -65,6 +68,7 @@ public final class ManagerSession implements Managers {
         new Verifications(
             env, group, proposal -> petitions.propose(proposal, Petitions.Urgency.ROUTINE));
     recollection = new Recollection(env, log, identity, node, () -> syncedVersion);
+    firstJoin = new FirstJoin(env, managers, group, this::askToBeInvited);
     confirmations = new Confirmations(env, group);
   }
 
@@ -79,11 +83,11 @@ public final class ManagerSession implements Managers {
       Address self,
       List<Address> managers,
       Listener listener) {
+    List<Address> distinct = managers.stream().distinct().toList();
     ManagerSession session =
         new ManagerSession(
-            env, switchboard, log, state, new Identity(schema, rack, self), listener);
+            env, switchboard, log, state, new Identity(schema, rack, self), distinct, listener);
     switchboard.identify(log.cluster(), log.self());
-    List<Address> distinct = managers.stream().distinct().toList();
     new Arrival(
             env,
             switchboard,
@@ -104,10 +108,14 @@ public final class ManagerSession implements Managers {
         () -> {
           if (syncedVersion == 0) {
             group.reach().check();
-            group.all().forEach(link -> link.ask(new ReportMessage.Ping(0)));
+            askToBeInvited();
             insistOnRegistering();
           }
         });
+  }
+
+  private void askToBeInvited() {
+    group.all().forEach(link -> link.ask(new ReportMessage.Ping(syncedVersion)));
   }
 
   @Override
@@ -161,14 +169,22 @@ public final class ManagerSession implements Managers {
   public void leave(Runnable mayStop) {
     leavers.add(mayStop);
     reporter.leave();
-    env.schedule(
-        syncedVersion == 0 ? 0 : LEAVE_PATIENCE_NANOS,
-        () -> {
-          if (syncedVersion != 0 && !leavers.isEmpty()) {
-            env.log(Environment.Level.WARN, "stopping although some roles were not handed over");
-          }
-          releaseLeavers();
-        });
+    long now = env.nanos();
+    env.schedule(0, () -> awaitHandover(now, now));
+  }
+
+  /** Without a leader nothing can be handed over, as when every process is stopped at once. */
+  private void awaitHandover(long askedNanos, long lastLedNanos) {
+    long now = env.nanos();
+    long ledNanos = group.hasLeader() ? now : lastLedNanos;
+    if (syncedVersion == 0 || leavers.isEmpty()) {
+      releaseLeavers();
+    } else if (now - askedNanos >= LEAVE_PATIENCE_NANOS || now - ledNanos >= LEADERLESS_NANOS) {
+      env.log(Environment.Level.WARN, "stopping although some roles were not handed over");
+      releaseLeavers();
+    } else {
+      env.schedule(LEAVE_PATIENCE_NANOS / 100, () -> awaitHandover(askedNanos, ledNanos));
+    }
   }
 
   @Override
@@ -188,6 +204,9 @@ public final class ManagerSession implements Managers {
   }
 
   private void onInvite(ManagerLink link, ReportMessage.Invite invite) {
+    if (log.cluster() == 0 && !firstJoin.mayJoin(invite.cluster())) {
+      return;
+    }
     if (log.cluster() == 0 || (log.cluster() == invite.cluster() && log.epoch() < link.epoch())) {
       log.join(invite.cluster(), link.epoch(), () -> register(link, invite));
     } else {
