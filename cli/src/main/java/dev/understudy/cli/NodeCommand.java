@@ -10,6 +10,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.rocks.RocksStore;
+import dev.understudy.runtime.Natives;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
@@ -18,7 +19,6 @@ import dev.understudy.state.StateSettings;
 import dev.understudy.state.calls.CallLimits;
 import dev.understudy.workload.scenario.Settings;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -117,8 +117,8 @@ final class NodeCommand implements Callable<Integer> {
     try {
       NativeLibraryLoader.getInstance().loadLibrary(Files.createDirectories(directory).toString());
       return directory;
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+    } catch (IOException | RuntimeException | UnsatisfiedLinkError failure) {
+      throw Natives.cannotLoad("RocksDB", directory, failure);
     }
   }
 }
