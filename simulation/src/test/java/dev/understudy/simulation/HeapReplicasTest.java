@@ -280,7 +280,17 @@ public class HeapReplicasTest {
   }
 
   @Test
-  void backupsThatSurvivedASkippedWriteUndoIt() {
+  void onlyThePrimaryRunsAWriteThatFails() {
+    rig = new HeapRig(PLAIN, OVERFLOWING);
+
+    rig.call("deposit", "k", POISON);
+    rig.run(5);
+
+    assertEquals(1, rig.world.coverage().counts().get("a heap state goes back to its checkpoint"));
+  }
+
+  @Test
+  void backupsThatWouldSurviveASkippedWriteLeaveItOut() {
     rig = new HeapRig(PLAIN, OVERFLOWING);
     int primary = rig.primary();
     rig.restart((primary + 1) % 3, PLAIN);

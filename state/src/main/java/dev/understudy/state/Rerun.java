@@ -12,6 +12,9 @@ public interface Rerun {
    */
   @Nullable Stop stop();
 
+  /** Runs the writes that a backup would hold back until their primary had got past them. */
+  void runAll();
+
   /** The last entry that has been dealt with, be it by passing over it. */
   long finishedIndex();
 

@@ -66,6 +66,9 @@ final class Attester {
     if (rerun == null || !primary.isServing()) {
       return false;
     }
+    if (replica.state.appliedIndex() >= primary.firstIndex()) {
+      rerun.runAll();
+    }
     Stop stop = rerun.stop();
     if (stop == null) {
       Note.Check check = rerun.dueCheck();

@@ -42,6 +42,7 @@ public final class HeapCalls implements Rerun {
   private final int partition;
   private final Owner owner;
   private final Track track = new Track();
+  private final Unproven unproven = new Unproven();
   private final Unlogged unlogged = new Unlogged();
 
   /** Those who wait for entries that an ended pass did not run, by index. */
@@ -53,6 +54,7 @@ public final class HeapCalls implements Rerun {
   private long furthestRunIndex;
   private long lastResumptionIndex;
   private long lastAcceptIndex;
+  private long wentBackAtIndex;
   private long queuedBytes;
 
   private sealed interface Stage {}
@@ -109,26 +111,55 @@ public final class HeapCalls implements Rerun {
   /** As {@link PartitionState#apply}. */
   public void apply(Entry entry, @Nullable Answer answer) {
     Note note = Note.of(entry);
-    if (note instanceof Note.Resumption resumption && entry.index() > lastResumptionIndex) {
-      resume(entry.index(), resumption);
-    } else if (stage instanceof Running running) {
-      Apply job = new Apply(running.pass, entry, note, answer);
-      queuedBytes += entry.weightBytes();
-      shared.queue.add(job);
-    } else {
+    if (note instanceof Note.Resumption resumption
+        && entry.index() > lastResumptionIndex
+        && takeUp(entry.index(), resumption)) {
+      goBack();
+    } else if (!(stage instanceof Running running)) {
       passOver(entry, answer);
+    } else if (answer != null) {
+      runAll();
+      send(running.pass, entry, answer);
+    } else {
+      unproven.add(entry, note);
+      for (Entry next = unproven.pollProven(); next != null; next = unproven.pollProven()) {
+        send(running.pass, next, null);
+      }
     }
   }
 
-  private void resume(long index, Note.Resumption resumption) {
-    host.env().reached("a heap state goes back to its checkpoint");
-    lastResumptionIndex = index;
-    if (resumption instanceof Note.Skip skip) {
-      skipped.put(skip.index(), new Skipped(index, skip.reason()));
+  @Override
+  public void runAll() {
+    for (Entry next = unproven.poll(); next != null; next = unproven.poll()) {
+      if (stage instanceof Running running) {
+        send(running.pass, next, null);
+      } else {
+        passOver(next, null);
+      }
     }
+  }
+
+  private void send(Pass pass, Entry entry, @Nullable Answer answer) {
+    queuedBytes += entry.weightBytes();
+    shared.queue.add(new Apply(pass, entry, answer));
+  }
+
+  /** Returns whether the note bears on entries that this pass has already been given. */
+  private boolean takeUp(long index, Note.Resumption resumption) {
+    lastResumptionIndex = index;
     if (resumption.mayChangeAnswers()) {
       lastAcceptIndex = index;
     }
+    if (resumption instanceof Note.Skip skip) {
+      skipped.put(skip.index(), new Skipped(index, skip.reason()));
+      return skip.mayChangeAnswers() || !unproven.holds(skip.index());
+    }
+    return true;
+  }
+
+  private void goBack() {
+    host.env().reached("a heap state goes back to its checkpoint");
+    wentBackAtIndex = lastResumptionIndex;
     moveTo(new Loading());
     // The jobs of the ended pass come back first, and leave their answers.
     shared.queue.add(track, () -> this, unused -> owner.reload.run());
@@ -161,9 +192,11 @@ public final class HeapCalls implements Rerun {
       running.pass.ended = true;
     }
     stage = next;
+    runAll();
   }
 
   public void read(byte[] command, Answer answer) {
+    runAll();
     if (stage instanceof Running running) {
       shared.queue.add(new Read(running.pass, command, answer));
     } else {
@@ -180,6 +213,7 @@ public final class HeapCalls implements Rerun {
   public <T> void save(
       long appliedIndex, Supplier<T> saving, Consumer<T> then, Consumer<IOException> failed) {
     if (stage instanceof Running running && maySave(appliedIndex)) {
+      runAll();
       shared.queue.add(new Save<>(running.pass, saving, then, failed));
     } else {
       failed.accept(new IOException("the state has stopped"));
@@ -286,10 +320,10 @@ public final class HeapCalls implements Rerun {
     private final boolean isGivenUp;
     private Pass.@Nullable Outcome outcome;
 
-    Apply(Pass pass, Entry entry, @Nullable Note note, @Nullable Answer answer) {
+    Apply(Pass pass, Entry entry, @Nullable Answer answer) {
       super(pass);
       this.entry = entry;
-      this.note = note;
+      note = Note.of(entry);
       this.answer = answer;
       Skipped skip = skipped.isEmpty() ? null : skipped.get(entry.index());
       skipReason = skip == null ? null : skip.reason;
@@ -379,8 +413,8 @@ public final class HeapCalls implements Rerun {
       if (caller != null) {
         caller.accept(ran.status(), ran.result());
       }
-      if (index == lastResumptionIndex || ran.hasSwitched()) {
-        // Until then, each restart would meet the failure again, or need the earlier version.
+      if (index == wentBackAtIndex || ran.hasSwitched()) {
+        // So that the next pass is short, and needs no earlier version.
         owner.checkpoint.run();
       }
     }
