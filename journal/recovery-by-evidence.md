@@ -68,5 +68,5 @@ the leaver's power to vouch alone, which is a loss of availability if the others
   It is now offered only once every other machine has been out for 5 s.
 - A primary whose other members had all been lost read with no lease at all, since any successor has to fence it. An operator wrote it off while it was paused, and recovered the partition. It now asks the managers.
 - "Who has the bytes needs no trust" holds for entries, which index and term identify. A state is not checked that way, as it may be ahead of the log. After a `recover`, a given-up former was tried as the primary and yielded, but in that quarter of
-  a second a stand-in took its copy from "the primary" (1 of 30,000 seeds). A state now comes only from a complete member, or from an intact former where no term has begun in doubt.
+  a second a stand-in took its copy from "the primary" (1 of 30,000 seeds). A state now comes only from a complete member, or from an intact former where no term has begun in doubt, and it counts only once the committed log has its last entry.
 - `recover` started empty when its source was damaged between the inspection and the restart. The entry that the dry run named is now the floor, so the ordinary takeover enforces it.

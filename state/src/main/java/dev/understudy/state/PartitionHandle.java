@@ -3,6 +3,7 @@ package dev.understudy.state;
 import dev.understudy.env.Address;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Entry;
+import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
@@ -159,6 +160,11 @@ final class PartitionHandle implements PartitionState {
         durable.isIn(log) ? new Position(log.lastIndex(), log.termAt(log.lastIndex())) : durable;
     // Damage can cut the log back to before what has been applied, and then the two do not fit.
     return live != null && live.appliedIndex() > end.index() ? null : end;
+  }
+
+  @Override
+  public boolean isInLog() {
+    return durable != null && durable.isIn(ownLog());
   }
 
   @Override

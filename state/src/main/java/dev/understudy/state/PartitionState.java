@@ -95,6 +95,9 @@ public interface PartitionState {
   /** The last entry that this node could go on from by itself, or null if it has no such state. */
   @Nullable Position recoverableEnd();
 
+  /** Whether the log has, or starts at, the very entry at which the state was last made durable. */
+  boolean isInLog();
+
   /**
    * Gives up any copy, and makes the log end at {@link #recoverableEnd}: it goes back to what is
    * shelved, or forward to a copy that arrived ahead of it.

@@ -37,11 +37,21 @@ final class Replica {
   private boolean owesGraceOfEarlierBoot = true;
   private boolean retaining;
 
-  private boolean copying;
+  private Copy copy = Copy.NONE;
   private boolean damageUnheard;
   private boolean removed;
   private boolean member;
   private boolean complete;
+
+  /** How far a full copy of the state has come. */
+  private enum Copy {
+    NONE,
+    ON_ITS_WAY,
+    /**
+     * It is here, but ahead of the commit point, so the log cannot yet show whose history it is.
+     */
+    UNMATCHED
+  }
 
   Replica(Replicas node, Config config) {
     this.node = node;
@@ -129,6 +139,7 @@ final class Replica {
       if (state.exists() && state.appliedIndex() <= log.lastIndex()) {
         // A copy may have outrun the news of commits, which nobody is left to send.
         commitIndex = Math.max(commitIndex, state.appliedIndex());
+        matchCopy();
       }
       finishErasing();
       become(new Primary(this, member ? followedTerm : 0));
@@ -266,6 +277,7 @@ final class Replica {
       Invariant.COMMIT_WITHIN_LOG.require(index <= log.lastIndex(), config);
       commitIndex = index;
       log.committed(index);
+      matchCopy();
       // A primary that commits in its own term has outwaited all those before it.
       // The base can be ahead of the commit point known here, after a copy that outran the log.
       if (owesGraceOfEarlierBoot
@@ -301,7 +313,7 @@ final class Replica {
     } else {
       return false;
     }
-    copying = false;
+    copy = Copy.NONE;
     commitIndex = index;
 
     return true;
@@ -341,7 +353,7 @@ final class Replica {
 
   private void discardState() {
     state.discard();
-    copying = false;
+    copy = Copy.NONE;
   }
 
   /**
@@ -356,9 +368,21 @@ final class Replica {
 
   /** Fetches the state from another replica, unless it is here or on its way. */
   void ensureState() {
-    if (!state.exists() && !copying) {
-      copying = true;
+    if (!state.exists() && copy != Copy.ON_ITS_WAY) {
+      copy = Copy.ON_ITS_WAY;
       state.copy(log.baseIndex(), this::copySources, config.completeMembers() < 2);
+    }
+  }
+
+  /** A copy counts only once the committed log has its last entry, by index and term (rule 5). */
+  private void matchCopy() {
+    if (copy == Copy.UNMATCHED && state.appliedIndex() <= commitIndex) {
+      copy = Copy.NONE;
+      if (state.exists() && !state.isInLog()) {
+        node.alarm(partition, "was sent a copy of another history, and fetches it again");
+        discardState();
+        ensureState();
+      }
     }
   }
 
@@ -406,8 +430,9 @@ final class Replica {
     if (removed) {
       return;
     }
-    if (state.exists()) {
-      copying = false;
+    if (state.exists() && copy == Copy.ON_ITS_WAY) {
+      copy = Copy.UNMATCHED;
+      matchCopy();
     }
     if (role instanceof Primary primary) {
       primary.serveReads();
@@ -443,7 +468,7 @@ final class Replica {
     if (state.exists() && state.appliedIndex() > log.lastIndex()) {
       state.discard();
     }
-    copying = false;
+    copy = Copy.NONE;
     commitIndex = Math.min(commitIndex, log.lastIndex());
     endRoles();
     reportDamage();
@@ -451,6 +476,7 @@ final class Replica {
 
   void reportDamage() {
     damageUnheard = true;
+    node.onDamageUnheard(this);
     node.parts.managers().reportDamage(partition, this::onDamageHeard);
   }
 

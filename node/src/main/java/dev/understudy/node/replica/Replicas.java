@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -71,6 +72,7 @@ public final class Replicas implements Links.Listener {
 
   private final Set<Integer> diverged = new TreeSet<>();
   private final List<Primary> recentlyCalled = new ArrayList<>();
+  private final Map<Replica, Long> damagedSinceNanos = new LinkedHashMap<>();
   private final long registeredVersion;
   private final IntConsumer onRouteChanged;
   private List<Primary> watched = new ArrayList<>();
@@ -351,7 +353,7 @@ public final class Replicas implements Links.Listener {
   /** Looks after the links, and after only those partitions that wait for something. */
   public void onTick(PeerMessage.Health health) {
     saturated = health == PeerMessage.Health.SATURATED;
-    links.onTick(health);
+    links.onTick(isSilenced() ? PeerMessage.Health.DISK_STOPPED : health);
     long now = parts.env().nanos();
     if (now - probedNanos >= IDLE_PROBE_INTERVAL_NANOS) {
       probeDisk(now);
@@ -368,6 +370,20 @@ public final class Replicas implements Links.Listener {
         watch(primary);
       }
     }
+  }
+
+  void onDamageUnheard(Replica replica) {
+    damagedSinceNanos.putIfAbsent(replica, parts.env().nanos());
+  }
+
+  /** Whether a primary here has been stopped by damage that it cannot report. Its peers then do. */
+  private boolean isSilenced() {
+    damagedSinceNanos
+        .keySet()
+        .removeIf(each -> !each.isDamageUnheard() || !each.config().primary().equals(self));
+    return !damagedSinceNanos.isEmpty()
+        && parts.env().nanos() - damagedSinceNanos.values().iterator().next()
+            > links.patienceNanos();
   }
 
   /** What the managers want to know, which starts a new period of load counting. */
