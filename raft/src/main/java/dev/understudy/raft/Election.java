@@ -38,6 +38,7 @@ final class Election {
   private long timerNanos;
   private long deadlineNanos;
   private long heardLeaderNanos;
+  private long heardLeaderTerm;
   private long loyalUntilNanos;
   private long stoodAtNanos;
   private int failures;
@@ -65,9 +66,13 @@ final class Election {
     phase = Phase.IDLE;
     failures = 0;
     excusedForPause = false;
+    if (heardLeaderTerm == replica.term()) {
+      replica.noise.onHeardAfter(env.nanos() - heardLeaderNanos);
+    }
+    heardLeaderTerm = replica.term();
     heardLeaderNanos = env.nanos();
-    loyalUntilNanos = heardLeaderNanos + LOYALTY_NANOS;
-    standIn(SILENCE_NANOS + stagger(leader));
+    loyalUntilNanos = heardLeaderNanos + replica.noise.stretch(LOYALTY_NANOS);
+    standIn(replica.noise.stretch(SILENCE_NANOS) + stagger(leader));
   }
 
   /** Tells a leader whose machine is gone from one that has only paused. */
@@ -88,6 +93,7 @@ final class Election {
   private boolean isLeaderUnreachable() {
     Seat leader = replica.follower.leader();
     return leader != null
+        && !replica.noise.isNoisy()
         && env.nanos() - heardLeaderNanos >= UNREACHABLE_NANOS - Replica.TICK_NANOS
         && replica.links.unacknowledgedNanos(leader.address())
             > Replica.TICK_NANOS + Connection.ACKNOWLEDGEMENT_NANOS;

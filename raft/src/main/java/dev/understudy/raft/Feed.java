@@ -117,6 +117,8 @@ final class Feed {
       boot = from.mark().boot();
       matchIndex = 0;
       confirmingIndex = 0;
+    } else {
+      replica.noise.onHeardAfter(silentTicks * Replica.TICK_NANOS);
     }
     sure = from.sure();
     counts = sure || elector;

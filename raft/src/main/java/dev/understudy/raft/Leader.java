@@ -174,7 +174,9 @@ final class Leader {
 
   private boolean isInTouch(Seat seat) {
     Feed feed = feeds.get(seat.id());
-    return feed == null ? countsItself() : feed.uncountedTicks() <= quorumTicks;
+    return feed == null
+        ? countsItself()
+        : feed.uncountedTicks() <= replica.noise.stretch(quorumTicks);
   }
 
   private long durableAt(Seat seat) {

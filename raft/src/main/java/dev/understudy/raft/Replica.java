@@ -29,6 +29,7 @@ final class Replica implements Links.Listener {
   final Follower follower;
   final Trust trust;
   final Roll roll;
+  final Noise noise;
   private final RaftOptions options;
   private final Founding founding;
   private final Runnable notifySoon;
@@ -62,6 +63,7 @@ final class Replica implements Links.Listener {
     this.election = new Election(this);
     this.follower = new Follower(this);
     this.trust = new Trust(this, recovered);
+    this.noise = new Noise(env);
     this.roll = new Roll(this);
     this.founding = new Founding(this, options, recovered.everUsed());
   }

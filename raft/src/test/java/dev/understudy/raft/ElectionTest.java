@@ -116,6 +116,14 @@ class ElectionTest {
   }
 
   @Test
+  void heavyLossOnEveryLinkSeldomChangesTheLeader() {
+    Group group = Group.running(1, 3);
+    group.world.machines().forEach(machine -> machine.degradeNetwork(0.1, ofMillis(0)));
+    group.world.runFor(ofSeconds(120));
+    assertTrue(group.agreement.elections() < 8, group.agreement.elections() + " elections");
+  }
+
+  @Test
   void entriesOfAnEarlierTermCommitOnlyWithOneOfTheNewTerm() {
     Group group = Group.running(1, 3, new Limits(1024, 1 << 20, 1 << 20), 0);
     Group.Manager leader = group.awaitLeader();

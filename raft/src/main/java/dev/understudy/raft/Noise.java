@@ -1,0 +1,45 @@
+package dev.understudy.raft;
+
+import dev.understudy.env.Environment;
+import java.util.ArrayDeque;
+
+/**
+ * Notices links that keep going quiet and coming back by themselves, as under heavy packet loss.
+ * Another leader would fare no better, so the managers are then slower to give one up.
+ */
+final class Noise {
+  /** More than one retransmission explains. */
+  private static final long GAP_NANOS = 330_000_000L;
+
+  private static final int GAPS = 3;
+  private static final long MEMORY_NANOS = 20_000_000_000L;
+  private static final int PATIENCE_FACTOR = 4;
+
+  private final Environment env;
+  private final ArrayDeque<Long> gapEndsNanos = new ArrayDeque<>();
+
+  Noise(Environment env) {
+    this.env = env;
+  }
+
+  /** A manager was heard after that long. One pause or cut counts once, however many it hit. */
+  void onHeardAfter(long silentNanos) {
+    long now = env.nanos();
+    if (silentNanos >= GAP_NANOS
+        && (gapEndsNanos.isEmpty() || gapEndsNanos.getLast() < now - silentNanos)) {
+      gapEndsNanos.add(now);
+      if (gapEndsNanos.size() > GAPS) {
+        gapEndsNanos.remove();
+      }
+    }
+  }
+
+  boolean isNoisy() {
+    return gapEndsNanos.size() == GAPS && env.nanos() - gapEndsNanos.getFirst() < MEMORY_NANOS;
+  }
+
+  /** What a time-out should be now. */
+  long stretch(long usual) {
+    return isNoisy() ? PATIENCE_FACTOR * usual : usual;
+  }
+}
