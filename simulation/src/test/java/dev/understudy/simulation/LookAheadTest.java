@@ -26,7 +26,8 @@ import org.junit.jupiter.api.Test;
 
 /** A cold store is told beforehand what the inbox's calls will read. */
 class LookAheadTest implements dev.understudy.state.engine.Host.Events {
-  private static final int USERS = 200;
+  /** Their reads fit in the share of the worker that one partition gets, and so in one batch. */
+  private static final int USERS = 60;
 
   private final World world = new World(1);
   private final BoundService inbox = Subject.inbox().service(Scenario.parse(""));

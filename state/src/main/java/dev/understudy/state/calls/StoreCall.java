@@ -20,6 +20,7 @@ final class StoreCall extends Invocation {
   /** What a row costs beyond its key and value, in the log or in a list. */
   private static final int ROW_BYTES = 8;
 
+  private static final int CHEAP_CALL_BYTES = 2048;
   private static final int READ_STEP_BYTES = 1 << 20;
 
   /** Each deleted range slows the disk store's reads for a while, so short ones go row by row. */
@@ -79,6 +80,11 @@ final class StoreCall extends Invocation {
   @Override
   protected boolean isAbandoned() {
     return runner.isAbandoned();
+  }
+
+  /** How many of the cheapest calls would have taken about as long. */
+  int cost() {
+    return 1 + (int) ((readBytes + changedBytes) / CHEAP_CALL_BYTES);
   }
 
   boolean hasReturned() {

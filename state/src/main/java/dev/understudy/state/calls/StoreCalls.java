@@ -278,6 +278,7 @@ public final class StoreCalls {
     final Request request;
     private @Nullable StoreCall call;
     private @Nullable String warning;
+    private int cost = 1;
 
     Call(Runner by, Request request) {
       this.by = by;
@@ -288,6 +289,11 @@ public final class StoreCalls {
     abstract void onOutcome(Effect effect);
 
     abstract void deliver();
+
+    @Override
+    public final int cost() {
+      return cost;
+    }
 
     @Override
     public final boolean isCall() {
@@ -323,6 +329,7 @@ public final class StoreCalls {
     final void end() {
       StoreCall ended = Objects.requireNonNull(call);
       call = null;
+      cost = ended.cost();
       Throwable failure = ended.failure();
       backing.afterCall(failure != null);
       if (by.isAbandoned()) {

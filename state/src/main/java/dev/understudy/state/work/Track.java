@@ -1,17 +1,64 @@
 package dev.understudy.state.work;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The order of one partition's tasks. It belongs to the worker. */
+/** The order of one partition's tasks, and its share of the worker. */
 public final class Track {
-  /** The tasks behind a call that runs aside, or null if none does. */
+  /** About a millisecond of work, which is what another partition's call may find ahead. */
+  private static final int SHARE_COST = 128;
+
+  /** The tasks behind a call that runs aside, or null if none does. It belongs to the worker. */
   @Nullable List<WorkQueue.Task> parked;
+
+  // The rest belongs to the loop.
+  private @Nullable ArrayDeque<WorkQueue.Task> surplus;
+  private int callsOut;
+  private int usualCost = 1;
 
   /**
    * Whether a call has the partition's state on a thread of its own, so that no other may touch it.
    */
   public boolean isAside() {
     return parked != null;
+  }
+
+  /** Returns whether the task may go to the worker now. If not, it is kept for {@link #next}. */
+  boolean admit(WorkQueue.Task task) {
+    if (surplus == null) {
+      if (tryTakeShare(task)) {
+        return true;
+      }
+      surplus = new ArrayDeque<>();
+    }
+    surplus.add(task);
+    return false;
+  }
+
+  /** A costly call counts at once, and is forgotten gradually. */
+  void onCallEnded(int cost) {
+    callsOut--;
+    usualCost = Math.max(Math.min(cost, SHARE_COST), usualCost - 1);
+  }
+
+  /** The oldest task that was kept, if there is now room for it. */
+  WorkQueue.@Nullable Task next() {
+    if (surplus == null || !tryTakeShare(surplus.element())) {
+      return null;
+    }
+    WorkQueue.Task task = surplus.remove();
+    surplus = surplus.isEmpty() ? null : surplus;
+    return task;
+  }
+
+  private boolean tryTakeShare(WorkQueue.Task task) {
+    if (!task.isCall()) {
+      return true;
+    } else if (callsOut * usualCost >= SHARE_COST) {
+      return false;
+    }
+    callsOut++;
+    return true;
   }
 }

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries work to the worker, one batch for each turn of the loop. Tasks run in order, except that
- * those of a {@link Track} wait while one of its calls runs aside. The loop never waits for the
- * worker: when that falls behind, the queue says that it is full.
+ * those of a {@link Track} wait while one of its calls runs aside, or while it has its share of
+ * calls at the worker. The loop never waits for the worker: when that falls behind, the queue says
+ * that it is full.
  */
 public final class WorkQueue {
   private static final int BATCHES_AT_ONCE = 3;
@@ -45,6 +46,11 @@ public final class WorkQueue {
       return false;
     }
 
+    /** What a call that has ended took, where the cheapest takes 1. It is asked on the loop. */
+    default int cost() {
+      return 1;
+    }
+
     /** Runs on the worker once that code has returned, thrown or been revoked. */
     default void conclude() {}
 
@@ -73,7 +79,10 @@ public final class WorkQueue {
   }
 
   public void add(Task task) {
-    waiting.add(task);
+    Track track = task.track();
+    if (track == null || track.admit(task)) {
+      waiting.add(task);
+    }
     bytes += task.weightBytes();
     if (task.isCall()) {
       calls++;
@@ -185,6 +194,15 @@ public final class WorkQueue {
     sendSoon();
   }
 
+  private void onCallEnded(Task call) {
+    calls--;
+    Track track = Objects.requireNonNull(call.track());
+    track.onCallEnded(call.cost());
+    for (Task next = track.next(); next != null; next = track.next()) {
+      waiting.add(next);
+    }
+  }
+
   private void finish(Agenda.Outcome outcome) {
     if (outcome instanceof Agenda.Late late) {
       watchdog.onReturned(late.returned());
@@ -195,7 +213,9 @@ public final class WorkQueue {
     progressNanos = env.nanos();
     for (Task task : ended.done()) {
       bytes -= task.weightBytes();
-      calls -= task.isCall() ? 1 : 0;
+      if (task.isCall()) {
+        onCallEnded(task);
+      }
       task.finish();
     }
     for (Agenda.Running delayed : ended.delayed()) {
