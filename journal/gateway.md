@@ -29,3 +29,36 @@ aggregators are not used either, since a command must be refused at the header t
 
 **Against faster nodes.** Once three real nodes could take 700,000 writes/s, the comparison needed no stub. One gateway thread gave 428,000 and 433,000 writes/s at 2.5 µs a write,
 and one typed client 703,000 at 0.8 µs: a ratio of 0.61, with `keep = 5`, and with the gateway under a profiler. The gateway's code had not changed.
+
+## Libraries that resend
+
+**Problem.** ioredis, Lettuce and redis-py reconnect and send unanswered commands again. Clients that did the same
+had 35 writes applied twice in three planned restarts of a gateway.
+
+| Option | |
+|---|---|
+| Drain at SIGTERM | Built. The same three restarts: 0 of 31,236 writes twice. It does nothing for SIGKILL or a library's own time-out. |
+| Derive an id from the connection and the command's position | Not built: a resent command comes on a new connection, and nothing tells it from a new command with the same words. |
+| Ids from `NEWID` | Were there, but cost a round trip for each write. |
+| UUIDv7 | Built. It carries the time of issue that a partition needs. |
+| Refuse writes without an id from libraries that resend | Built, by the name in `CLIENT SETINFO`. Refusing every library not known to be safe would have broken node-redis and others that do no harm. |
+
+A partition tells ids apart by client and sequence, not by time. So the UUID's low half is the client, and its time and
+12 further bits are the sequence. Otherwise two UUIDs that differ only in their time would be one write.
+
+A drain must not simply close. Commands that are still unread make the kernel reset the connection, which can take replies with it. So
+the gateway closes its sending side, and drops what comes for up to a second.
+
+**Wrong guess.** The test expected Lettuce to resend after SIGKILL too. It does after an orderly close, but fails the open command when the
+connection is reset. That is not silent, and the caller repeats it under the same id.
+
+## Room for results
+
+A result's size is not known until it has come. Reserving the 4 MiB that any may have would allow 64 open reads. So results stay encoded
+and are counted when they come, and a read that finds no room is dropped and run again in its turn. Later commands on its key wait for it
+anyway, so the order holds.
+
+That bounded the memory and not the work. With a gateway heap of 256 MB, 50 connections each pipelined 40 lists of 3 MB and read nothing. The gateway
+lived, but was busy fetching and dropping them, and another client's `unread` got no answer in 20 s. Now a connection's 8 MiB count
+what each method has lately returned, and that `unread` was answered within a second. The client was changed in the same step, not to repeat a call
+that waits behind large answers, so the two gains are not known apart. One run each, on a busy machine.

@@ -41,3 +41,22 @@ tails of 100 to 200 s that Linux did not show. The model still has no congestion
 This is a truer model, not a better system. At 20% each way a real cubic connection stalled for 39 s, so P4 cannot be promised there.
 BBR's longest stall was 10.5 s; Java cannot choose it for a socket, but `net.ipv4.tcp_congestion_control` can. The product itself has not been run under
 such loss on real machines. The reconfigurations help nobody, and are still there.
+
+## A client races a silent connection
+
+A client gave up a silent connection after 2 s, and then waited on one new dial, whose lost SYN costs a second. Giving up sooner would break
+large calls on a slow link. So after 250 ms of an unanswered ping it dials a second connection and keeps the first. Whichever speaks is used.
+
+Emulator, 6 nodes, 120 partitions, 8 clients, `loss = 0.2` on the clients for 28 s, seeds 1 to 5:
+
+| Requests/s | | Longest write wait, s | p99, s | Writes over 1 s |
+|---|---|---|---|---|
+| 400 | One connection | 2.1 to 3.1 | 1.2 to 1.4 | 203 to 335 |
+| 400 | The new one wins when it is greeted | 1.7 to 2.2 | 1.0 to 1.1 | 76 to 110 |
+| 400 | **It wins 20 ms later** | 1.8 to 2.1 | 1.0 to 1.1 | 82 to 111 |
+| 4,000 | One connection | 4.6 to 7.6 | 2.9 to 3.4 | 25,016 to 28,485 |
+| 4,000 | The new one wins when it is greeted | 3.3 to 5.0 | 2.0 to 2.3 | 11,640 to 14,041 |
+| 4,000 | **It wins 20 ms later** | 3.6 to 4.7 | 2.1 to 2.2 | 12,084 to 13,628 |
+
+The first version failed the test of a paused primary: a node that wakes greets the new connection just before it answers the old one, so
+every open call was sent twice. Hence the 20 ms. The waits are still far over a second, and none of this was run on a real lossy network.

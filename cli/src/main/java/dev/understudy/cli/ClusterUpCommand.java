@@ -63,7 +63,8 @@ final class ClusterUpCommand implements Callable<Integer> {
 
   @Option(
       names = "--hosts",
-      split = ",",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
       paramLabel = "HOST[/RACK]",
       description = "Every machine. Without racks, they are dealt to the racks in turn.")
   private @Nullable List<String> hosts;
@@ -142,6 +143,10 @@ final class ClusterUpCommand implements Callable<Integer> {
   private ClusterFile fresh() {
     if (hosts != null && (index == null || launch.port == null)) {
       throw new IllegalArgumentException("--hosts needs --index and --port");
+    }
+    if (hosts != null && !hosts.stream().allMatch(host -> host.matches("[\\w.:%\\[\\]/-]+"))) {
+      throw new IllegalArgumentException(
+          "--hosts " + hosts + " is not a list of HOST or HOST/RACK, with commas between");
     }
     int nodeCount = Objects.requireNonNullElse(nodes, 3);
     int managerCount = Objects.requireNonNullElse(managers, 3);

@@ -22,7 +22,8 @@ final class KeysCommand implements Callable<Integer> {
 
   @Option(
       names = "--hosts",
-      split = ",",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
       paramLabel = "HOST",
       description = "Names by which browsers and scrapers reach the servers, besides loopback.")
   private List<String> hosts = new ArrayList<>();

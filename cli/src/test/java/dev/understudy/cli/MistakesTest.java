@@ -71,6 +71,17 @@ class MistakesTest {
     Run.start(scratch, "stats").refuses(2, "status");
     Run.start(scratch, "cluster", "down", "--dir", scratch).refuses(2, "holds no cluster");
     Run.start(scratch, "status", "--cluster", "nowhere").refuses(2, "HOST:PORT");
+    Run.start(
+            scratch,
+            "cluster",
+            "up",
+            "--dir",
+            scratch,
+            "--hosts=localhost;localhost",
+            "--index=0",
+            "--port",
+            port)
+        .refuses(2, "with commas between");
     Run.start(scratch, "check", scratch.resolve("absent")).refuses(2, "absent");
   }
 

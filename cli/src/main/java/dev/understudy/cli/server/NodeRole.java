@@ -26,6 +26,7 @@ public final class NodeRole implements Role, Observer {
     loop = Integer.toString(NodeIds.loop(options.node()));
     node = Node.start(env, options, service, store, this);
     meters = new MethodMeters(Schema.decode(service.schema()));
+    node.meterCalls(meters);
   }
 
   @Override
@@ -41,12 +42,12 @@ public final class NodeRole implements Role, Observer {
 
   @Override
   public boolean isServing() {
-    return node.isRegistered();
+    return node.isServing();
   }
 
   @Override
   public boolean needsRestart() {
-    return node.ailment() != null;
+    return node.ailment() != null || node.isStoreStuck();
   }
 
   @Override
