@@ -72,7 +72,7 @@ final class Harms {
     }
     int manager = cluster.managers.indexOf(host);
     if (manager >= 0) {
-      return managers.canSpare(manager, cluster.managerLeader());
+      return managers.canSpare(manager, cluster.managerLeader(), noticed && allowsDisasters());
     }
     world.deliverKeyed();
     return checkers

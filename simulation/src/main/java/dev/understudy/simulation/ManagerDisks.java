@@ -21,11 +21,14 @@ final class ManagerDisks {
   private final List<Host> managers;
   private final int everyone;
   private final long[] withMajoritySince;
+  private long harmedNanos;
 
   /** Sets of managers, with a bit for each. */
   private int rebooted;
 
   private int harmed;
+
+  private int restored;
 
   /** Damage may lie unread for any time, so no catching up mends it. */
   private int damaged;
@@ -44,14 +47,38 @@ final class ManagerDisks {
 
   void onHarm(int id, Monitor.Harm harm) {
     harmed |= 1 << id;
+    harmedNanos = world.nanos();
+    restored |= harm == Monitor.Harm.RESTORED ? 1 << id : 0;
     damaged |= harm == Monitor.Harm.DAMAGED ? 1 << id : 0;
     withMajoritySince[id] = NEVER;
   }
 
-  /** Whether each decision would be left on an intact disk, if this manager's were harmed. */
-  boolean canSpare(int id, int leader) {
+  boolean haveLostHalf() {
+    return !isMajority(everyone & ~harmed) && restored == 0;
+  }
+
+  /** The managers have a leader again, in answer to a command from that time. */
+  void onRebuilt(long askedNanos) {
+    for (int id = 0; id < managers.size() && harmedNanos < askedNanos; id++) {
+      if (managers.get(id).healthySince() < askedNanos) {
+        rebooted |= harmed & 1 << id;
+        harmed &= ~(1 << id);
+      }
+    }
+  }
+
+  /**
+   * Whether each decision would be left on an intact disk, if this manager's were harmed.
+   *
+   * @param orIsMissed whether it is enough that nobody could overlook a loss
+   */
+  boolean canSpare(int id, int leader, boolean orIsMissed) {
+    if (orIsMissed && (restored | damaged | unseated()) == 0) {
+      return true;
+    }
     int bad = harmed | damaged | unseated() | 1 << id;
-    return isMajority(everyone & ~bad) || (leader >= 0 && (bad & 1 << leader) == 0);
+    return isMajority(everyone & ~bad)
+        || (leader >= 0 && (bad & 1 << leader) == 0 && !haveLostHalf());
   }
 
   /** The majorities as they are now. To be called several times a second. */
@@ -75,6 +102,7 @@ final class ManagerDisks {
       if (withMajoritySince[id] <= world.nanos() - CATCH_UP_NANOS) {
         rebooted &= ~bit;
         harmed &= ~bit;
+        restored &= ~bit;
       }
     }
     return majorities;

@@ -63,6 +63,7 @@ final class Rescuer {
   }
 
   void start() {
+    new Rebuilds(world, cluster, watch, harms, this::writeOff).lookLater();
     for (int partition = 0; partition < watch.checkers.configurations().partitions(); partition++) {
       lookLater(partition);
     }
@@ -105,7 +106,7 @@ final class Rescuer {
         new Recover(partition, offer.version()),
         reply -> {
           if (config(partition).forcedAt() > offer.version()) {
-            world.coverage().count("an operator recovers a partition", 1);
+            env.reached("an operator recovers a partition");
             onDisturbance.accept(config(partition).nodes().stream().map(cluster::node).toList());
             config(partition).members().stream()
                 .findFirst()
@@ -125,7 +126,10 @@ final class Rescuer {
       lookLater(partition);
       return;
     }
-    Host host = absent.get();
+    writeOff(absent.get(), () -> lookLater(partition));
+  }
+
+  private void writeOff(Host host, Runnable then) {
     watch.note(machine.name(), "writes off " + host.name);
     host.mayHalt = true;
     harms.onWrittenOff(host);
@@ -135,10 +139,10 @@ final class Rescuer {
           // It may have taken effect as late as this, on a node that had just come back.
           harms.onWrittenOff(host);
           if (reply instanceof OperatorMessage.Progress progress && progress.done()) {
-            world.coverage().count("an operator writes a node off", 1);
+            env.reached("an operator writes a node off");
           }
           onDisturbance.accept(List.of());
-          lookLater(partition);
+          then.run();
         });
   }
 

@@ -227,6 +227,7 @@ final class Watch {
 
     @Override
     public void onRole(int partition, long term, String role) {
+      checks.onRole(partition, term, role);
       activity.registeredBootNanos = activity.bootNanos;
       env.did(Work.ROLE);
       if (env.tracing()) {

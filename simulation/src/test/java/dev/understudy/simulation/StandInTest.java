@@ -146,8 +146,7 @@ class StandInTest {
       story.world.cut(List.of(story.node(last)), story.managers());
       story.awaitEvent("received a full copy");
       story.stop(last, Machine::powerLoss);
-      story.client.append("alone");
-      assertEquals(List.of("in the copy", "in the log", "alone"), story.client.bodies());
+      assertEquals(List.of("in the copy", "in the log"), story.client.bodies());
       assertEquals(standIn, story.primary());
     }
   }

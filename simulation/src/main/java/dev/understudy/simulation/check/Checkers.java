@@ -235,6 +235,7 @@ public final class Checkers {
     private final int node;
     private final Machine machine;
     private final CRC32C checksum = new CRC32C();
+    private boolean hasHadRole;
 
     Feed(int node, Machine machine) {
       this.node = node;
@@ -263,7 +264,17 @@ public final class Checkers {
     }
 
     @Override
+    public void onRole(int partition, long term, String role) {
+      hasHadRole = true;
+    }
+
+    @Override
     public void onReset(int partition, long baseIndex, long baseTerm) {
+      if (!hasHadRole) {
+        // A starting node moves a log up to the state that it has found.
+        machine.tell(partition, () -> copies.of(partition, node).onApplied(baseIndex));
+        return;
+      }
       machine.tell(
           partition,
           () ->

@@ -65,7 +65,8 @@ public final class Disks {
   /** Whether the disk still holds all that it has synced since that life began. */
   boolean isIntact(Member life) {
     Disk disk = of(life.node());
-    Tally then = disk.atBoot.get(life.boot());
+    // A rebuild of the managers names no boot, so then only a disk that was never harmed will do.
+    Tally then = life.boot() == Member.DOUBTED ? UNTOUCHED.now : disk.atBoot.get(life.boot());
     return then != null && then.harms == disk.now.harms && !disk.damaged;
   }
 

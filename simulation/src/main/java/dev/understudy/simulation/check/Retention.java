@@ -5,8 +5,6 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * intact disk loses its vote.
  */
 final class Retention {
-  private final Map<Integer, Set<Integer>> keepers = new HashMap<>();
+  private final Map<Integer, Map<Integer, Member>> keepers = new HashMap<>();
   private final Configurations configurations;
   private final Copies copies;
   private final Disks disks;
@@ -35,14 +33,15 @@ final class Retention {
       return;
     }
     int partition = config.partition();
-    Set<Integer> keeping = keepers.computeIfAbsent(partition, key -> new TreeSet<>());
-    before.members().forEach(member -> keeping.add(member.node()));
+    Map<Integer, Member> keeping = keepers.computeIfAbsent(partition, key -> new HashMap<>());
+    before.members().forEach(member -> keeping.put(member.node(), member));
+    keeping.values().removeIf(life -> !disks.isIntact(life));
     if (!isRecovering(config)) {
       requireCause(before, config);
     }
     if (withState(config) >= replicas) {
-      keeping.removeIf(node -> config.member(node) == null && config.former(node) == null);
-    } else if (keeping.retainAll(config.nodes())) {
+      keeping.keySet().removeIf(node -> config.member(node) == null && config.former(node) == null);
+    } else if (keeping.keySet().retainAll(config.nodes())) {
       verdicts.broken(
           "retention",
           partition,
@@ -56,7 +55,7 @@ final class Retention {
     if (newest != null
         && (newest.member(node) != null
             ? !isRecovering(newest)
-            : keepers.getOrDefault(partition, Set.of()).contains(node))) {
+            : keepers.getOrDefault(partition, Map.of()).containsKey(node))) {
       verdicts.broken(
           "retention", partition, NodeIds.processName(node) + " deleted its copy under " + newest);
     }

@@ -37,6 +37,32 @@ final class Disasters {
     return faults;
   }
 
+  /** Half of the managers' disks or more are emptied, perhaps amid a change or a blackout. */
+  static List<Fault> drawForManagers(Dice dice, int managers) {
+    List<Fault> faults = new ArrayList<>();
+    long at = 1000L + dice.below(8000);
+    if (dice.oneIn(2)) {
+      faults.add(
+          fault(
+              at - 250 - dice.below(200),
+              Kind.KILL,
+              dice.pick("backup:u0", "backups:u0", "primary:u0"),
+              1 + dice.below(4000)));
+    }
+    int first = dice.below(managers);
+    for (int each = dice.pick(managers, managers / 2 + 1); each > 0; each--) {
+      faults.add(
+          fault(at, Kind.WIPE, "manager:" + (first + each) % managers, 1 + dice.below(2000)));
+    }
+    if (dice.oneIn(2)) {
+      Kind kind = dice.pick(Kind.POWER_LOSS, Kind.POWER_LOSS, Kind.WIPE);
+      String target =
+          kind == Kind.WIPE ? "primary:u0" : dice.pick("nodes", "primary:u0", "managers");
+      faults.add(fault(at + dice.pick(0, dice.below(4000)), kind, target, 1 + dice.below(4000)));
+    }
+    return faults;
+  }
+
   private static Fault fault(long atMillis, Kind kind, String target, long forMillis) {
     return Fault.of(atMillis * MILLIS, kind, FaultDraw.targets(target), forMillis * MILLIS);
   }

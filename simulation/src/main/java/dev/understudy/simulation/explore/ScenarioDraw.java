@@ -33,7 +33,7 @@ final class ScenarioDraw {
     long stormMillis = draw.dice.pick(3000, 6000, 12_000, 20_000);
     // Dice of its own, so that every other seed stands for the same scenario with or without this.
     Dice fate = new Dice(SeededRandom.mix(seed, 2));
-    boolean disaster = base == null && inbox && fate.oneIn(8);
+    boolean disaster = base == null && inbox && fate.oneIn(6);
     if (disaster) {
       stormMillis = Disasters.LONGEST_MILLIS;
     } else if (fate.oneIn(60)) {
@@ -59,15 +59,21 @@ final class ScenarioDraw {
     Scenario drawn = draw.scenario;
     List<Fault> faults = new ArrayList<>(drawn.faults());
     faults.addAll(new FaultDraw(draw.dice, drawn, stormMillis).faults());
-    if (disaster) {
+    if (disaster && fate.oneIn(3)) {
+      faults.addAll(Disasters.drawForManagers(fate, drawn.fleet().managers()));
+      faults.sort(Comparator.comparingLong(Fault::atNanos));
+    } else if (disaster) {
       // A disk that could mislead would keep the others from being lost.
       faults.removeIf(fault -> fault.kind() == Fault.Kind.ROLLBACK);
       faults.addAll(Disasters.draw(fate));
       faults.sort(Comparator.comparingLong(Fault::atNanos));
     }
     if (base == null && faults.stream().anyMatch(ScenarioDraw::slowsForGood)) {
-      // Some rare branches refuse calls at random, which on slow hardware makes a lasting overload.
-      drawn = drawn.with("settings.rare_branches", 0.0);
+      // On slow hardware, random refusals or a sync for each tiny segment make a lasting overload.
+      for (String key :
+          List.of("rare_branches", "log_bytes", "checkpoint_bytes", "segment_bytes")) {
+        drawn = drawn.with("settings." + key, null);
+      }
     }
     // A file's limits are for its own faults. The promises hold under any.
     Map<String, Double> expect = inbox && base == null ? Map.of("undecided_keys", 0.0) : Map.of();

@@ -1,0 +1,99 @@
+package dev.understudy.simulation;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.World;
+import dev.understudy.env.Environment;
+import dev.understudy.manager.Operator;
+import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import dev.understudy.protocol.operations.OperatorMessage.RebuildManagers;
+import dev.understudy.protocol.operations.OperatorMessage.Refused;
+import dev.understudy.protocol.operations.OperatorMessage.Reply;
+import dev.understudy.simulation.check.BackInTime;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/** An operator who runs {@code rebuild-managers} once half of their disks are gone. */
+final class Rebuilds {
+  private static final Duration POLL = Duration.ofMillis(500);
+  private static final long PATIENCE_NANOS = 2_000_000_000L;
+  private static final int REPEATS_PER_WRITE_OFF = 6;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Watch watch;
+  private final Harms harms;
+  private final BiConsumer<Host, Runnable> writeOff;
+  private final Machine machine;
+  private final Environment env;
+  private int repeats;
+  private long unhinderedSince = Long.MAX_VALUE;
+
+  Rebuilds(
+      World world, Cluster cluster, Watch watch, Harms harms, BiConsumer<Host, Runnable> writeOff) {
+    this.world = world;
+    this.cluster = cluster;
+    this.watch = watch;
+    this.harms = harms;
+    this.writeOff = writeOff;
+    machine = world.add("rebuilder");
+    env = machine.start();
+  }
+
+  void lookLater() {
+    world.after(POLL, this::look);
+  }
+
+  private void look() {
+    if (!harms.managers.haveLostHalf()) {
+      unhinderedSince = Long.MAX_VALUE;
+      lookLater();
+      return;
+    }
+    judgeWait();
+    long askedAt = world.nanos();
+    env.schedule(
+        0,
+        () ->
+            // Managers that have forgotten their cluster may have another by the next repeat.
+            new Operator(env, cluster.managerAddresses)
+                .ask(
+                    new RebuildManagers(cluster.managerAddresses, true),
+                    PATIENCE_NANOS,
+                    reply -> machine.tell(() -> onReply(reply, askedAt))));
+  }
+
+  private void onReply(Reply reply, long askedAt) {
+    boolean rebuilt = reply instanceof Progress progress && progress.done();
+    if (rebuilt
+        || (reply instanceof Refused refused && refused.reason().contains("have a leader"))) {
+      if (rebuilt) {
+        env.reached("an operator rebuilds the managers");
+      }
+      watch.note(machine.name(), "is told " + reply);
+      harms.managers.onRebuilt(askedAt);
+    } else if (++repeats % REPEATS_PER_WRITE_OFF == 0) {
+      Optional<Host> absent =
+          cluster.nodes.stream()
+              .filter(node -> node.isOut() && harms.allows(node, true))
+              .findFirst();
+      if (absent.isPresent()) {
+        writeOff.accept(absent.get(), this::lookLater);
+        return;
+      }
+    }
+    lookLater();
+  }
+
+  private void judgeWait() {
+    boolean unhindered =
+        Stream.concat(cluster.managers.stream(), cluster.nodes.stream())
+            .allMatch(host -> host.healthySince() < world.nanos() - POLL.toNanos());
+    unhinderedSince = unhindered ? Math.min(unhinderedSince, world.nanos()) : Long.MAX_VALUE;
+    if (unhinderedSince < world.nanos() - BackInTime.LIMIT.toNanos()) {
+      watch.verdicts.broken(
+          "P4", -1, "the managers are not rebuilt, though every process has been there for 15 s");
+    }
+  }
+}
