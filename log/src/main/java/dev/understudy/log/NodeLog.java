@@ -19,10 +19,6 @@ public interface NodeLog {
   /** Ties the directory to a cluster and to an epoch, which never falls, durably. */
   void join(long cluster, long epoch, Runnable done);
 
-  default void join(long cluster, Runnable done) {
-    join(cluster, epoch(), done);
-  }
-
   /** The partitions that have a log or a note here, in ascending order. */
   List<Integer> partitions();
 

@@ -36,7 +36,7 @@ class SharedLogTest {
   @Test
   void aRestartKeepsTheDiskAndRemembersWhereTheBootEnded() {
     List<Mark> others = List.of(new Mark(new Member(2, 3, 4), 5));
-    host.log().join(99, () -> {});
+    host.log().join(99, 0, () -> {});
     host.append(1, 3);
     host.sync();
     Mark mark = host.log().mark();
@@ -108,7 +108,7 @@ class SharedLogTest {
     host.append(1, 10);
     host.sync();
     host.partition(1).checkpointed(10);
-    host.log().join(99, () -> {});
+    host.log().join(99, 0, () -> {});
     host.sync();
     host.machine.powerLoss();
     host.open().partition(1).checkpointed(4);
