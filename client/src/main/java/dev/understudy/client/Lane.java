@@ -140,6 +140,10 @@ final class Lane {
     turn = oldest == null ? null : turn;
   }
 
+  int inFlight() {
+    return inFlight;
+  }
+
   boolean hasUnsent() {
     return unsent > 0;
   }

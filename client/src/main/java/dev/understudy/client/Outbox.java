@@ -1,5 +1,7 @@
 package dev.understudy.client;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PriorityQueue;
 
 /**
@@ -10,6 +12,8 @@ import java.util.PriorityQueue;
 final class Outbox {
   /** A lane may run this many serials ahead of the next, since a node works faster on runs. */
   private static final int RUN_SERIALS = 512;
+
+  private static final int MOST_TIMES_THE_ROOM = 8;
 
   /** The calls at the node, less those of stalled lanes, which must not hold up the others. */
   int movingCalls;
@@ -57,6 +61,7 @@ final class Outbox {
 
   @SuppressWarnings("ReferenceEquality") // An equal turn may be on another link.
   void send(Link link, long now) {
+    List<Lane> sated = new ArrayList<>(0);
     while (movingCalls < window.calls() && !turns.isEmpty()) {
       Turn turn = turns.remove();
       Lane lane = turn.lane;
@@ -67,14 +72,24 @@ final class Outbox {
         while (lane.hasUnsent()
             && lane.firstUnsentSerial() <= last
             && lane.maySend(now)
-            && movingCalls < window.calls()) {
+            && hasRoomFor(lane)) {
           lane.sendFirstUnsent(link, now);
         }
-        offer(lane, now);
+        if (hasRoomFor(lane)) {
+          offer(lane, now);
+        } else {
+          sated.add(lane);
+        }
       }
     }
+    sated.forEach(lane -> offer(lane, now));
     inUse = movingCalls;
     hasBacklog = !turns.isEmpty();
+  }
+
+  /** A lane never takes the last of the window, so a hot key leaves room for the others. */
+  private boolean hasRoomFor(Lane lane) {
+    return lane.inFlight() < MOST_TIMES_THE_ROOM * (window.calls() - movingCalls);
   }
 
   /** Forgets the queue. Its lanes must be taken back. */
