@@ -6,11 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Monitor;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
+import dev.understudy.protocol.operations.OperatorMessage.Reply;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -113,6 +117,80 @@ class RecoverTest {
       story.stop(source, Machine::powerLoss);
       story.start(source);
       assertEquals(List.of("anew"), story.client.bodies());
+    }
+  }
+
+  /** Another partition's writes find the store damaged, just after the source has been asked. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aSourceThatIsFoundDamagedAtTheLastMomentDoesNotStartEmpty(long seed) {
+    try (Story story = Story.withSmallLog(seed, "disk", "2KB", "fleet.partitions", 2)) {
+      int partition = story.config().partition();
+      String other =
+          IntStream.range(0, 100)
+              .mapToObj(user -> "u" + user)
+              .filter(user -> story.config(user).partition() != partition)
+              .findFirst()
+              .orElseThrow();
+      IntStream.range(0, 40)
+          .forEach(i -> story.client.send("append", other, "x".repeat(500)).result());
+      List<Integer> members = List.of(story.primary(), story.backups().get(1));
+      int source = leaveBehind(story);
+      story.await(() -> story.config(other).evidence().vouchers().isEmpty());
+      members.forEach(story::wipe);
+      members.forEach(story::start);
+      story.start(source);
+      story.run(ofSeconds(5));
+      StoryOperator operator = new StoryOperator(story);
+      Recovery first = operator.ask(new Recover(1 - partition, 0), Recovery.class);
+      assertTrue(operator.ask(new Recover(1 - partition, first.version()), Recovery.class).done());
+      story.client.send("append", other, "x").result();
+      Recovery offer = operator.ask(new Recover(partition, 0), Recovery.class);
+      assertEquals(source, offer.source());
+
+      story.cluster.nodes.get(source).mayHalt = true;
+      story.harms.onHarm(story.node(source), Monitor.Harm.DAMAGED);
+      story.world.after(
+          Duration.ofMillis(100),
+          () -> {
+            IntStream.range(0, 20)
+                .forEach(
+                    block -> story.cluster.nodes.get(source).stores.get(0).damageABlock(() -> {}));
+            IntStream.range(0, 2000)
+                .forEach(i -> story.client.send("append", other, "x".repeat(500)));
+          });
+      operator.ask(new Recover(partition, offer.version()), Reply.class);
+      assertTrue(story.count("node:" + source + " ALARM The state of partition " + partition) > 0);
+      story.assertWaits(ofSeconds(20));
+    }
+  }
+
+  /** With the source gone, the managers try every node as primary, the given-up ones too. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aStandInCopiesNoStateOfTheHistoryThatWasGivenUp(long seed) {
+    try (Story story =
+        Story.withSmallLog(seed, "memory", "2KB", "fleet.nodes", 4, "fleet.ballast", "100MB")) {
+      List<Integer> members = List.of(story.primary(), story.backups().get(1));
+      int source = leaveBehind(story);
+      members.forEach(member -> story.stop(member, Machine::powerLoss));
+      story.start(source);
+      StoryOperator operator = new StoryOperator(story);
+      assertTrue(operator.ask(dryRun(story, operator, source), Recovery.class).done());
+      story.standIn();
+      List<String> anew = IntStream.range(0, 250).mapToObj(i -> "anew " + i).toList();
+      anew.stream().map(story.client::sendAppend).toList().forEach(StoryClient.Pending::result);
+      story.stop(source, Machine::kill);
+      members.forEach(story::start);
+      story.run(ofSeconds(20));
+      assertTrue(
+          story.count("node:(" + members.get(0) + "|" + members.get(1) + ") p0 is fencing") > 1);
+      story.start(source);
+      story.awaitWhole(3);
+      story.stop(source, Machine::kill);
+      List<String> bodies = story.client.bodies();
+      assertEquals("kept", bodies.get(0));
+      assertEquals(Set.copyOf(anew), Set.copyOf(bodies.subList(1, bodies.size())));
     }
   }
 

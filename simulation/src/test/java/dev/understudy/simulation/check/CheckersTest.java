@@ -161,6 +161,7 @@ class CheckersTest {
     assertBroken();
     node(2).onRemoved(0);
     assertBroken("retention");
+    node(3).onRole(0, 1, "following");
     node(3).onReset(0, 5, 1);
     node(3).onLogged(0, 5, 1);
     formers = List.of();
