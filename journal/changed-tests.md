@@ -103,3 +103,25 @@ The files are unchanged, but new prices and timings give each seed another run. 
 
 The other files were not tried. Each of these bugs has since been given [a test of its own](exploration.md#which-test-guards-which-bug). A saved seed guards a fix only until the next change of timing; a story that waits for its events goes on doing so.
 No story failed either when a primary committed or read beside a stand-in that was not ready, on which the heirs' takeover rests. `StandInTest` now does.
+
+## Recovery by evidence
+
+Judged by reading, from 6bfe78a to 346967a, by a model that wrote none of these changes. Every fix in `planted/undone/` was then taken out against its story.
+
+| Change | Verdict |
+|---|---|
+| The excuse for a lost write. | Stricter: it has no time in it, and needs a write above the floor whose every acknowledging member was harmed. At first it also counted harm from *before* the acknowledgement. That was corrected, and an excused loss now fails a run that was to spare a disk. Still wider than the promise: a disk with a flipped bit counts as harmed for good. |
+| P4. | Stricter: only a fault of the partition's own nodes or of the leading manager restarts the 15 s, and requests are judged too. It excuses the wait for an absent member or voucher, and for an absent manager. At first a product that never cleared vouchers could widen that unseen, and going on alone restarted the clock. Both were corrected. |
+| Exploration takes no rare branches when a slow disk or a bad network lasts for good. | Both faults are new, so nothing older is looser. The combination is unexplored. |
+| `RollbacksTest`, `WitnessTest` and `HeirTest` become `OldDiskTest` and `StandInTest`. | Mostly stricter: they demand a wait of 90 s and no loss, where the old ones excused one. |
+| A learner no longer mends members that were all rolled back. | **Looser.** 6bfe78a saved that write. Now it is lost, with an alarm and the copy kept. The promise allows it. |
+| A rolling power loss, and old images below the floor, now wait for a node or an operator. | **Looser** for P4, by the stated exception. |
+| A planned stop of the only other node holds writes for 8 s, not 100 ms. | **Looser**, and what the rule for going on alone demands. |
+| An unavailable partition is tried ever more rarely, not left alone. The checker for restless heirs is gone. | Looser. One story bounds the tries. |
+| Four Raft tests kill where they cut the power, and two write a manager off. | Needed by the managers' exception. The fault run still cuts power, and restores images of any age. |
+| A lone disk may stall for 450 ms and keep its roles, not 650 ms. | **Looser**, on purpose: the limit for a hung disk fell from 900 ms to 600 ms. |
+| Patience under noise may reach four suspicion times, not two. | **Looser.** It undoes 543f9e7, made after rack losses on a busy machine waited 2.9 s. |
+| `OperationsTest`'s dry run, the log's format number, the entry codecs, `CheckersTest`. | As strict, or stricter. |
+
+Three stories now pass with their fixes out, so those fixes are unguarded: `admitted-ahead-of-report`, `damaged-stand-in-trusted` and `only-the-leader-lists-managers`.
+So did `sick-primary-drops`, which is removed: such a drop is now only advice. The other 29 fail as they should.
