@@ -27,7 +27,8 @@ searched: a node that joined in the forgotten part of the log is unknown, so nob
 
 ## Making three terms fit
 
-RESULTS
+It fits only in part. Three terms hold with one write and two faults (32 million states), and with any number of faults if the opening entries are the only writes.
+With one write and any number of faults, the search was stopped after 35 minutes on 8 shared cores, with no failure. These choices keep it small:
 
 - A primary lives on no node and never stops. That covers primaries that are no members, and only adds behaviour.
 - A restored disk is empty, and a takeover may adopt any log at least as good as the best that it heard. Together they stand for every image.
