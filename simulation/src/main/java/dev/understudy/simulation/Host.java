@@ -40,8 +40,6 @@ final class Host {
   /** Whether its disk has ever given it a reason to stop. */
   boolean mayHalt;
 
-  boolean wasAskedToLeave;
-
   private final World world;
   private final Program program;
   private final Consumer<Boolean> onRunning;
@@ -89,7 +87,6 @@ final class Host {
       return;
     }
     afterLeaving = then;
-    wasAskedToLeave = true;
     int leavingLife = life;
     Runnable stop =
         () -> {
@@ -141,15 +138,11 @@ final class Host {
     return loops.get(0).isRunning();
   }
 
-  boolean isHealthy() {
+  private boolean isHealthy() {
     return isRunning()
         && halts == 0
         && faults.stream()
             .allMatch(fault -> fault.kind() == Kind.CLOCK_JUMP || fault.kind() == Kind.CLOCK_DRIFT);
-  }
-
-  boolean isIntact() {
-    return isHealthy() && !damaged;
   }
 
   /** Since when no fault has begun or ended on it, or the end of time if it is not healthy. */
@@ -167,11 +160,6 @@ final class Host {
         || has(Kind.PAUSE)
         || has(Kind.ISOLATE)
         || has(Kind.STALL_DISK);
-  }
-
-  /** Whether a fault is on it that can make it seem dead and alive by turns. */
-  boolean mayFlap() {
-    return !isOut() && (has(Kind.SLOW_DISK) || has(Kind.SLOW_STORE) || has(Kind.BAD_NETWORK));
   }
 
   private boolean has(Kind kind) {

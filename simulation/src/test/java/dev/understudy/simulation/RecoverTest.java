@@ -182,9 +182,12 @@ class RecoverTest {
       anew.stream().map(story.client::sendAppend).toList().forEach(StoryClient.Pending::result);
       story.stop(source, Machine::kill);
       members.forEach(story::start);
+      story.await(() -> members.contains(story.primary()));
+      // It would otherwise yield before the stand-in next asks for a copy.
+      story.world.cutOneWay(List.of(story.node(story.primary())), story.managers());
       story.run(ofSeconds(20));
-      assertTrue(
-          story.count("node:(" + members.get(0) + "|" + members.get(1) + ") p0 is fencing") > 1);
+      story.world.heal();
+      story.run(ofSeconds(10));
       story.start(source);
       story.awaitWhole(3);
       story.stop(source, Machine::kill);

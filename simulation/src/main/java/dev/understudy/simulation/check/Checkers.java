@@ -285,7 +285,12 @@ public final class Checkers {
 
     @Override
     public void onCopied(int partition, long bytes) {
-      machine.tell(partition, () -> copies.of(partition, node).onCopied());
+      judge(
+          partition,
+          () -> {
+            retention.onCopied(partition, node);
+            copies.of(partition, node).onCopied();
+          });
     }
 
     @Override

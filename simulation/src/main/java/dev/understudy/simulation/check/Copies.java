@@ -19,6 +19,7 @@ final class Copies {
     private long furthestIndex;
     private long stateIndex;
     private int harms;
+    private boolean countedOn;
 
     /** The start of its log, for as long as it lacks the state up to there. */
     private @Nullable EntryId gapEnd;
@@ -39,12 +40,14 @@ final class Copies {
 
     void onReset(EntryId base, int harmsSoFar) {
       note(harmsSoFar);
+      countedOn = false;
       gapEnd = stateIndex < base.index() ? base : null;
     }
 
     /** A state from before a harm counts only once it has been seen again. */
     private void note(int harmsSoFar) {
       stateIndex = harms == harmsSoFar ? stateIndex : 0;
+      countedOn &= harms == harmsSoFar;
       harms = harmsSoFar;
     }
 
@@ -65,6 +68,15 @@ final class Copies {
 
     void onRemoved() {
       onApplied(0);
+    }
+
+    /** Another copy has been let go, since this one is taken to be whole. */
+    void onCountedOn() {
+      countedOn = true;
+    }
+
+    boolean wasCountedOnInVain() {
+      return countedOn && !hasState();
     }
 
     boolean hasEverSynced(long entryIndex, long entryTerm) {

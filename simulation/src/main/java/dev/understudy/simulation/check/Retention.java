@@ -39,13 +39,27 @@ final class Retention {
     if (!isRecovering(config)) {
       requireCause(before, config);
     }
-    if (withState(config) >= replicas) {
-      keeping.keySet().removeIf(node -> config.member(node) == null && config.former(node) == null);
+    if (config.completeMembers() >= replicas) {
+      if (keeping
+          .keySet()
+          .removeIf(node -> config.member(node) == null && config.former(node) == null)) {
+        config.members().forEach(member -> copies.of(partition, member.node()).onCountedOn());
+      }
     } else if (keeping.keySet().retainAll(config.nodes())) {
       verdicts.broken(
           "retention",
           partition,
           "a copy is let go with too few others, from " + before + " to " + config);
+    }
+  }
+
+  /** A state may be on a disk unseen, so only a copy that comes later shows that it was not. */
+  void onCopied(int partition, int node) {
+    if (copies.of(partition, node).wasCountedOnInVain()) {
+      verdicts.broken(
+          "retention",
+          partition,
+          "a copy was let go before " + NodeIds.processName(node) + " had the state");
     }
   }
 
@@ -75,11 +89,5 @@ final class Retention {
 
   private static boolean isRecovering(Config config) {
     return config.forcedAt() > config.evidence().floor().term();
-  }
-
-  private long withState(Config config) {
-    return config.members().stream()
-        .filter(member -> copies.of(config.partition(), member.node()).hasState())
-        .count();
   }
 }

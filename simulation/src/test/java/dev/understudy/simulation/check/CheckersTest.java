@@ -166,6 +166,7 @@ class CheckersTest {
     node(3).onLogged(0, 5, 1);
     formers = List.of();
     configure(1, 0, 1, 3);
+    node(3).onCopied(0, 100);
     assertBroken("retention", "retention");
   }
 
