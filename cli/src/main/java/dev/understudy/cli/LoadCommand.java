@@ -70,7 +70,8 @@ final class LoadCommand implements Callable<Integer> {
                   run.seed(),
                   cluster.managers(),
                   cluster.security(Rights.OPERATOR),
-                  null)) {
+                  null,
+                  cluster.clientSettings())) {
         load.claimUsers();
         load.preload();
         Report report = load.run(System.nanoTime() + nanosUntilStart(), watch, history);

@@ -38,10 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class LoadRun implements AutoCloseable {
   private static final long SECOND = 1_000_000_000;
   private static final long CONNECT_SECONDS = 30;
-  private static final ClientSettings UNTIL_ANSWERED =
-      ClientSettings.DEFAULTS.withTimeoutNanos(Long.MAX_VALUE);
 
   private final Scenario scenario;
+  private final ClientSettings untilAnswered;
   private final List<RealEnvironment> loops = new ArrayList<>();
   private final List<Lane> lanes = new ArrayList<>();
   private final Load load;
@@ -67,7 +66,21 @@ public final class LoadRun implements AutoCloseable {
       List<Address> managers,
       Security security,
       @Nullable BiConsumer<Integer, FaultyEnvironment> faulty) {
+    this(scenario, source, part, seed, managers, security, faulty, ClientSettings.DEFAULTS);
+  }
+
+  /** The same, with settings that may name the cluster. Their time-out is ignored. */
+  public LoadRun(
+      Scenario scenario,
+      Source source,
+      Part part,
+      long seed,
+      List<Address> managers,
+      Security security,
+      @Nullable BiConsumer<Integer, FaultyEnvironment> faulty,
+      ClientSettings settings) {
     this.scenario = scenario;
+    untilAnswered = settings.withTimeoutNanos(Long.MAX_VALUE);
     List<Seat> seats = new ArrayList<>(List.of(seat(0, managers, security, faulty)));
     awaitReady(seats.get(0));
     Schema hosted = Schema.decode(seats.get(0).loop().call(seats.get(0).client()::schema).join());
@@ -123,7 +136,7 @@ public final class LoadRun implements AutoCloseable {
     return new Seat(
         loop,
         env,
-        loop.call(() -> Client.start(env, managers, UNTIL_ANSWERED, () -> ready.complete(null)))
+        loop.call(() -> Client.start(env, managers, untilAnswered, () -> ready.complete(null)))
             .join(),
         ready);
   }
