@@ -29,12 +29,12 @@ final class Succession {
     } else if (draft.hasNewTerm()) {
       return;
     } else if (isBlamedForCuts(draft)) {
+      replaceForCuts(draft);
+    } else if (!draft.isMember(draft.primary().node())) {
       replace(
           draft,
-          each ->
-              !facts.cuts.isDoubted(each.node(), voters(draft, draft.primary()))
-                  || facts.isSure(each),
-          "manager: a primary that is cut off is replaced");
+          member -> facts.isSure(member),
+          "manager: a member that is back replaces a former");
     } else if (facts.silence.hasMissed(facts.view(draft.primary()), draft.base)) {
       replace(draft, each -> true, "manager: a primary that cannot be told is replaced");
     }
@@ -141,7 +141,34 @@ final class Succession {
     return !cutOff.isEmpty()
         && (!sure
             || cutOff.size() > 1
+            || isWithoutStandIn(draft)
             || facts.cuts.count(primary) > 2 * facts.cuts.count(cutOff.get(0).node()));
+  }
+
+  private static boolean isWithoutStandIn(Draft draft) {
+    return !draft.dismissed.isEmpty() && StandIns.isNeeded(draft) && !StandIns.isNamed(draft);
+  }
+
+  /**
+   * A primary that could not commit is kept from the role for a moment, or two would take turns.
+   */
+  private void replaceForCuts(Draft draft) {
+    Member blamed = draft.primary();
+    boolean stuck = isWithoutStandIn(draft) || !draft.isMember(blamed.node());
+    Predicate<Member> better =
+        each -> facts.isSure(each) || !facts.cuts.isDoubted(each.node(), voters(draft, blamed));
+    replace(draft, better, "manager: a primary that is cut off is replaced");
+    if (!draft.hasNewTerm() && stuck) {
+      Facts.those(
+              otherHolders(draft),
+              each ->
+                  draft.isIntactFormer(each.node())
+                      && !facts.cuts.isDoubted(each.node(), draft.members()))
+          .forEach(former -> draft.appoint(former, false));
+    }
+    if (draft.hasNewTerm() && stuck) {
+      facts.yields.pause(draft, blamed.node(), true);
+    }
   }
 
   private static List<Member> voters(Draft draft, Member except) {

@@ -41,15 +41,11 @@ final class Yields {
   }
 
   void onYielded(Draft draft, List<Member> unheard) {
-    int node = draft.primary().node();
     Set<Member> present = present(draft);
-    Pause last = pauseOf(draft, node);
     boolean hopeful =
         unheard.stream().anyMatch(holder -> present.stream().anyMatch(holder::sameDisk));
-    long length =
-        last == null
-            ? FIRST_NANOS
-            : Math.min(2 * last.lengthNanos, hopeful ? LONGEST_HOPEFUL_NANOS : LONGEST_NANOS);
+    int node = draft.primary().node();
+    long length = pause(draft, node, hopeful);
     boolean nobodyWhole =
         !Facts.any(
             draft.completeMembers(),
@@ -65,9 +61,19 @@ final class Yields {
               + draft.partition
               + " is unavailable: no copy in reach has its state and its latest writes");
     }
+  }
+
+  /** Starts the node's next pause, and returns its length. */
+  long pause(Draft draft, int node, boolean hopeful) {
+    Pause last = pauseOf(draft, node);
+    long length =
+        last == null
+            ? FIRST_NANOS
+            : Math.min(2 * last.lengthNanos, hopeful ? LONGEST_HOPEFUL_NANOS : LONGEST_NANOS);
     byPartition
         .computeIfAbsent(draft.partition, unused -> new HashMap<>())
-        .put(node, new Pause(present, copiesOf(node), length, agenda.now() + length));
+        .put(node, new Pause(present(draft), copiesOf(node), length, agenda.now() + length));
+    return length;
   }
 
   /** When the node may next be appointed. */

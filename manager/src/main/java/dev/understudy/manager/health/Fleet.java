@@ -120,6 +120,17 @@ public final class Fleet {
     }
   }
 
+  /** A new life's registration is committed. It could speak to nobody until now. */
+  public void onRegistered(NodeView view) {
+    view.changedNanos = agenda.now();
+    onHeard(view);
+  }
+
+  /** Whether its new life is decided but not committed, so that its silence means nothing. */
+  boolean isRegistering(NodeView view) {
+    return !view.life().equals(view.entry.record().life());
+  }
+
   /** Gives a verdict, with its reason. */
   public void judge(NodeView view, Health health, Event.Kind kind, String reason) {
     if (view.health() == Health.DOWN && health != Health.DOWN) {

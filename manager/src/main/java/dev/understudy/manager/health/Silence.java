@@ -73,7 +73,7 @@ public final class Silence {
       if (Math.max(view.heardNanos, startNanos) < overdueNanos) {
         fleet.probe(view);
       }
-      if (!fleet.isMute(view) || view.health() == Health.DOWN) {
+      if (!fleet.isMute(view) || view.health() == Health.DOWN || fleet.isRegistering(view)) {
         continue;
       }
       int stage = now - view.askedNanos >= LONG_MUTE_NANOS ? 2 : 1;

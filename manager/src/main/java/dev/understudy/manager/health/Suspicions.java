@@ -251,6 +251,9 @@ public final class Suspicions {
 
   private long countsFrom(Complaint complaint, NodeView suspect, long filedNanos) {
     boolean aboutThisLife = suspect.life().equals(complaint.suspicion.life());
+    if (fleet.isRegistering(suspect)) {
+      return agenda.now() + RETURN_NANOS;
+    }
     boolean afterReturn = filedNanos > suspect.changedNanos;
     return (aboutThisLife && afterReturn) || suspect.health() != Health.UP
         ? filedNanos

@@ -126,7 +126,7 @@ public final class Pusher implements Planner.Replies {
   public void onRegistered(NodeLink link, List<Integer> held) {
     NodeView view = registered(link);
     if (view != null) {
-      fleet.onHeard(view);
+      fleet.onRegistered(view);
       resync(view, 0, held);
     }
   }

@@ -27,6 +27,7 @@ final class Proposer {
   private static final long ALONE_AFTER_NANOS = 8_000_000_000L;
 
   private static final int MAX_OPENINGS = 4;
+  private static final int MAX_DOUBLINGS = 3;
 
   private final Primary primary;
   private final Replica replica;
@@ -38,6 +39,10 @@ final class Proposer {
 
   private @Nullable Proposal previous;
   private long pausedUntilNanos;
+
+  /** Drops asked for while short of a machine. The next candidate may be as slow, or the same. */
+  private int fruitlessDrops;
+
   private List<EntryId> doubtedOpenings = List.of();
 
   Proposer(Primary primary) {
@@ -229,7 +234,10 @@ final class Proposer {
     if (outstanding != null) {
       return;
     }
-    long patienceNanos = PATIENCE_SUSPICIONS * replica.node.links.patienceNanos();
+    fruitlessDrops = isShortOfAMachine() ? fruitlessDrops : 0;
+    long patienceNanos =
+        PATIENCE_SUSPICIONS * replica.node.links.patienceNanos()
+            << Math.min(fruitlessDrops, MAX_DOUBLINGS);
     List<Member> dropped = new ArrayList<>();
     for (Follower follower : primary.followers) {
       boolean member = follower.role == Follower.Role.MEMBER;
@@ -243,6 +251,7 @@ final class Proposer {
     }
     if (!dropped.isEmpty() && !isPaused(Kind.DROP, dropped)) {
       replica.node.parts.env().reached("primary asks for a drop");
+      fruitlessDrops++;
       insist(Kind.DROP, dropped);
     }
   }
