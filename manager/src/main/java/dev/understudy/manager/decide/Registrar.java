@@ -219,6 +219,9 @@ final class Registrar {
             .sorted()
             .map(state.schemas()::get)
             .toList();
+    if (schemas.stream().allMatch(schema -> Arrays.equals(schema, state.enabledSchema()))) {
+      return;
+    }
     byte[] common = Schemas.toEnable(schemas, state.enabledSchema());
     if (!Arrays.equals(common, state.enabledSchema())) {
       round.batch.enabledSchema = common;

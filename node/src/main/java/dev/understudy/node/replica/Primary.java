@@ -142,7 +142,11 @@ final class Primary implements Role {
 
   /** For how long some caller has waited for a write to commit. */
   long writeWaitNanos() {
-    return askedNanos == 0 || knowsEveryOutcome() ? 0 : parts.env().nanos() - askedNanos;
+    return askedNanos != 0 && hasOpenWrite() ? parts.env().nanos() - askedNanos : 0;
+  }
+
+  private boolean hasOpenWrite() {
+    return !writes.isEmpty() || !knowsEveryOutcome();
   }
 
   boolean canTakeWrites() {
@@ -353,7 +357,7 @@ final class Primary implements Role {
       proposer.considerDrops();
     }
     reads.expire(nowNanos);
-    if (reads.isEmpty() && knowsEveryOutcome()) {
+    if (reads.isEmpty() && !hasOpenWrite()) {
       askedNanos = 0;
     }
     boolean unapplied = replica.state.appliedIndex() < replica.commitIndex();

@@ -28,6 +28,10 @@ final class Replica {
   final PartitionLog log;
   final PartitionState state;
   final Applier applier;
+
+  /** Whether the emulator has made it give a term up. */
+  boolean hasYielded;
+
   private Config config;
   private Role role = Role.Idle.IDLE;
   private long commitIndex;

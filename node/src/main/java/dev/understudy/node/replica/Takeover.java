@@ -51,12 +51,14 @@ final class Takeover {
     this.primary = primary;
     this.replica = primary.replica;
     this.log = replica.log;
-    // Only one of the members, or they could pass the role round for ever.
+    // Only once, or the partition could be kept from having a primary.
     List<Member> members = replica.config().members();
     yields =
-        members.size() > 1
+        !replica.hasYielded
+            && members.size() > 1
             && members.get(members.size() - 1).equals(replica.node.self)
             && replica.node.parts.env().rarely("a new primary yields for no reason");
+    replica.hasYielded |= yields;
   }
 
   /** Takes the next step. */

@@ -73,6 +73,10 @@ final class Writes {
     runWaiting();
   }
 
+  boolean isEmpty() {
+    return oldest == null;
+  }
+
   void onLeading() {
     lastNumberedMillis = replica.node.parts.clock().turnNanos() / 1_000_000;
     runWaiting();
