@@ -95,8 +95,10 @@ final class ScriptedService implements Service {
     Rows rows = store.rows(group);
     byte[] key = key(random, group);
     int choice = random.nextInt(100);
-    if (choice < 15) {
+    if (choice < 10) {
       turnQueue(rows, random, seen);
+    } else if (choice < 15) {
+      useEnds(store.rows("big"), random, seen);
     } else if (choice < 45) {
       byte[] value = new byte[random.nextInt(random.nextInt(200) == 0 ? 100_000 : 300)];
       random.nextBytes(value);
@@ -115,6 +117,35 @@ final class ScriptedService implements Service {
       rows.descend(key(random, group), key, watcher(seen, random.nextInt(40)));
     } else {
       throw new ArithmeticException("what the write changed so far stays");
+    }
+  }
+
+  /** Pops, pushes and pages near the ends of a group, with scans inside scans. */
+  private static void useEnds(Rows rows, Random random, CRC32C seen) {
+    for (int left = random.nextInt(30); left > 0; left--) {
+      byte[][] last = {Rows.key(1500)};
+      Rows.Visitor watcher = watcher(seen, 1 + random.nextInt(1 + random.nextInt(12)));
+      Rows.Visitor noting =
+          (key, value) -> {
+            last[0] = key.clone();
+            if (random.nextInt(20) == 0) {
+              rows.descend(LOWEST, key, watcher(seen, 3));
+            }
+            return watcher.visit(key, value);
+          };
+      if (random.nextBoolean()) {
+        rows.ascend(Rows.key(0), Rows.key(3000), noting);
+      } else {
+        rows.descend(Rows.key(0), Rows.key(2990 + random.nextInt(10)), noting);
+      }
+      long near = Math.max(0, Rows.number(last[0]) + random.nextInt(21) - 10);
+      switch (random.nextInt(4)) {
+        case 0 ->
+            rows.put(
+                Rows.key(near), new byte[random.nextInt(random.nextInt(20) == 0 ? 6000 : 900)]);
+        case 1 -> rows.descend(LOWEST, Rows.key(near), watcher(seen, 10));
+        default -> rows.delete(last[0]);
+      }
     }
   }
 

@@ -45,6 +45,9 @@ public final class StoreCalls {
 
     default void afterCall(boolean dropped) {}
 
+    /** No call will come for a while. */
+    default void afterTerm() {}
+
     default void afterApplying(Entry entry) {}
 
     /** A read of the disk has failed. */
@@ -132,6 +135,7 @@ public final class StoreCalls {
   private void dismissRunner() {
     if (runner != null) {
       shared.queue.add(track, runner::end);
+      shared.queue.add(track, backing::afterTerm);
       runner = null;
     }
     runnerTerm = 0;

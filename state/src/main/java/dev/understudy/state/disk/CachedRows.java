@@ -1,6 +1,7 @@
 package dev.understudy.state.disk;
 
 import dev.understudy.api.Rows;
+import dev.understudy.api.Text;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.Groups;
@@ -22,6 +23,8 @@ final class CachedRows implements Groups {
   private static final byte[] NO_KEY = {};
 
   final HotRows hot;
+
+  Windows windows;
 
   /** How often the store has been read. It wraps. */
   int storeReads;
@@ -53,6 +56,11 @@ final class CachedRows implements Groups {
     changes.slots.use(slabs);
     highestStored = new GroupTable(tableSeed);
     hot = new HotRows(tableSeed);
+    windows = new Windows(tableSeed);
+  }
+
+  void clearWindows() {
+    windows = new Windows(tableSeed);
   }
 
   long memoryBytes() {
@@ -157,7 +165,7 @@ final class CachedRows implements Groups {
     return new Group(name);
   }
 
-  private final class Group extends LayeredRows {
+  private final class Group extends LayeredRows implements WindowScan.Source {
     private int gets;
 
     Group(byte[] name) {
@@ -182,6 +190,10 @@ final class CachedRows implements Groups {
       if (kept != null) {
         return Slot.value(kept);
       }
+      Windows.Group scanned = windows.find(name);
+      if (scanned != null && scanned.around(key) != null) {
+        return scanned.rows.get(key);
+      }
       byte[] value = null;
       if (stored) {
         if (gets == 1) {
@@ -194,7 +206,25 @@ final class CachedRows implements Groups {
     }
 
     @Override
+    public void put(byte[] key, byte[] value) {
+      put(key, Text.view(value, 0, value.length));
+    }
+
+    @Override
+    public void put(byte[] key, Text value) {
+      super.put(key, value);
+      Windows.Group scanned = windows.find(name);
+      if (scanned != null) {
+        scanned.onPut(key, value);
+      }
+    }
+
+    @Override
     public void delete(byte[] key) {
+      Windows.Group scanned = windows.find(name);
+      if (scanned != null) {
+        scanned.rows.delete(key);
+      }
       if (!stored || (slots().contains(key) && isAboveStored(key))) {
         slots().delete(key);
       } else {
@@ -205,7 +235,33 @@ final class CachedRows implements Groups {
     @Override
     public void deleteRange(byte[] from, byte[] to) {
       hot.group(name).deleteRange(from, to);
+      Windows.Group scanned = windows.find(name);
+      if (scanned != null) {
+        scanned.rows.deleteRange(from, to);
+      }
       super.deleteRange(from, to);
+    }
+
+    @Override
+    protected void scan(byte[] from, byte[] end, boolean descending, Visitor visitor) {
+      Windows used = windows;
+      if (used.scanning || !stored) {
+        scanRange(from, end, descending, visitor);
+        return;
+      }
+      used.scanning = true;
+      try {
+        byte[] low = from.clone();
+        new WindowScan(used.forScan(name), this, descending, visitor)
+            .run(descending ? end : low, descending ? low : end);
+      } finally {
+        used.scanning = false;
+      }
+    }
+
+    @Override
+    public void scanRange(byte[] from, byte[] end, boolean descending, Visitor visitor) {
+      super.scan(from, end, descending, visitor);
     }
 
     /** A busy queue's rows come and go between write-backs, and the store need never see them. */

@@ -69,7 +69,7 @@ final class LookAhead {
     if (habit.firstKey != null && !rows.isOnHeap(name, habit.firstKey)) {
       store.readAhead(Keys.row(group, habit.firstKey));
     }
-    if (!request.isWrite() && habit.scannedRows > 0) {
+    if (!request.isWrite() && habit.scannedRows > 0 && rows.windows.find(name) == null) {
       store.readAhead(group, Keys.afterGroup(group), habit.descending, habit.scannedRows);
     }
   }

@@ -36,6 +36,9 @@ final class StoredPartition implements StoreCalls.Backing {
   /** The same for its hot rows. */
   long chargedHotBytes;
 
+  /** The same for its windows. */
+  long chargedWindowBytes;
+
   /** Why the state is of no more use, if it is not. */
   private @Nullable String damage;
 
@@ -81,9 +84,16 @@ final class StoredPartition implements StoreCalls.Backing {
     if (dropped) {
       // Its stack may have overflowed in the middle of a change to these.
       clearHotRows();
+      rows().clearWindows();
     }
     engine.writeBack.onCalled(this);
     readsBeforeEntry = rows().storeReads;
+  }
+
+  @Override
+  public void afterTerm() {
+    rows().clearWindows();
+    engine.writeBack.onCalled(this);
   }
 
   @Override
@@ -115,6 +125,10 @@ final class StoredPartition implements StoreCalls.Backing {
 
   long hotBytes() {
     return rows == null ? 0 : rows.hot.memoryBytes();
+  }
+
+  long windowBytes() {
+    return rows == null ? 0 : rows.windows.memoryBytes();
   }
 
   void dropChanges() {

@@ -39,6 +39,7 @@ final class WriteBack {
   private final LinkedHashSet<StoredPartition> unflushed = new LinkedHashSet<>();
   private final TreeSet<Integer> toErase = new TreeSet<>();
   private final LinkedHashSet<StoredPartition> warm = new LinkedHashSet<>();
+  private final WindowBudget windows;
   private long hotBytes;
   private long memoryBytes;
   private long nowNanos;
@@ -58,6 +59,7 @@ final class WriteBack {
   WriteBack(DiskStore store, long limitBytes) {
     this.store = store;
     this.limitBytes = limitBytes;
+    windows = new WindowBudget(limitBytes);
   }
 
   void beforeBatch(long nanos) {
@@ -71,6 +73,7 @@ final class WriteBack {
       changed.add(partition);
     }
     appliedBytes += entryBytes + READ_WEIGHT_BYTES * storeReads;
+    windows.charge(partition);
     charge(partition, partition.memoryBytes());
     if (partition.chargedBytes > PARTITION_LIMIT_BYTES) {
       writeBack(partition);
@@ -79,6 +82,7 @@ final class WriteBack {
 
   /** Keeps all hot rows within half the limit, by dropping one partition's after another. */
   void onCalled(StoredPartition partition) {
+    windows.charge(partition);
     long bytes = partition.hotBytes();
     if (bytes != partition.chargedHotBytes) {
       warm.add(partition);
@@ -137,11 +141,13 @@ final class WriteBack {
     return partition.changedAt < 0 && partition.damage() == null;
   }
 
-  /** Drops a partition's changes and hot rows. */
+  /** Drops a partition's changes, hot rows and windows. */
   void forget(StoredPartition partition) {
     markUnchanged(partition);
     partition.dropChanges();
     unflushed.remove(partition);
+    partition.rows().clearWindows();
+    windows.charge(partition);
     cool(partition);
   }
 

@@ -380,8 +380,17 @@ public final class GroupTable implements Groups {
       visit(cursor(to, true), from, visitor);
     }
 
-    public RowCursor cursor(byte[] start, boolean descending) {
+    private RowCursor cursor(byte[] start, boolean descending) {
       return new RowCursor(group(), start, descending);
+    }
+
+    /** The same from a bound, which lies just under the key that it equals. */
+    public RowCursor cursorFromBound(byte[] bound, boolean descending) {
+      RowCursor cursor = cursor(bound, descending);
+      if (descending && cursor.hasRow() && cursor.compareTo(bound) == 0) {
+        cursor.advance();
+      }
+      return cursor;
     }
 
     private void visit(RowCursor cursor, byte[] end, Visitor visitor) {

@@ -74,25 +74,26 @@ public abstract class LayeredRows implements Rows {
 
   @Override
   public void ascend(byte[] from, byte[] to, Visitor visitor) {
-    visit(from, to, false, visitor);
+    scan(from, DiskStore.after(to), false, visitor);
   }
 
   @Override
   public void descend(byte[] from, byte[] to, Visitor visitor) {
-    visit(from, to, true, visitor);
+    scan(from, DiskStore.after(to), true, visitor);
   }
 
-  private void visit(byte[] from, byte[] to, boolean descending, Visitor visitor) {
-    if (Words.compare(from, to) > 0) {
+  /** Visits the rows with {@code from <= key < end}. */
+  protected void scan(byte[] from, byte[] end, boolean descending, Visitor visitor) {
+    if (Words.compare(from, end) >= 0) {
       return;
     }
-    Merge merge = new Merge(slots().cursor(descending ? to : from, descending), visitor);
-    List<byte[]> bounds = gaps(from, DiskStore.after(to));
+    Merge merge = new Merge(slots().cursorFromBound(descending ? end : from, descending), visitor);
+    List<byte[]> bounds = gaps(from, end);
     for (int gap = 0; gap < bounds.size() && merge.wanted; gap += 2) {
       int at = descending ? bounds.size() - 2 - gap : gap;
       scanBelow(bounds.get(at), bounds.get(at + 1), descending, merge);
     }
-    merge.changesThrough(descending ? from : to);
+    merge.changesBefore(descending ? from : end);
   }
 
   /** The start and the end of each part of a range that has not been deleted. */
@@ -129,24 +130,29 @@ public abstract class LayeredRows implements Rows {
 
     @Override
     public boolean visit(byte[] key, byte[] value) {
-      boolean replaced = changesThrough(key);
-      if (wanted && !replaced) {
+      while (wanted && changes.hasRow() && changes.compareTo(key) < 0) {
+        visitChange();
+      }
+      if (wanted && changes.hasRow() && changes.compareTo(key) == 0) {
+        visitChange();
+      } else if (wanted) {
         wanted = visitor.visit(key, value);
       }
       return wanted;
     }
 
-    /** Visits the changes up to a key, and returns whether that key had one. */
-    boolean changesThrough(byte[] key) {
-      int order = -1;
-      while (wanted && order < 0 && changes.hasRow() && (order = changes.compareTo(key)) <= 0) {
-        byte[] value = Slot.value(changes.value());
-        if (value != null) {
-          wanted = visitor.visit(changes.key(), value);
-        }
-        changes.advance();
+    void changesBefore(byte[] bound) {
+      while (wanted && changes.hasRowBefore(bound)) {
+        visitChange();
       }
-      return order == 0;
+    }
+
+    private void visitChange() {
+      byte[] value = Slot.value(changes.value());
+      if (value != null) {
+        wanted = visitor.visit(changes.key(), value);
+      }
+      changes.advance();
     }
   }
 }

@@ -27,6 +27,13 @@ public final class RowCursor {
     return index >= 0 && index < page.count();
   }
 
+  /**
+   * Whether it has a row and has not crossed a bound, which lies just under the key that it equals.
+   */
+  public boolean hasRowBefore(byte[] bound) {
+    return hasRow() && compareTo(bound) < (step < 0 ? 1 : 0);
+  }
+
   /** Negative if the cursor meets its row before that key, and zero if they are the same. */
   public int compareTo(byte[] key) {
     return step * Integer.signum(page.compare(index, key));
@@ -38,6 +45,11 @@ public final class RowCursor {
 
   public byte[] value() {
     return page.value(index);
+  }
+
+  /** The length of the key and the value. */
+  public int rowBytes() {
+    return page.rowBytes(index);
   }
 
   public void advance() {
