@@ -76,7 +76,11 @@ public final class StoreCalls {
     if (entry.write() != null && entry.term() != runnerTerm) {
       dismissRunner();
     }
-    shared.queue.add(new Apply(entry, answer));
+    if (answer == null) {
+      shared.queue.addLater(new Apply(entry, null));
+    } else {
+      shared.queue.add(new Apply(entry, answer));
+    }
     Effect effect = entry.effect();
     if (effect != null) {
       shared.host.observer().onApplied(partition, entry, effect.status(), effect.result());

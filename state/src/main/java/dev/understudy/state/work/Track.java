@@ -14,6 +14,7 @@ public final class Track {
 
   // The rest belongs to the loop.
   private @Nullable ArrayDeque<WorkQueue.Task> surplus;
+  @Nullable List<WorkQueue.Task> gathered;
   private int callsOut;
   private int usualCost = 1;
 

@@ -2,6 +2,7 @@ package dev.understudy.state.work;
 
 import dev.understudy.env.Environment;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +20,7 @@ public final class WorkQueue {
   private static final int BATCHES_AT_ONCE = 3;
   private static final int BATCH_TASKS = 1024;
   private static final long FULL_BYTES = 16 << 20;
+  private static final long GATHERING_NANOS = 20_000_000;
   private static final long LONGEST_PRETENDED_NANOS = 3_000_000;
 
   private final Environment env;
@@ -26,11 +28,15 @@ public final class WorkQueue {
   private final Watchdog watchdog;
   private final ArrayDeque<Task> waiting = new ArrayDeque<>();
   private final Runnable send = this::send;
+  private final Runnable onGathered = this::onGathered;
+  private final List<Track> gathering = new ArrayList<>(0);
   private final long fullBytes;
   private int batchesOut;
   private int calls;
   private long bytes;
   private long progressNanos;
+  private long gatheredBytes;
+  private boolean gatheringEnds;
   private boolean sendDue;
 
   /** Work with a half on each thread. */
@@ -80,15 +86,63 @@ public final class WorkQueue {
 
   public void add(Task task) {
     Track track = task.track();
-    if (track == null || track.admit(task)) {
-      waiting.add(task);
+    if (track != null) {
+      release(track);
     }
+    enqueue(task);
     bytes += task.weightBytes();
     if (task.isCall()) {
       calls++;
       watchdog.start();
     }
     sendSoon();
+  }
+
+  /**
+   * Adds a task that nobody waits for. It goes with its track's next other task, or else with all
+   * that have gathered in a while, which spares the worker wake-ups and cache misses.
+   */
+  public void addLater(Task task) {
+    Track track = Objects.requireNonNull(task.track());
+    if (track.gathered == null) {
+      track.gathered = new ArrayList<>();
+      gathering.add(track);
+    }
+    track.gathered.add(task);
+    bytes += task.weightBytes();
+    gatheredBytes += task.weightBytes();
+    if (gatheredBytes > fullBytes / 32) {
+      releaseAll();
+    } else if (!gatheringEnds) {
+      gatheringEnds = true;
+      env.schedule(GATHERING_NANOS, onGathered);
+    }
+  }
+
+  private void onGathered() {
+    gatheringEnds = false;
+    releaseAll();
+  }
+
+  private void releaseAll() {
+    gathering.forEach(this::release);
+    gathering.clear();
+    gatheredBytes = 0;
+    sendSoon();
+  }
+
+  private void release(Track track) {
+    if (track.gathered != null) {
+      track.gathered.forEach(this::enqueue);
+      track.gathered = null;
+    }
+  }
+
+  private void enqueue(Task task) {
+    Track track = task.track();
+    if (track == null || track.admit(task)) {
+      waiting.add(task);
+    }
   }
 
   public void add(Runnable work) {
