@@ -10,6 +10,7 @@ import dev.understudy.service.Schemas;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.Versions;
+import dev.understudy.service.WrappedService;
 import dev.understudy.simulation.check.SameEffects;
 import dev.understudy.workload.check.Reruns;
 import dev.understudy.workload.history.Request;
@@ -37,7 +38,9 @@ final class Deployment implements Reruns {
   private final Map<String, Long> upgradeNanos = new HashMap<>();
 
   private final Map<Long, Inputs> bySeed = new ConcurrentHashMap<>();
-  private final Map<String, Applied> byId = new ConcurrentHashMap<>();
+
+  /** Without the id's date, which a client renews if it has expired unused. */
+  private final Map<RequestId, Applied> byId = new ConcurrentHashMap<>();
 
   private record Applied(long term, Inputs inputs) {}
 
@@ -81,7 +84,10 @@ final class Deployment implements Reruns {
   private Service hosted(int version, Machine machine) {
     return effects == null
         ? versions.get(version)
-        : effects.watched(new Recorded(version), machine.name(), machine::tell);
+        : effects.watched(
+            new WrappedService(versions.get(version), store -> recorded(version, store)),
+            machine.name(),
+            machine::tell);
   }
 
   /** Only an entry that was applied counts: a deposed primary may have run the same id in vain. */
@@ -94,7 +100,7 @@ final class Deployment implements Reruns {
     if (inputs != null) {
       // An id takes effect twice only if an operator gave up the first time.
       byId.merge(
-          new RequestId(write.client(), write.sequence(), write.issuedMillis()).toString(),
+          new RequestId(write.client(), write.sequence(), 0),
           new Applied(entry.term(), inputs),
           (one, other) -> one.term >= other.term ? one : other);
     }
@@ -112,7 +118,8 @@ final class Deployment implements Reruns {
 
   @Override
   public @Nullable Inputs inputsOf(Request write) {
-    Applied applied = byId.get(write.id());
+    RequestId id = RequestId.parse(write.id());
+    Applied applied = byId.get(new RequestId(id.client(), id.sequence(), 0));
     return applied == null ? null : applied.inputs;
   }
 
@@ -121,60 +128,29 @@ final class Deployment implements Reruns {
     return effects != null;
   }
 
-  private final class Recorded implements Service {
-    private final int version;
-    private final Service service;
+  private StateMachine recorded(int version, Store store) {
+    StateMachine machine = versions.get(version).open(store);
+    return new StateMachine() {
+      @Override
+      public byte[] write(byte[] command, long wallMillis, long seed) {
+        bySeed.putIfAbsent(seed, new Inputs(wallMillis, seed, version));
+        return machine.write(command, wallMillis, seed);
+      }
 
-    Recorded(int version) {
-      this.version = version;
-      service = versions.get(version);
-    }
+      @Override
+      public byte[] read(byte[] command) {
+        return machine.read(command);
+      }
 
-    @Override
-    public boolean usesStore() {
-      return service.usesStore();
-    }
+      @Override
+      public void save(DataOutput out) throws IOException {
+        machine.save(out);
+      }
 
-    @Override
-    public String methodOf(byte[] bytes, int offset, int length) {
-      return service.methodOf(bytes, offset, length);
-    }
-
-    @Override
-    public byte[] schema() {
-      return service.schema();
-    }
-
-    @Override
-    public Gate gate(byte[] enabledSchema, int partitions) {
-      return service.gate(enabledSchema, partitions);
-    }
-
-    @Override
-    public StateMachine open(Store store) {
-      StateMachine machine = service.open(store);
-      return new StateMachine() {
-        @Override
-        public byte[] write(byte[] command, long wallMillis, long seed) {
-          bySeed.putIfAbsent(seed, new Inputs(wallMillis, seed, version));
-          return machine.write(command, wallMillis, seed);
-        }
-
-        @Override
-        public byte[] read(byte[] command) {
-          return machine.read(command);
-        }
-
-        @Override
-        public void save(DataOutput out) throws IOException {
-          machine.save(out);
-        }
-
-        @Override
-        public void load(DataInput in) throws IOException {
-          machine.load(in);
-        }
-      };
-    }
+      @Override
+      public void load(DataInput in) throws IOException {
+        machine.load(in);
+      }
+    };
   }
 }

@@ -5,6 +5,7 @@ import dev.understudy.api.Store;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
+import dev.understudy.service.WrappedService;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
@@ -37,32 +38,7 @@ public final class SameEffects {
 
   /** The service for one process. The judge runs an action on the world's thread. */
   public Service watched(Service service, String process, Consumer<Runnable> judge) {
-    return new Service() {
-      @Override
-      public boolean usesStore() {
-        return service.usesStore();
-      }
-
-      @Override
-      public StateMachine open(Store store) {
-        return new Watched(service, store, process, judge);
-      }
-
-      @Override
-      public String methodOf(byte[] bytes, int offset, int length) {
-        return service.methodOf(bytes, offset, length);
-      }
-
-      @Override
-      public byte[] schema() {
-        return service.schema();
-      }
-
-      @Override
-      public Gate gate(byte[] enabledSchema, int partitions) {
-        return service.gate(enabledSchema, partitions);
-      }
-    };
+    return new WrappedService(service, store -> new Watched(service, store, process, judge));
   }
 
   private void compare(String process, byte[] command, long write, long effect) {

@@ -76,7 +76,12 @@ final class ModelJudge implements Judge {
       }
       if (request.answered() || (method.write() && request.outcome() == Outcome.UNKNOWN)) {
         (request.answered() ? answered : unanswered)
-            .add(new Step(request, method, command(method, request), reruns.inputsOf(request)));
+            .add(
+                new Step(
+                    request,
+                    method,
+                    command(method, request),
+                    method.write() ? reruns.inputsOf(request) : null));
       }
     }
     Timeline timeline =

@@ -1,0 +1,33 @@
+package dev.understudy.service;
+
+import dev.understudy.api.Store;
+import java.util.function.Function;
+
+/** A service whose instances are made in another way, so that they can be watched. */
+public record WrappedService(Service service, Function<Store, StateMachine> opener)
+    implements Service {
+  @Override
+  public StateMachine open(Store store) {
+    return opener.apply(store);
+  }
+
+  @Override
+  public boolean usesStore() {
+    return service.usesStore();
+  }
+
+  @Override
+  public String methodOf(byte[] bytes, int offset, int length) {
+    return service.methodOf(bytes, offset, length);
+  }
+
+  @Override
+  public byte[] schema() {
+    return service.schema();
+  }
+
+  @Override
+  public Gate gate(byte[] enabledSchema, int partitions) {
+    return service.gate(enabledSchema, partitions);
+  }
+}
