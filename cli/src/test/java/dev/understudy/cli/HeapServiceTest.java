@@ -1,0 +1,116 @@
+package dev.understudy.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.cli.cluster.Linux;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A user's own heap service, from classes that only its class path has. */
+class HeapServiceTest {
+  private static final String SOURCE =
+      """
+      import dev.understudy.api.*;
+      import java.util.*;
+      interface Purse {
+        @Write long deposit(@Key String key, long cents);
+        @Read long balance(@Key String key);
+      }
+      public class Impl implements Purse, HeapState<Map<String, Long>> {
+        private Map<String, Long> balances = new HashMap<>();
+        public long deposit(String key, long cents) {
+          long sum = balances.merge(key, cents - FEE, Long::sum);
+          for (List<byte[]> hoard = new ArrayList<>(); cents == 666; ) hoard.add(new byte[50_000]);
+          while (cents == 777) {}
+          return sum;
+        }
+        public long balance(String key) { return balances.getOrDefault(key, 0L); }
+        public Map<String, Long> save() { return balances; }
+        public void load(Map<String, Long> state) { balances = state; }
+      }
+      """;
+
+  @TempDir private Path scratch;
+
+  private Run run(Object... arguments) throws IOException {
+    return Run.start(scratch, arguments);
+  }
+
+  private Path build(int fee) throws IOException {
+    Path classes = Files.createDirectory(scratch.resolve("fee-" + fee));
+    Path source = Files.writeString(scratch.resolve("Impl.java"), SOURCE.replace("FEE", "" + fee));
+    assertEquals(
+        0,
+        ToolProvider.getSystemJavaCompiler()
+            .run(null, null, null, "-parameters", "-d", classes.toString(), source.toString()));
+    return classes;
+  }
+
+  @Test
+  void badCallsFailAloneAndAnUpgradeChangesNoBalance() throws Exception {
+    Path old = build(0);
+    Path directory = scratch.resolve("cluster");
+    try {
+      String address =
+          run(
+                  "cluster",
+                  "up",
+                  "--dir",
+                  directory,
+                  "--managers=1",
+                  "--partitions=3",
+                  "--small",
+                  "--set=call_time=1s",
+                  "--service=Impl",
+                  "--classpath",
+                  old)
+              .exits(0);
+      assertEquals("100", run("call", "--cluster", address, "deposit", "ann", 100).exits(0));
+      run("call", "--cluster", address, "deposit", "ann", 777).refuses(1, "ran for over 1000 ms");
+      run("call", "--cluster", address, "deposit", "ann", 666).refuses(1, "it changed nothing");
+      assertEquals("200", run("call", "--cluster", address, "deposit", "ann", 100).exits(0));
+
+      Linux.deleteTree(old);
+      run("cluster", "up", "--dir", directory, "--classpath", build(1)).exits(0);
+      run("cluster", "restart", "--dir", directory).exits(0);
+
+      assertEquals("299", run("call", "--cluster", address, "deposit", "ann", 100).exits(0));
+      try (Stream<Path> files = Files.walk(directory)) {
+        for (Path log : files.filter(file -> file.toString().endsWith(".log")).toList()) {
+          assertFalse(Files.readString(log).contains("ALARM"), Files.readString(log));
+        }
+      }
+    } finally {
+      run("cluster", "down", "--dir", directory).exits(0);
+    }
+  }
+
+  @Test
+  void theEmulatorUpgradesFromOneBuildToAnother() throws Exception {
+    Path scenario =
+        Files.writeString(
+            scratch.resolve("upgrade.toml"),
+            "[fleet]\nnodes = 3\n[workload]\nusers = 9\nrate = 50\nduration = \"12s\"\n");
+
+    var report =
+        run(
+                "sim",
+                scenario,
+                "--json",
+                "--service=Impl",
+                "--upgrade-from",
+                build(0),
+                "--classpath",
+                build(1))
+            .json();
+
+    assertTrue(report.get("upgraded_writes").asLong() > 0, report.toString());
+  }
+}

@@ -1,0 +1,55 @@
+package dev.understudy.manager.serve;
+
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.NodeEntry;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.service.Schema;
+import dev.understudy.service.Versions;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Tells an operator why a heap service's new code does not run yet. */
+final class Rollout {
+  private static final int MOST_NAMED = 5;
+
+  private Rollout() {}
+
+  static List<String> warnings(ClusterState state) {
+    if (state.schemas().size() < 2) {
+      return List.of();
+    }
+    Map<Integer, Long> versions = new HashMap<>();
+    Map<String, Set<String>> holders = new TreeMap<>();
+    for (NodeEntry entry : state.entries()) {
+      long version =
+          versions.computeIfAbsent(
+              entry.record().schema(),
+              number -> Schema.decode(state.schemas().get(number)).version());
+      if (version != Versions.UNNAMED) {
+        holders
+            .computeIfAbsent(Versions.name(version), name -> new LinkedHashSet<>())
+            .add(NodeIds.processName(entry.record().node()));
+      }
+    }
+    if (holders.size() < 2) {
+      return List.of();
+    }
+    StringBuilder text = new StringBuilder("the service runs version ");
+    text.append(Versions.name(Schema.decode(state.enabledSchema()).version()));
+    text.append(" until all nodes have the same");
+    holders.forEach(
+        (version, nodes) ->
+            text.append("; ")
+                .append(version)
+                .append(" is on ")
+                .append(
+                    nodes.size() > MOST_NAMED
+                        ? nodes.size() + " nodes"
+                        : String.join(", ", nodes)));
+    return List.of(text.toString());
+  }
+}
