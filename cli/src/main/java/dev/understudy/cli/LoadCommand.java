@@ -3,6 +3,7 @@ package dev.understudy.cli;
 import dev.understudy.cli.cluster.Cores;
 import dev.understudy.cli.load.ClusterWatch;
 import dev.understudy.cli.load.LoadRun;
+import dev.understudy.cli.load.StartFile;
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.options.OutputOptions;
 import dev.understudy.cli.options.RunOptions;
@@ -47,6 +48,13 @@ final class LoadCommand implements Callable<Integer> {
       description = "Start the warm-up then, so that parts run side by side.")
   private @Nullable Long startAtSeconds;
 
+  @Option(
+      names = "--start-file",
+      paramLabel = "FILE",
+      description =
+          "After the preload, wait for this file to hold the start in Unix seconds. With a rate and a number of seconds after it, run such a round and wait again, until it holds `end`.")
+  private @Nullable Path startFile;
+
   @Mixin private TuningOptions tuning = new TuningOptions();
   @Mixin private ServiceOptions service = new ServiceOptions();
   @Mixin private WorkloadOptions workload = new WorkloadOptions();
@@ -54,6 +62,9 @@ final class LoadCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Scenario scenario = tuning.applyTo(run.scenario());
+    if (startFile != null && startAtSeconds != null) {
+      throw new IllegalArgumentException("give either --start-at or --start-file");
+    }
     Part share = Part.parse(part);
     Path history = run.history();
     LoadRun.Source source = workload.source(service);
@@ -74,18 +85,48 @@ final class LoadCommand implements Callable<Integer> {
                   cluster.clientSettings())) {
         load.claimUsers();
         load.preload();
-        Report report = load.run(System.nanoTime() + nanosUntilStart(), watch, history);
-        return output.print(
-            share.count() == 1 ? report : report.with(MergeCommand.PART, share.toString()));
+        if (startFile != null) {
+          follow(startFile, load, watch, share);
+        } else {
+          load.run(
+              System.nanoTime() + (startAtSeconds == null ? 0 : nanosUntil(startAtSeconds)), watch);
+          showUnchecked(load, share);
+        }
+        return output.print(named(load.finish(watch, history), share));
       }
     }
   }
 
-  private long nanosUntilStart() {
-    if (startAtSeconds == null) {
-      return 0;
+  private static void follow(Path file, LoadRun load, ClusterWatch watch, Part share)
+      throws IOException {
+    StartFile.Step step = StartFile.await(file);
+    for (; step instanceof StartFile.Round round; step = StartFile.await(file)) {
+      load.changeTraffic(round.rate(), TimeUnit.SECONDS.toNanos(round.seconds()));
+      load.run(System.nanoTime() + nanosUntil(round.unixSeconds()), watch);
+      showUnchecked(load, share);
     }
-    long millis = TimeUnit.SECONDS.toMillis(startAtSeconds) - System.currentTimeMillis();
+    if (step instanceof StartFile.Whole whole) {
+      load.restoreTraffic();
+      load.run(System.nanoTime() + nanosUntil(whole.unixSeconds()), watch);
+      showUnchecked(load, share);
+    }
+  }
+
+  /** The figures of a large run are wanted long before its check ends. */
+  private static void showUnchecked(LoadRun load, Part share) {
+    if (share.count() > 1) {
+      System.err.println(named(load.unchecked(), share).toJson());
+    } else {
+      System.err.println(load.unchecked().summary());
+    }
+  }
+
+  private static Report named(Report report, Part share) {
+    return share.count() == 1 ? report : report.with(MergeCommand.PART, share.toString());
+  }
+
+  private static long nanosUntil(long unixSeconds) {
+    long millis = TimeUnit.SECONDS.toMillis(unixSeconds) - System.currentTimeMillis();
     if (millis < 0 || millis > TimeUnit.DAYS.toMillis(1)) {
       throw new IllegalArgumentException(
           "--start-at must lie within a day after the load is ready, but was "

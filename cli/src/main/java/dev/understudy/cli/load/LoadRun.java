@@ -21,8 +21,10 @@ import dev.understudy.workload.load.LoadDriver;
 import dev.understudy.workload.load.Part;
 import dev.understudy.workload.load.Workload;
 import dev.understudy.workload.report.ClusterCounts;
+import dev.understudy.workload.report.Measurements;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
+import dev.understudy.workload.scenario.Traffic;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a scenario's clients through the phases of a load, on real loops. */
@@ -44,6 +47,7 @@ public final class LoadRun implements AutoCloseable {
   private final List<RealEnvironment> loops = new ArrayList<>();
   private final List<Lane> lanes = new ArrayList<>();
   private final Load load;
+  private Traffic traffic;
 
   /** What to send, and the class that models the answers, with the cluster's own settings. */
   public record Source(Class<?> implementation, Map<String, String> settings, Workload workload) {}
@@ -80,6 +84,7 @@ public final class LoadRun implements AutoCloseable {
       @Nullable BiConsumer<Integer, FaultyEnvironment> faulty,
       ClientSettings settings) {
     this.scenario = scenario;
+    traffic = scenario.workload();
     untilAnswered = settings.withTimeoutNanos(Long.MAX_VALUE);
     List<Seat> seats = new ArrayList<>(List.of(seat(0, managers, security, faulty)));
     awaitReady(seats.get(0));
@@ -157,7 +162,7 @@ public final class LoadRun implements AutoCloseable {
   }
 
   public void preload() {
-    CompletableFuture<Void> done = phase(lanes, LoadDriver::preload);
+    CompletableFuture<Void> done = phase(lanes, LoadDriver::preloadInBulk);
     ProgressLine line = new ProgressLine();
     while (!finishes(done, SECOND)) {
       line.show("preloaded %,d".formatted(ackedWrites()));
@@ -167,11 +172,29 @@ public final class LoadRun implements AutoCloseable {
   /** Runs the warm-up from the given moment, then everything else, and checks every answer. */
   public Report run(long startNanos, ClusterWatch watch, @Nullable Path history)
       throws IOException {
-    CompletableFuture<Void> done = phase(lanes, (driver, then) -> driver.run(startNanos, then));
+    run(startNanos, watch);
+    return finish(watch, history);
+  }
+
+  /** Makes the next round an open loop at that rate in all, whatever the scenario says. */
+  public void changeTraffic(double rate, long durationNanos) {
+    traffic = scenario.workload().atRate(rate, durationNanos);
+  }
+
+  public void restoreTraffic() {
+    traffic = scenario.workload();
+  }
+
+  /** Runs one round, with its warm-up from the given moment. The report covers the last round. */
+  public void run(long startNanos, ClusterWatch watch) {
+    Traffic round = traffic;
+    CompletableFuture<Void> done =
+        phase(lanes, (driver, then) -> driver.run(round, startNanos, then));
     Waiting.until(startNanos);
     watch.startCounting();
     long zeroNanos = startNanos + scenario.workload().warmupNanos();
     long acked = ackedWrites();
+    recentWaits();
     for (long tick = startNanos + SECOND;
         !finishes(done, tick - System.nanoTime());
         tick += SECOND) {
@@ -179,8 +202,20 @@ public final class LoadRun implements AutoCloseable {
       showProgress(tick - zeroNanos, now - acked, watch);
       acked = now;
     }
+  }
+
+  /** What the last round measured. It is not ok, since no answer has been checked. */
+  public Report unchecked() {
+    Measurements all = new Measurements();
+    lanes.forEach(lane -> lane.loop().call(() -> lane.driver().addMeasurementsTo(all)).join());
+    return load.report(all, traffic)
+        .withViolations(List.of("the answers have not been checked yet"));
+  }
+
+  /** Reads back what was saved, and checks every answer. */
+  public Report finish(ClusterWatch watch, @Nullable Path history) throws IOException {
     System.err.println("Reading back what was saved");
-    phase(lanes, LoadDriver::readBack).join();
+    phase(lanes, LoadDriver::readBackInBulk).join();
     ClusterCounts counts = watch.counts();
     close();
     if (history != null) {
@@ -193,15 +228,25 @@ public final class LoadRun implements AutoCloseable {
   private void showProgress(long nanos, long writes, ClusterWatch watch) {
     long longestNanos =
         lanes.stream().mapToLong(lane -> lane.driver().longestWriteNanos()).max().orElse(0);
+    Histogram micros = recentWaits();
     System.err.printf(
         Locale.ROOT,
-        "%6.1f s  %,9d writes/s  %s  %s%n",
+        "%6.1f s  %,9d writes/s  p50/p99/max %5.1f %6.1f %6.1f ms  %s  %s%n",
         nanos / 1e9,
         writes,
+        micros.getValueAtPercentile(50) / 1e3,
+        micros.getValueAtPercentile(99) / 1e3,
+        micros.getMaxValue() / 1e3,
         nanos <= 0
             ? "(warming up)         "
             : "longest wait %5d ms".formatted(longestNanos / 1_000_000),
         Operations.summary(watch.latest()));
+  }
+
+  private Histogram recentWaits() {
+    Histogram micros = new Histogram(2);
+    lanes.forEach(lane -> micros.add(lane.driver().takeRecentWriteMicros()));
+    return micros;
   }
 
   private long ackedWrites() {

@@ -52,7 +52,8 @@ public final class HistoryFile {
    * @param validator may throw the same for a request that makes no sense
    */
   public static History read(Path file, Consumer<Request> validator) throws IOException {
-    RequestLog log = new RequestLog((key, array, in) -> request(tree(Bodies.unpack(array, in))));
+    RequestLog log =
+        new RequestLog((key, position, array, in) -> request(tree(Bodies.unpack(array, in))));
     Map<String, String> settings = new TreeMap<>();
     Encoder packed = new Encoder(256);
     long number = 0;
@@ -72,7 +73,7 @@ public final class HistoryFile {
         byte[] begun = RequestLog.begin(request.key(), packed).toBytes();
         packed.clear();
         Bodies.pack(bytes, packed);
-        log.add(begun, packed);
+        log.add(begun, packed, 1);
       }
     } catch (CharacterCodingException bad) {
       throw new IllegalArgumentException(file + ": a history must be in UTF-8", bad);

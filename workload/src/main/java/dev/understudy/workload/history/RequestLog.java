@@ -26,14 +26,19 @@ public final class RequestLog {
   /** Turns a packed request back into plain values. */
   @FunctionalInterface
   public interface Unpacker {
-    /** The decoder is over the array, at the start of what was recorded. */
-    Request unpack(String key, byte[] array, Decoder in);
+    /**
+     * The decoder is over the array, at the start of what was recorded.
+     *
+     * @param position which of the record's requests, from 0
+     */
+    Request unpack(String key, int position, byte[] array, Decoder in);
   }
 
   /** Where one request lies. */
-  record Place(Unpacker unpacker, byte[] array, int offset) {
+  record Place(Unpacker unpacker, byte[] array, int offset, int position) {
     Request read(String key) {
-      return unpacker.unpack(key, array, new Decoder(array, offset, array.length - offset));
+      return unpacker.unpack(
+          key, position, array, new Decoder(array, offset, array.length - offset));
     }
   }
 
@@ -53,9 +58,15 @@ public final class RequestLog {
 
   /** Starts a request's record, to which the caller adds what its {@link Unpacker} will read. */
   public static Encoder begin(String key, Encoder record) {
+    return beginSeveral(key, 1, record);
+  }
+
+  /** Starts one record for several requests to a key. */
+  public static Encoder beginSeveral(String key, int requests, Encoder record) {
     record.clear();
     return record
         .putByte(Math.floorMod((key.hashCode() * 0x9E3779B1) >> 16, SHARDS))
+        .putVar(requests)
         .putString(key);
   }
 
@@ -63,7 +74,7 @@ public final class RequestLog {
    * Adds a record that was {@linkplain #begin begun}, and the rest of it. All shards share one
    * sequence of chunks, so that the place to write is in the processor's cache.
    */
-  public void add(byte[] begun, Encoder rest) {
+  public void add(byte[] begun, Encoder rest, int requests) {
     int needed = LINK_BYTES + begun.length + rest.length();
     if (chunk.array().length - chunk.length() < needed) {
       int grown = Math.min(FULL_CHUNK_BYTES, Math.max(FIRST_CHUNK_BYTES, 2 * chunk.array().length));
@@ -75,7 +86,7 @@ public final class RequestLog {
     chunk.putVar(address - lastOfShard[shard]);
     chunk.putRaw(begun, 1, begun.length - 1).putRaw(rest.array(), 0, rest.length());
     lastOfShard[shard] = address;
-    size++;
+    size += requests;
   }
 
   long size() {
@@ -92,8 +103,11 @@ public final class RequestLog {
     for (int i = addresses.length - 1; i >= 0; i--) {
       Decoder in = at(addresses[i]);
       in.getVar();
+      int requests = in.getVarInt();
       List<Place> places = byKey.computeIfAbsent(in.getString(), key -> new ArrayList<>(2));
-      places.add(new Place(unpacker, in.array(), in.position()));
+      for (int position = 0; position < requests; position++) {
+        places.add(new Place(unpacker, in.array(), in.position(), position));
+      }
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import org.HdrHistogram.SingleWriterRecorder;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one client's requests, and records and measures each of them exactly once. */
@@ -27,13 +28,15 @@ final class Caller {
   private static final byte[] NOTHING = {};
 
   final RequestLog log = new RequestLog(this::unpack);
-  final Measurements measurements = new Measurements();
+  Measurements measurements = new Measurements();
   final Draw draw;
 
-  /** Other threads read these two for progress. */
+  /** Other threads read these three for progress. */
   final AtomicLong ackedWrites = new AtomicLong();
 
   final AtomicLong longestWriteNanos = new AtomicLong();
+
+  final SingleWriterRecorder recentWriteMicros = new SingleWriterRecorder(2);
 
   private final Load load;
   private final int number;
@@ -49,6 +52,12 @@ final class Caller {
   private int open;
   private long openBytes;
 
+  /** Records a request in a form of its own. */
+  interface Recorder {
+    /** The body is empty unless the request was answered. */
+    void onEnded(Outcome outcome, byte[] body, long now);
+  }
+
   /** A request without an answer, in a list of all such. */
   private final class Open implements Callback {
     final Signature method;
@@ -60,6 +69,9 @@ final class Caller {
 
     /** The request's part of its record, packed while the processor still had it in its cache. */
     byte[] begun = NOTHING;
+
+    /** Null if it gets the usual record. */
+    @Nullable Recorder recorder;
 
     @Nullable Open older;
     @Nullable Open newer;
@@ -99,8 +111,12 @@ final class Caller {
         });
   }
 
-  /** Requests that are due in this window are measured. */
+  /** Requests that are due in this window are measured, in place of any earlier window's. */
   void measure(long start, long end) {
+    if (windowStart != Long.MAX_VALUE) {
+      measurements = new Measurements();
+      longestWriteNanos.setOpaque(0);
+    }
     windowStart = start;
     windowEnd = end;
   }
@@ -128,6 +144,19 @@ final class Caller {
 
   void send(Call call, int user, boolean fills, long intended) {
     Open request = new Open(call, user, fills, intended, clock.getAsLong());
+    RequestId id = start(call, request);
+    request.begun = packRequest(call, request.start, id);
+  }
+
+  /** Sends a write that is not measured, and that someone else records. */
+  RequestId write(Call call, int user, Recorder recorder) {
+    Open request = new Open(call, user, false, Long.MIN_VALUE, clock.getAsLong());
+    request.recorder = recorder;
+    return Objects.requireNonNull(start(call, request));
+  }
+
+  /** Returns a write's id. */
+  private @Nullable RequestId start(Call call, Open request) {
     request.older = newest;
     if (newest != null) {
       newest.newer = request;
@@ -135,14 +164,12 @@ final class Caller {
     newest = request;
     open++;
     openBytes += call.command.length;
-    RequestId id = null;
     if (call.method.write()) {
-      load.written.add(user);
-      id = client.write(call.key, call.command, request);
-    } else {
-      client.read(call.key, call.command, request);
+      load.written.add(request.user);
+      return client.write(call.key, call.command, request);
     }
-    request.begun = packRequest(call, request.start, id);
+    client.read(call.key, call.command, request);
+    return null;
   }
 
   /** Counts a request that was due, but for which there never was room. */
@@ -186,15 +213,23 @@ final class Caller {
     if (request.fills && outcome == Outcome.OK) {
       draw.remember(request.user, request.method, body);
     }
+    byte[] answer = outcome == Outcome.OK ? body : NOTHING;
+    if (request.recorder != null) {
+      request.recorder.onEnded(outcome, answer, now);
+      return;
+    }
     packed.clear();
     packed.putByte(outcome.ordinal()).putVar(now - request.start);
-    Bodies.pack(outcome == Outcome.OK ? body : NOTHING, packed);
-    log.add(request.begun, packed);
+    Bodies.pack(answer, packed);
+    log.add(request.begun, packed, 1);
   }
 
   private void count(boolean write, Outcome outcome, long intended, long now) {
+    if (write && intended != Long.MIN_VALUE) {
+      recentWriteMicros.recordValue(Math.max(0, (now - intended) / 1000));
+    }
     if (intended >= windowStart && intended < windowEnd) {
-      measurements.onWait(write, now - intended, outcome == Outcome.OK);
+      measurements.onWait(write, intended - windowStart, now - intended, outcome == Outcome.OK);
       if (write && now - intended > longestWriteNanos.getPlain()) {
         longestWriteNanos.setOpaque(now - intended);
       }
@@ -219,26 +254,44 @@ final class Caller {
       Bodies.pack(call.command, packed);
     }
     if (id != null) {
-      firstId = firstId == null ? id : firstId;
-      packed
-          .putVar(id.client() ^ firstId.client())
-          .putVar(id.sequence())
-          .putSigned(id.issuedMillis() - firstId.issuedMillis());
+      packId(id, packed);
     }
     return packed.toBytes();
   }
 
-  private Request unpack(String key, byte[] array, Decoder in) {
+  void packId(RequestId id, Encoder out) {
+    firstId = firstId == null ? id : firstId;
+    out.putVar(id.client() ^ firstId.client())
+        .putVar(id.sequence())
+        .putSigned(id.issuedMillis() - firstId.issuedMillis());
+  }
+
+  private Request unpack(String key, int position, byte[] array, Decoder in) {
     long start = origin + in.getVar();
     byte[] command = Bodies.unpack(array, in);
     Signature method = load.service.description().methodOf(command);
     String id =
-        method.write() ? unpackId(in) : "read-" + number + "-" + start + "-" + in.position();
+        method.write()
+            ? unpackId(in).toString()
+            : "read-" + number + "-" + start + "-" + in.position();
     Outcome outcome = OUTCOMES[in.getByte()];
     long end = start + in.getVar();
     byte[] body = Bodies.unpack(array, in);
     List<@Nullable Object> arguments = new ArrayList<>(method.plainArguments(command));
     arguments.remove(method.keyPosition());
+    return request(id, method, key, arguments, start, end, outcome, body);
+  }
+
+  /** One of this client's requests, with its answer as it came. */
+  Request request(
+      String id,
+      Signature method,
+      String key,
+      List<@Nullable Object> arguments,
+      long start,
+      long end,
+      Outcome outcome,
+      byte[] body) {
     try {
       return new Request(
           number,
@@ -272,10 +325,9 @@ final class Caller {
     }
   }
 
-  private String unpackId(Decoder in) {
+  RequestId unpackId(Decoder in) {
     RequestId first = Objects.requireNonNull(firstId);
     return new RequestId(
-            in.getVar() ^ first.client(), in.getVar(), in.getSigned() + first.issuedMillis())
-        .toString();
+        in.getVar() ^ first.client(), in.getVar(), in.getSigned() + first.issuedMillis());
   }
 }

@@ -40,12 +40,14 @@ public final class Load {
   final Workload workload;
   final Part part;
   final int users;
-  final double rate;
   final String filler;
   final Mix mix;
   final Zipf zipf;
   final WrittenUsers written;
 
+  volatile Traffic lastRound;
+
+  private final double allWeight;
   private final long seed;
   private final Map<String, TypedMethod> methods = new HashMap<>();
 
@@ -80,10 +82,8 @@ public final class Load {
     filler = workload.filler();
     mix = new Mix(traffic.mix(), workload);
     zipf = new Zipf(traffic.users(), traffic.zipf(), part);
-    rate =
-        traffic.rate()
-            * zipf.total()
-            / new Zipf(traffic.users(), traffic.zipf(), Part.WHOLE).total();
+    lastRound = traffic;
+    allWeight = new Zipf(traffic.users(), traffic.zipf(), Part.WHOLE).total();
     written = new WrittenUsers(users);
     service.contract().methods().forEach(method -> methods.put(method.signature().name(), method));
   }
@@ -121,7 +121,7 @@ public final class Load {
         .filter(choice -> !choice.isDefault())
         .forEach(choice -> settings.put(choice.name(), choice.value()));
     return new History(
-        drivers.values().stream().map(driver -> driver.caller.log).toList(), settings);
+        drivers.values().stream().flatMap(driver -> driver.logs().stream()).toList(), settings);
   }
 
   public void writeHistory(Path file) throws IOException {
@@ -162,10 +162,20 @@ public final class Load {
     Verdict checked = verdict().on(judgedKeys);
     Measurements all = new Measurements();
     drivers.values().forEach(driver -> all.add(driver.caller.measurements));
-    return Report.of(all, scenario.workload().durationNanos(), scenario.expect(), part.count() > 1)
+    return report(all, lastRound)
         .with("requests_checked", checked.requests())
         .with("undecided_keys", checked.undecidedKeys())
         .withViolations(checked.violations());
+  }
+
+  /** A round's figures, without a verdict. */
+  public Report report(Measurements measured, Traffic round) {
+    return Report.of(measured, round.durationNanos(), scenario.expect(), part.count() > 1);
+  }
+
+  /** This part's share of a round's rate. */
+  double rateOf(Traffic round) {
+    return round.rate() * zipf.total() / allWeight;
   }
 
   TypedMethod method(String name) {

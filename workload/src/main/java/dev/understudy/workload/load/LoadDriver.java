@@ -2,14 +2,18 @@ package dev.understudy.workload.load;
 
 import dev.understudy.client.Client;
 import dev.understudy.env.Environment;
+import dev.understudy.workload.history.RequestLog;
+import dev.understudy.workload.report.Measurements;
 import dev.understudy.workload.scenario.Burst;
 import dev.understudy.workload.scenario.Traffic;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.HdrHistogram.Histogram;
 
 /**
  * One client's share of a load. Call each phase on the client's loop, in order, and only once every
@@ -22,6 +26,7 @@ public final class LoadDriver {
   static final long MAX_OPEN_BYTES = 128 << 20;
 
   final Caller caller;
+  private final List<RequestLog> logs = new ArrayList<>();
   private final Load load;
   private final Traffic traffic;
   private final int index;
@@ -45,6 +50,11 @@ public final class LoadDriver {
     this.clock = clock;
     this.random = random;
     caller = new Caller(load, load.part.global(index), client, clock, new Draw(load, random));
+    logs.add(caller.log);
+  }
+
+  List<RequestLog> logs() {
+    return logs;
   }
 
   /**
@@ -55,21 +65,52 @@ public final class LoadDriver {
     new UserClaim(env, client, load, caller.draw, done).start();
   }
 
+  /** Preloads with a few requests open, a message to each user in turn. */
   public void preload(Runnable done) {
+    preload(Batch.Pace.GENTLE, 1, (user, count) -> fill(user), done);
+  }
+
+  /** Preloads as fast as the cluster allows. */
+  public void preloadInBulk(Runnable done) {
+    if (load.workload instanceof InboxWorkload) {
+      FillRuns runs = new FillRuns(load, caller);
+      logs.add(runs.log);
+      preload(
+          Batch.Pace.BULK,
+          FillRuns.LONGEST_RUN,
+          (user, count) -> runs.send(user, count, clock.getAsLong()),
+          done);
+    } else {
+      preload(Batch.Pace.BULK, 1, (user, count) -> fill(user), done);
+    }
+  }
+
+  private interface Filler {
+    void send(int user, int count);
+  }
+
+  private void fill(int user) {
+    caller.send(load.filler, user, Long.MIN_VALUE);
+  }
+
+  /** Goes round this client's users, with so many messages to each in a round. */
+  private void preload(Batch.Pace pace, int perRound, Filler filler, Runnable done) {
     long users = (load.users - index + load.clients() - 1L) / load.clients();
-    Iterator<Long> turns = LongStream.range(0, users * traffic.preload()).iterator();
+    long rounds = (traffic.preload() + perRound - 1L) / perRound;
+    PrimitiveIterator.OfLong turns = LongStream.range(0, users * rounds).iterator();
     new Batch(
             env,
             caller,
             clock,
+            pace,
             () -> {
               if (!turns.hasNext()) {
                 return false;
               }
-              caller.send(
-                  load.filler,
-                  (int) (turns.next() % users * load.clients() + index),
-                  Long.MIN_VALUE);
+              long turn = turns.nextLong();
+              filler.send(
+                  (int) (turn % users * load.clients() + index),
+                  (int) Math.min(perRound, traffic.preload() - turn / users * perRound));
               return true;
             },
             done)
@@ -78,8 +119,14 @@ public final class LoadDriver {
 
   /** Runs the warm-up from that time on the common clock, then the duration, then the drain. */
   public void run(long warmupStartNanos, Runnable done) {
-    long zero = warmupStartNanos + traffic.warmupNanos();
-    long end = zero + traffic.durationNanos();
+    run(traffic, warmupStartNanos, done);
+  }
+
+  /** The same with another rate or duration. What an earlier round measured is forgotten. */
+  public void run(Traffic round, long warmupStartNanos, Runnable done) {
+    long zero = warmupStartNanos + round.warmupNanos();
+    long end = zero + round.durationNanos();
+    load.lastRound = round;
     // A client that starts again after a fault does not make up for the time that it was down.
     long from = Math.max(warmupStartNanos, clock.getAsLong());
     caller.measure(zero, end);
@@ -87,7 +134,7 @@ public final class LoadDriver {
     streams.add(
         new Arrivals(
             random,
-            load.rate / load.clients(),
+            load.rateOf(round) / load.clients(),
             from,
             end,
             () -> load.mix.draw(random),
@@ -106,18 +153,28 @@ public final class LoadDriver {
     }
     TimedRun run = new TimedRun(env, caller, clock, streams, end, done);
     run.keepOpen(
-        new Part(index + 1, load.clients()).share(load.part.share(traffic.inFlight())),
+        new Part(index + 1, load.clients()).share(load.part.share(round.inFlight())),
         now -> caller.send(load.mix.draw(random), load.zipf.draw(random), now));
     run.start(from);
   }
 
   /** Reads back this client's share of all the users that were written. */
   public void readBack(Runnable done) {
+    readBack(Batch.Pace.GENTLE, done);
+  }
+
+  /** The same, as fast as the cluster allows. */
+  public void readBackInBulk(Runnable done) {
+    readBack(Batch.Pace.BULK, done);
+  }
+
+  private void readBack(Batch.Pace pace, Runnable done) {
     Iterator<Integer> users = load.written.share(index, load.clients());
     new Batch(
             env,
             caller,
             clock,
+            pace,
             () -> {
               if (!users.hasNext()) {
                 return false;
@@ -130,6 +187,17 @@ public final class LoadDriver {
             },
             done)
         .start();
+  }
+
+  /** Adds what it has measured so far, and returns the sum. */
+  public Measurements addMeasurementsTo(Measurements sum) {
+    sum.add(caller.measurements);
+    return sum;
+  }
+
+  /** The waits of a round's writes that ended since the last call. Any thread may ask. */
+  public Histogram takeRecentWriteMicros() {
+    return caller.recentWriteMicros.getIntervalHistogram();
   }
 
   /** In all phases so far. Any thread may ask. */

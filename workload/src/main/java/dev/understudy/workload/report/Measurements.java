@@ -10,6 +10,7 @@ public final class Measurements {
   final Histogram writeMicros = new Histogram(DIGITS);
   final Histogram readMicros = new Histogram(DIGITS);
   final Histogram overloadMicros = new Histogram(DIGITS);
+  final Seconds seconds = new Seconds();
   long ackedWrites;
   long writesInWindow;
   long readsInWindow;
@@ -18,10 +19,11 @@ public final class Measurements {
   long unanswered;
   long refused;
 
-  /** Notes the wait of a request that was due in the measured window, however it ended. */
-  public void onWait(boolean write, long nanos, boolean answered) {
+  /** Notes the wait of a request that was due so far into the measured window, however it ended. */
+  public void onWait(boolean write, long dueNanos, long nanos, boolean answered) {
     (write ? writeMicros : readMicros).recordValue(Math.max(0, nanos / 1000));
     if (write) {
+      seconds.onWait((int) (dueNanos / SECOND), Math.max(0, nanos / 1000));
       ackedWrites += answered ? 1 : 0;
       writesOverSecond += nanos > SECOND ? 1 : 0;
       longestWriteNanos = Math.max(longestWriteNanos, nanos);
@@ -52,6 +54,7 @@ public final class Measurements {
     writeMicros.add(other.writeMicros);
     readMicros.add(other.readMicros);
     overloadMicros.add(other.overloadMicros);
+    seconds.add(other.seconds);
     ackedWrites += other.ackedWrites;
     writesInWindow += other.writesInWindow;
     readsInWindow += other.readsInWindow;

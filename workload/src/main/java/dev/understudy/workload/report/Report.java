@@ -3,6 +3,7 @@ package dev.understudy.workload.report;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
 import java.nio.BufferUnderflowException;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.DoubleBinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
@@ -77,28 +79,30 @@ public final class Report {
           .flatMap(List::stream)
           .toList();
 
+  private static final String LONGEST_BY_SECOND = "longest_write_wait_ms_by_s";
+  private static final String WRITES_BY_SECOND = "write_us_by_s";
   private static final String FOR_MERGE = "for_merge";
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final ObjectNode values;
   private final List<String> broken;
   private final Map<String, Double> expect;
-  private final Histogram writeMicros;
-  private final Histogram readMicros;
+
+  /** Only its histograms count. */
+  private final Measurements waits;
+
   private final boolean mergeable;
 
   private Report(
       ObjectNode values,
       List<String> broken,
       Map<String, Double> expect,
-      Histogram writeMicros,
-      Histogram readMicros,
+      Measurements waits,
       boolean mergeable) {
     this.values = values;
     this.broken = broken;
     this.expect = expect;
-    this.writeMicros = writeMicros;
-    this.readMicros = readMicros;
+    this.waits = waits;
     this.mergeable = mergeable;
   }
 
@@ -122,13 +126,10 @@ public final class Report {
     put(values, "overload_p50_ms", percentile(measured.overloadMicros, 50, Double.MAX_VALUE));
     put(values, "overload_p99_ms", percentile(measured.overloadMicros, 99, Double.MAX_VALUE));
     OF_CLUSTER.forEach(values::putNull);
-    return new Report(
-        values,
-        List.of(),
-        expect,
-        measured.writeMicros.copy(),
-        measured.readMicros.copy(),
-        mergeable);
+    Measurements waits = new Measurements();
+    waits.add(measured);
+    putSeconds(values, waits.seconds);
+    return new Report(values, List.of(), expect, waits, mergeable);
   }
 
   /** Whether every promise and expectation held. */
@@ -169,7 +170,7 @@ public final class Report {
     } else {
       more.set(name, JSON.valueToTree(value));
     }
-    return new Report(more, broken, expect, writeMicros, readMicros, mergeable);
+    return new Report(more, broken, expect, waits, mergeable);
   }
 
   public Report with(ClusterCounts counts) {
@@ -183,12 +184,7 @@ public final class Report {
   /** Adds promises that checkers found broken. */
   public Report withViolations(List<String> more) {
     return new Report(
-        values,
-        Stream.concat(broken.stream(), more.stream()).toList(),
-        expect,
-        writeMicros,
-        readMicros,
-        mergeable);
+        values, Stream.concat(broken.stream(), more.stream()).toList(), expect, waits, mergeable);
   }
 
   /** One line. */
@@ -201,18 +197,28 @@ public final class Report {
           all.putObject(FOR_MERGE)
               .put("format", 1)
               .put("broken_promises", broken.size())
-              .put("write_us", encode(writeMicros))
-              .put("read_us", encode(readMicros));
+              .put("write_us", encode(waits.writeMicros))
+              .put("read_us", encode(waits.readMicros));
+      ArrayNode seconds = extra.putArray(WRITES_BY_SECOND);
+      waits.seconds.all.forEach(second -> seconds.add(encode(second.micros)));
       expect.forEach(extra.putObject("expect")::put);
     }
     return all.toString();
+  }
+
+  /** The main figures in one line, without a verdict. */
+  public String summary() {
+    return Stream.of("writes_per_s", "write_p50_ms", "write_p99_ms", LONGEST, "unanswered")
+        .map(name -> name + " " + values.path(name).asText())
+        .collect(Collectors.joining(", "));
   }
 
   /** A table for a person, and the verdict. */
   public String toText() {
     StringBuilder text = new StringBuilder();
     values
-        .properties()
+        .propertyStream()
+        .filter(entry -> !entry.getValue().isArray())
         .forEach(
             entry ->
                 text.append(
@@ -240,20 +246,26 @@ public final class Report {
       JsonNode extra = values.path(FOR_MERGE);
       values.remove(List.of("ok", "violations", FOR_MERGE));
       if (extra.path("format").asInt() != 1) {
-        Measurements none = new Measurements();
-        return new Report(values, violations, Map.of(), none.writeMicros, none.readMicros, false);
+        return new Report(values, violations, Map.of(), new Measurements(), false);
       }
       Map<String, Double> expect = new LinkedHashMap<>();
       extra
           .path("expect")
           .properties()
           .forEach(entry -> expect.put(entry.getKey(), entry.getValue().asDouble()));
+      Measurements waits = new Measurements();
+      waits.writeMicros.add(decode(extra.path("write_us").asText()));
+      waits.readMicros.add(decode(extra.path("read_us").asText()));
+      JsonNode seconds = extra.path(WRITES_BY_SECOND);
+      for (int i = 0; i < seconds.size(); i++) {
+        long longestMicros = Math.round(1e3 * values.path(LONGEST_BY_SECOND).path(i).asDouble());
+        waits.seconds.at(i).add(decode(seconds.path(i).asText()), longestMicros);
+      }
       return new Report(
           values,
           violations.stream().limit(extra.path("broken_promises").asInt()).toList(),
           expect,
-          decode(extra.path("write_us").asText()),
-          decode(extra.path("read_us").asText()),
+          waits,
           true);
     } catch (JsonProcessingException bad) {
       throw new IllegalArgumentException("this is not a report: " + bad.getOriginalMessage(), bad);
@@ -269,10 +281,7 @@ public final class Report {
     }
     Measurements all = new Measurements();
     ObjectNode values = JSON.createObjectNode();
-    for (Report part : parts) {
-      all.writeMicros.add(part.writeMicros);
-      all.readMicros.add(part.readMicros);
-    }
+    parts.forEach(part -> all.add(part.waits));
     SUMMED.forEach(name -> put(values, name, combine(parts, name, Double::sum)));
     putPercentiles(
         values,
@@ -281,8 +290,9 @@ public final class Report {
         Objects.requireNonNullElse(combine(parts, LONGEST, Math::max), 0.0));
     Stream.concat(OF_OVERLOADS.stream(), OF_CLUSTER.stream())
         .forEach(name -> put(values, name, combine(parts, name, Math::max)));
+    putSeconds(values, all.seconds);
     List<String> broken = parts.stream().flatMap(part -> part.broken.stream()).toList();
-    return new Report(values, broken, parts.get(0).expect, all.writeMicros, all.readMicros, true);
+    return new Report(values, broken, parts.get(0).expect, all, true);
   }
 
   /** Null if any part has no such number. */
@@ -306,6 +316,15 @@ public final class Report {
     put(values, "write_p999_ms", percentile(writes, 99.9, longestMillis));
     put(values, "read_p99_ms", percentile(reads, 99, Double.MAX_VALUE));
     put(values, LONGEST, longestMillis);
+  }
+
+  private static void putSeconds(ObjectNode values, Seconds seconds) {
+    ArrayNode longest = values.putArray(LONGEST_BY_SECOND);
+    ArrayNode p99 = values.putArray("write_p99_ms_by_s");
+    for (Seconds.Second second : seconds.all) {
+      longest.add(second.longestMicros / 1e3);
+      p99.add(percentile(second.micros, 99, second.longestMicros / 1e3));
+    }
   }
 
   /** The histogram rounds up, which must not lift a percentile above the exact maximum. */

@@ -21,4 +21,21 @@ public record Traffic(
     int maxBodyBytes,
     Map<String, Double> mix,
     int keep,
-    int preload) {}
+    int preload) {
+  /** The same in an open loop at that rate, and for that long. */
+  public Traffic atRate(double perSecond, long forNanos) {
+    return new Traffic(
+        users,
+        zipf,
+        clients,
+        perSecond,
+        0,
+        warmupNanos,
+        forNanos,
+        minBodyBytes,
+        maxBodyBytes,
+        mix,
+        keep,
+        preload);
+  }
+}

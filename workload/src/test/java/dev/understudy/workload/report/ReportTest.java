@@ -12,7 +12,7 @@ class ReportTest {
   private static Report report(int writes, long waitMillis, Map<String, Double> expect) {
     Measurements measured = new Measurements();
     for (int i = 0; i < writes; i++) {
-      measured.onWait(true, waitMillis * 1_000_000, true);
+      measured.onWait(true, 0, waitMillis * 1_000_000, true);
       measured.onAnswerInWindow(true);
     }
     return Report.of(measured, 2_000_000_000, expect, true);
@@ -26,6 +26,22 @@ class ReportTest {
     assertEquals(
         List.of("expect: under_replicated_s is null, and the limit is 5"), repaired.violations());
     assertTrue(repaired.with(new ClusterCounts(1, 0, 0, 4.5, 1)).ok());
+  }
+
+  @Test
+  void eachSecondKeepsItsOwnWaitsThroughAMerge() {
+    Measurements late = new Measurements();
+    late.onWait(true, 500_000_000, 700_000_000, true);
+    late.onWait(true, 2_000_000_000, 300_000_000, false);
+    late.onWait(false, 2_000_000_000, 900_000_000, true);
+    String merged =
+        Report.merge(
+                List.of(
+                    Report.fromJson(report(999, 8, Map.of()).toJson()),
+                    Report.fromJson(Report.of(late, 3_000_000_000L, Map.of(), true).toJson())))
+            .toJson();
+    assertTrue(merged.contains("\"longest_write_wait_ms_by_s\":[700.0,0.0,300.0]"), merged);
+    assertTrue(merged.contains("\"write_p99_ms_by_s\":[8.191,0.0,300.0]"), merged);
   }
 
   @Test
