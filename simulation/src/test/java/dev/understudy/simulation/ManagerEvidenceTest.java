@@ -7,6 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.env.Address;
+import dev.understudy.manager.ClusterPlan;
+import dev.understudy.manager.Manager;
+import dev.understudy.manager.ManagerOptions;
+import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
 import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
@@ -22,12 +27,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ManagerEvidenceTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aBlackoutThatAManagerDoesNotSurviveEndsWithItsWriteOff(boolean byName) {
+  void rebootedManagersWaitForAnAbsentOneUntilItIsWrittenOff(boolean byName) {
     try (Story story = new Story(1)) {
       story.client.append("before");
       story.cluster.managers.forEach(manager -> manager.hold(Machine::powerLoss));
-      IntStream.range(0, 3).forEach(node -> story.stop(node, Machine::powerLoss));
-      IntStream.range(0, 3).forEach(story::start);
+      story.stop(story.primary(), Machine::powerLoss);
       story.cluster.managers.subList(0, 2).forEach(Host::release);
       StoryOperator operator = new StoryOperator(story);
       Leaderless wait = operator.ask(new AskStatus(), Leaderless.class);
@@ -87,6 +91,48 @@ class ManagerEvidenceTest {
       story.cluster.nodes.get(0).leave(() -> {}, () -> {});
       story.run(ofSeconds(4));
       assertFalse(story.node(0).isRunning());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3, 5})
+  void aBlackoutThatAManagerDoesNotSurviveNeedsNobody(long managers) {
+    try (Story story = new Story(1, "fleet.managers", managers)) {
+      story.client.append("before");
+      story.cluster.managers.forEach(manager -> manager.hold(Machine::powerLoss));
+      IntStream.range(0, 3).forEach(node -> story.stop(node, Machine::powerLoss));
+      IntStream.range(0, 3).forEach(story::start);
+      story.cluster.managers.stream().skip(1).forEach(Host::release);
+      story.client.append("after");
+
+      story.cluster.managers.get(0).release();
+      new StoryOperator(story)
+          .awaitStatus(status -> status.managers().stream().allMatch(ManagerStatus::voter));
+      story.stop(story.primary(), Machine::powerLoss);
+      assertEquals(List.of("before", "after"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void aBlankNodeIsNotTakenInByAnotherClustersManagerAtOneOfItsAddresses() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      story.cluster.managers.get(0).hold(Machine::wipe);
+      Machine recycled = story.managers().get(0);
+      List<Address> itself = List.of(recycled.address());
+      Manager stranger =
+          Manager.start(
+              recycled.start(),
+              new ManagerOptions(0, recycled.address(), itself, new ClusterPlan(1, 1, 1)),
+              Observer.NONE);
+      int blank = story.backups().get(0);
+      story.wipe(blank);
+      Runnable mend = story.world.cut(List.of(story.node(blank)), story.managers().subList(1, 3));
+      story.start(blank);
+      story.run(ofSeconds(8));
+      mend.run();
+      story.awaitWhole(3);
+      assertEquals(0, stranger.status().nodes());
     }
   }
 }

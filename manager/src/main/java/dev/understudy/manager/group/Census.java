@@ -110,6 +110,10 @@ final class Census {
     return highestTerm;
   }
 
+  boolean hasRegisteredNode() {
+    return answers.values().stream().anyMatch(answer -> answer.inventory.syncedVersion() != 0);
+  }
+
   int answered() {
     return answers.size();
   }

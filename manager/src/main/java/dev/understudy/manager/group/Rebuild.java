@@ -60,7 +60,12 @@ final class Rebuild {
   /** Why it runs. */
   enum Cause {
     DRY_RUN,
-    ORDER
+    ORDER,
+    /**
+     * Rebooted managers wait for an absent one, and no node has registered since it started. So
+     * nothing serves, and the nodes can say all that the absent manager could.
+     */
+    BLACKOUT
   }
 
   private enum Phase {
@@ -92,6 +97,11 @@ final class Rebuild {
     return phase == Phase.ENDED;
   }
 
+  /** Whether it goes on until it is done: it was ordered, or nodes already refuse the old group. */
+  boolean isBinding() {
+    return !hasEnded() && (cause == Cause.ORDER || phase != Phase.SURVEY);
+  }
+
   /** The nodes' answers, while they are being gathered. */
   @Nullable Census census() {
     return phase == Phase.SURVEY || phase == Phase.FENCE ? census : null;
@@ -113,9 +123,9 @@ final class Rebuild {
       return;
     }
     env.schedule(TICK_NANOS, this::tick);
-    boolean ordered = cause == Cause.ORDER && coordinates;
+    boolean ordered = isBinding() && coordinates;
     muster.call(new RebuildMessage.Enlist(self.address(), ordered, emptyCluster));
-    if (raft.epoch() != oldEpoch && raft.epoch() != epoch && emptyCluster == 0) {
+    if (raft.epoch() > Math.max(oldEpoch, epoch)) {
       end(new Refused("another manager has rebuilt the group meanwhile"));
     } else if (phase == Phase.FOUNDED) {
       awaitVoters();
@@ -134,7 +144,8 @@ final class Rebuild {
     } else if (present.stream().map(Enlisted::id).distinct().count()
         < present.stream().map(Enlisted::address).distinct().count()) {
       end(new Refused("two of these managers have the same number"));
-    } else if (led != null && !present.stream().allMatch(Enlisted::empty)) {
+    } else if (led != null
+        && (cause == Cause.BLACKOUT || !present.stream().allMatch(Enlisted::empty))) {
       end(new Refused("the managers have a leader, and need no rebuilding"));
     } else if (led != null && cause == Cause.DRY_RUN) {
       end(
@@ -173,7 +184,9 @@ final class Rebuild {
       census = new Census(env, clusters[0], self.state().get());
     }
     boolean complete = hasEveryAnswer() && groupHasFailed.getAsBoolean();
-    if (cause == Cause.DRY_RUN && (complete || isOverdue())) {
+    if (cause == Cause.BLACKOUT && census != null && census.hasRegisteredNode()) {
+      end(new Refused("some nodes have run on"));
+    } else if (cause == Cause.DRY_RUN && (complete || isOverdue())) {
       end(done(stakes()));
     } else if (complete && census != null && env.nanos() - roundNanos > longestSurveyNanos) {
       // Nodes that answered long ago may be gone, and the rest would be fenced in vain.

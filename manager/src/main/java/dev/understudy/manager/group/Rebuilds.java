@@ -16,6 +16,8 @@ import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
 import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.raft.Raft;
 import dev.understudy.raft.RaftOptions;
+import dev.understudy.raft.Seat;
+import dev.understudy.raft.Wait;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,11 @@ public final class Rebuilds {
   /** Longer than the pause between two repeats of an operator's command. */
   private static final long LAPSE_NANOS = 5_000_000_000L;
 
+  private static final long LOOK_EVERY_NANOS = 500_000_000L;
+
+  /** After the wait is known. A manager that is only slower to boot makes a rebuild needless. */
+  private static final long BLACKOUT_PATIENCE_NANOS = 3_000_000_000L;
+
   private final Coordinator self;
   private final Environment env;
   private final Raft raft;
@@ -32,6 +39,7 @@ public final class Rebuilds {
   private long askedNanos;
   private @Nullable Address coordinator;
   private long enlistedNanos;
+  private long blackoutDueNanos;
   private long outdatedEpoch;
   private long outdatedUntilNanos;
 
@@ -39,6 +47,23 @@ public final class Rebuilds {
     this.self = self;
     this.env = self.env();
     this.raft = self.raft();
+    lookForBlackout();
+  }
+
+  private void lookForBlackout() {
+    env.schedule(LOOK_EVERY_NANOS, this::lookForBlackout);
+    if (!awaitsEvidence() || (own != null && !own.hasEnded())) {
+      blackoutDueNanos = env.nanos() + BLACKOUT_PATIENCE_NANOS;
+    } else if (env.nanos() >= blackoutDueNanos
+        && self.links().all().stream().allMatch(link -> link.pingedVersion() == 0)) {
+      List<Address> managers = raft.seats().stream().map(Seat::address).toList();
+      own = new Rebuild(self, managers, Rebuild.Cause.BLACKOUT, this::awaitsEvidence);
+    }
+  }
+
+  private boolean awaitsEvidence() {
+    Wait wait = raft.waiting();
+    return wait != null && wait.kind() == Wait.Kind.EVIDENCE;
   }
 
   public void onMessage(NodeLink link, RebuildMessage message) {
@@ -68,7 +93,7 @@ public final class Rebuilds {
     } else if (!(request instanceof AskStatus || request instanceof WriteOff)) {
       return null;
     }
-    Census census = own == null || own.cause != Rebuild.Cause.ORDER ? null : own.census();
+    Census census = own == null || !own.isBinding() ? null : own.census();
     if (own == null || census == null) {
       return !isLed() && isEnlistedWithin(LAPSE_NANOS / 5) ? new NotLeader(coordinator) : null;
     } else if (!own.isOverdue()) {
@@ -94,7 +119,15 @@ public final class Rebuilds {
 
   private void onEnlist(NodeLink link, RebuildMessage.Enlist enlist) {
     boolean empty = self.state().get().entries().isEmpty();
-    if (enlist.ordered() && !enlist.coordinator().equals(self.address())) {
+    // One coordinator is enough: that with an order, or else the first by address.
+    int rank = enlist.coordinator().toString().compareTo(self.address().toString());
+    if (rank < 0 || (rank > 0 && enlist.ordered())) {
+      blackoutDueNanos = env.nanos() + BLACKOUT_PATIENCE_NANOS;
+      if (own != null && own.cause == Rebuild.Cause.BLACKOUT && !own.isBinding()) {
+        own.end(new NotLeader(enlist.coordinator()));
+      }
+    }
+    if (enlist.ordered() && rank != 0) {
       coordinator = enlist.coordinator();
       enlistedNanos = env.nanos();
     }
@@ -118,7 +151,7 @@ public final class Rebuilds {
     } else if (last != null && last.cause == cause && (repeated || !last.hasEnded())) {
       own = last.hasEnded() && !(last.reply() instanceof NotLeader) ? null : last;
       return last.reply();
-    } else if (last != null && !last.hasEnded() && !order.confirmed()) {
+    } else if (last != null && last.isBinding() && !order.confirmed()) {
       return new Progress(true, 0, "a rebuild is under way: " + ((Progress) last.reply()).text());
     } else if (isEnlistedWithin(LAPSE_NANOS)) {
       return new NotLeader(coordinator);

@@ -59,7 +59,7 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
   /**
    * From the coordinator to the other managers, again and again. Answered with {@link Enlisted}.
    *
-   * @param ordered whether an operator has said to go ahead
+   * @param ordered whether it is more than a survey, and will be carried through
    * @param emptyCluster a cluster that no node has joined, which its managers should leave; or 0
    */
   record Enlist(Address coordinator, boolean ordered, long emptyCluster)
