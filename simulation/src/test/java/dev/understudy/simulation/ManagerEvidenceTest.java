@@ -114,6 +114,24 @@ class ManagerEvidenceTest {
   }
 
   @Test
+  void aRebuildThatANodeHoldsUpGivesWayToTheManagerThatReturns() {
+    try (Story story = new Story(1, "fleet.nodes", 4L)) {
+      story.client.append("before");
+      int spare = IntStream.range(0, 4).filter(n -> story.config().member(n) == null).sum();
+      story.cluster.managers.forEach(manager -> manager.hold(Machine::powerLoss));
+      IntStream.range(0, 4).forEach(node -> story.stop(node, Machine::powerLoss));
+      IntStream.range(0, 4).forEach(story::start);
+      story.cluster.managers.stream().skip(1).forEach(Host::release);
+      story.run(ofSeconds(2));
+      story.node(spare).drive().stall(true);
+      story.awaitEvent("Inventory.for epoch [1-9]");
+      story.cluster.managers.get(0).release();
+      assertEquals(List.of("before"), story.client.bodies());
+      assertEquals(0, story.count("were rebuilt"));
+    }
+  }
+
+  @Test
   void aBlankNodeIsNotTakenInByAnotherClustersManagerAtOneOfItsAddresses() {
     try (Story story = new Story(1)) {
       story.client.append("before");

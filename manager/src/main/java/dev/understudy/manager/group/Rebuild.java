@@ -16,6 +16,7 @@ import dev.understudy.raft.Raft;
 import dev.understudy.raft.Seat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -36,6 +37,7 @@ final class Rebuild {
   private static final int TERM_GAP = 1000;
 
   private static final int MAX_NAMES = 20;
+  private static final String LED = "the managers have a leader, and need no rebuilding";
 
   final Cause cause;
   private final Coordinator self;
@@ -43,6 +45,7 @@ final class Rebuild {
   private final Raft raft;
   private final List<Address> managers;
   private final BooleanSupplier groupHasFailed;
+  private final Set<Long> released;
   private final Muster muster;
   private final long oldEpoch;
   private Phase phase = Phase.SURVEY;
@@ -54,6 +57,7 @@ final class Rebuild {
   /** False until it is known that no other manager should. */
   private boolean coordinates;
 
+  private boolean wasLeaderless;
   private long emptyCluster;
   private long epoch;
 
@@ -62,10 +66,11 @@ final class Rebuild {
     DRY_RUN,
     ORDER,
     /**
-     * Rebooted managers wait for an absent one, and no node has registered since it started. So
-     * nothing serves, and the nodes can say all that the absent manager could.
+     * Rebooted managers wait for an absent one, or the nodes refuse them, and no node has
+     * registered since it started. So nothing serves, and the nodes can say all that a manager
+     * could.
      */
-    BLACKOUT
+    UNASKED
   }
 
   private enum Phase {
@@ -75,7 +80,13 @@ final class Rebuild {
     ENDED
   }
 
-  Rebuild(Coordinator self, List<Address> managers, Cause cause, BooleanSupplier groupHasFailed) {
+  Rebuild(
+      Coordinator self,
+      List<Address> managers,
+      Cause cause,
+      BooleanSupplier groupHasFailed,
+      Set<Long> released) {
+    this.released = released;
     this.groupHasFailed = groupHasFailed;
     this.self = self;
     this.env = self.env();
@@ -97,9 +108,13 @@ final class Rebuild {
     return phase == Phase.ENDED;
   }
 
-  /** Whether it goes on until it is done: it was ordered, or nodes already refuse the old group. */
-  boolean isBinding() {
-    return !hasEnded() && (cause == Cause.ORDER || phase != Phase.SURVEY);
+  boolean isSurveying() {
+    return phase == Phase.SURVEY;
+  }
+
+  /** Whether operators should be told of it, in place of what the group itself waits for. */
+  boolean isOrdered() {
+    return !hasEnded() && cause == Cause.ORDER;
   }
 
   /** The nodes' answers, while they are being gathered. */
@@ -113,9 +128,18 @@ final class Rebuild {
   }
 
   void end(Reply last) {
+    release();
     phase = Phase.ENDED;
     reply = last;
     muster.close();
+  }
+
+  /** Frees the nodes that were promised to an epoch which will not come. */
+  private void release() {
+    if (phase == Phase.FENCE && epoch != 0) {
+      released.add(epoch);
+      self.links().all().forEach(link -> link.send(new RebuildMessage.Release(epoch)));
+    }
   }
 
   private void tick() {
@@ -123,9 +147,11 @@ final class Rebuild {
       return;
     }
     env.schedule(TICK_NANOS, this::tick);
-    boolean ordered = isBinding() && coordinates;
+    boolean ordered = isOrdered() && coordinates;
     muster.call(new RebuildMessage.Enlist(self.address(), ordered, emptyCluster));
-    if (raft.epoch() > Math.max(oldEpoch, epoch)) {
+    if (raft.epoch() != oldEpoch
+        && raft.epoch() != 0
+        && (phase != Phase.FOUNDED || raft.epoch() > epoch)) {
       end(new Refused("another manager has rebuilt the group meanwhile"));
     } else if (phase == Phase.FOUNDED) {
       awaitVoters();
@@ -145,8 +171,8 @@ final class Rebuild {
         < present.stream().map(Enlisted::address).distinct().count()) {
       end(new Refused("two of these managers have the same number"));
     } else if (led != null
-        && (cause == Cause.BLACKOUT || !present.stream().allMatch(Enlisted::empty))) {
-      end(new Refused("the managers have a leader, and need no rebuilding"));
+        && (cause == Cause.UNASKED || !present.stream().allMatch(Enlisted::empty))) {
+      end(new Refused(LED));
     } else if (led != null && cause == Cause.DRY_RUN) {
       end(
           done(
@@ -184,7 +210,7 @@ final class Rebuild {
       census = new Census(env, clusters[0], self.state().get());
     }
     boolean complete = hasEveryAnswer() && groupHasFailed.getAsBoolean();
-    if (cause == Cause.BLACKOUT && census != null && census.hasRegisteredNode()) {
+    if (cause == Cause.UNASKED && census != null && census.hasRegisteredNode()) {
       end(new Refused("some nodes have run on"));
     } else if (cause == Cause.DRY_RUN && (complete || isOverdue())) {
       end(done(stakes()));
@@ -194,6 +220,7 @@ final class Rebuild {
       beginRound(census, 0);
     } else if (complete && census != null) {
       phase = Phase.FENCE;
+      wasLeaderless = raft.leader() == null;
       beginRound(census, nextEpoch(census));
     }
   }
@@ -203,7 +230,12 @@ final class Rebuild {
   }
 
   private void fence(Census asked) {
-    if (asked.highestTerm() >= epoch) {
+    if (wasLeaderless && raft.leader() != null) {
+      end(new Refused(LED));
+    } else if (cause == Cause.UNASKED && isOverdue()) {
+      end(new Refused("a node has stopped answering"));
+    } else if (asked.highestTerm() >= epoch) {
+      release();
       beginRound(asked, nextEpoch(asked));
     } else if (hasEveryAnswer()) {
       Batch batch = asked.state(epoch);
@@ -222,6 +254,7 @@ final class Rebuild {
   private long nextEpoch(Census asked) {
     long managersTerm = muster.answers().stream().mapToLong(Enlisted::term).max().orElse(0);
     long highest = Math.max(Math.max(raft.term(), managersTerm), asked.highestTerm());
+    highest = Math.max(highest, released.stream().max(Long::compare).orElse(0L));
     return (highest / TERM_GAP + 2) * TERM_GAP + self.id() % TERM_GAP;
   }
 

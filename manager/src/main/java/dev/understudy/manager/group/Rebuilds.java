@@ -19,6 +19,8 @@ import dev.understudy.raft.RaftOptions;
 import dev.understudy.raft.Seat;
 import dev.understudy.raft.Wait;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +37,17 @@ public final class Rebuilds {
   private final Coordinator self;
   private final Environment env;
   private final Raft raft;
+
+  /** Epochs that this run began and gave up. */
+  private final Set<Long> released = new TreeSet<>();
+
   private @Nullable Rebuild own;
   private long askedNanos;
   private @Nullable Address coordinator;
   private long enlistedNanos;
   private long blackoutDueNanos;
   private long outdatedEpoch;
+  private long outdatedSinceNanos;
   private long outdatedUntilNanos;
 
   public Rebuilds(Coordinator self) {
@@ -52,33 +59,26 @@ public final class Rebuilds {
 
   private void lookForBlackout() {
     env.schedule(LOOK_EVERY_NANOS, this::lookForBlackout);
-    if (!awaitsEvidence() || (own != null && !own.hasEnded())) {
+    if (!needsNodesEvidence() || (own != null && !own.hasEnded())) {
       blackoutDueNanos = env.nanos() + BLACKOUT_PATIENCE_NANOS;
     } else if (env.nanos() >= blackoutDueNanos
         && self.links().all().stream().allMatch(link -> link.pingedVersion() == 0)) {
       List<Address> managers = raft.seats().stream().map(Seat::address).toList();
-      own = new Rebuild(self, managers, Rebuild.Cause.BLACKOUT, this::awaitsEvidence);
+      own = new Rebuild(self, managers, Rebuild.Cause.UNASKED, this::needsNodesEvidence, released);
     }
   }
 
-  private boolean awaitsEvidence() {
+  private boolean needsNodesEvidence() {
     Wait wait = raft.waiting();
-    return wait != null && wait.kind() == Wait.Kind.EVIDENCE;
+    return wait == null ? raft.isLeader() && isOutdated() : wait.kind() == Wait.Kind.EVIDENCE;
   }
 
   public void onMessage(NodeLink link, RebuildMessage message) {
     Census census = own == null ? null : own.census();
     if (message instanceof RebuildMessage.Enlist enlist) {
       onEnlist(link, enlist);
-    } else if (message instanceof RebuildMessage.Outdated) {
-      if (raft.isLeader() && !isOutdated()) {
-        env.log(
-            Environment.Level.ALARM,
-            "nodes refuse these managers, since a rebuild has begun; if no other group is running,"
-                + " run `understudy rebuild-managers --yes`");
-      }
-      outdatedEpoch = raft.epoch();
-      outdatedUntilNanos = env.nanos() + 2 * LAPSE_NANOS;
+    } else if (message instanceof RebuildMessage.Outdated outdated) {
+      onOutdated(link, outdated.epoch());
     } else if (census != null && message instanceof RebuildMessage.Stored stored) {
       census.onStored(stored.configs());
     } else if (census != null && message instanceof RebuildMessage.Inventory inventory) {
@@ -93,7 +93,7 @@ public final class Rebuilds {
     } else if (!(request instanceof AskStatus || request instanceof WriteOff)) {
       return null;
     }
-    Census census = own == null || !own.isBinding() ? null : own.census();
+    Census census = own == null || !own.isOrdered() ? null : own.census();
     if (own == null || census == null) {
       return !isLed() && isEnlistedWithin(LAPSE_NANOS / 5) ? new NotLeader(coordinator) : null;
     } else if (!own.isOverdue()) {
@@ -102,6 +102,24 @@ public final class Rebuilds {
     return request instanceof WriteOff off
         ? writeOff(off, census)
         : new Leaderless(((Progress) own.reply()).text(), List.of(), census.awaitedMachines());
+  }
+
+  private void onOutdated(NodeLink link, long epoch) {
+    long now = env.nanos();
+    if (released.contains(epoch)) {
+      link.send(new RebuildMessage.Release(epoch));
+    } else if (epoch > raft.epoch()) {
+      outdatedSinceNanos = isOutdated() ? outdatedSinceNanos : now;
+      outdatedEpoch = raft.epoch();
+      outdatedUntilNanos = now + LAPSE_NANOS;
+      if (raft.isLeader() && now - outdatedSinceNanos >= 2 * LAPSE_NANOS) {
+        outdatedSinceNanos = Long.MAX_VALUE;
+        env.log(
+            Environment.Level.ALARM,
+            "nodes refuse these managers, since a rebuild has begun; if no other group is running,"
+                + " run `understudy rebuild-managers --yes`");
+      }
+    }
   }
 
   private boolean isEnlistedWithin(long nanos) {
@@ -123,7 +141,7 @@ public final class Rebuilds {
     int rank = enlist.coordinator().toString().compareTo(self.address().toString());
     if (rank < 0 || (rank > 0 && enlist.ordered())) {
       blackoutDueNanos = env.nanos() + BLACKOUT_PATIENCE_NANOS;
-      if (own != null && own.cause == Rebuild.Cause.BLACKOUT && !own.isBinding()) {
+      if (own != null && own.cause == Rebuild.Cause.UNASKED && own.isSurveying()) {
         own.end(new NotLeader(enlist.coordinator()));
       }
     }
@@ -151,14 +169,16 @@ public final class Rebuilds {
     } else if (last != null && last.cause == cause && (repeated || !last.hasEnded())) {
       own = last.hasEnded() && !(last.reply() instanceof NotLeader) ? null : last;
       return last.reply();
-    } else if (last != null && last.isBinding() && !order.confirmed()) {
+    } else if (last != null && last.isOrdered() && !order.confirmed()) {
       return new Progress(true, 0, "a rebuild is under way: " + ((Progress) last.reply()).text());
     } else if (isEnlistedWithin(LAPSE_NANOS)) {
       return new NotLeader(coordinator);
     } else if (last != null) {
       last.end(new Refused("it was replaced"));
     }
-    own = new Rebuild(self, order.managers(), cause, () -> raft.isLeaderless() || isOutdated());
+    own =
+        new Rebuild(
+            self, order.managers(), cause, () -> raft.isLeaderless() || isOutdated(), released);
     return own.reply();
   }
 

@@ -13,23 +13,28 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Records;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's copy of the charter: checksum, length, format, then the record. It is written in
- * place, since every node has one and the leader sends it again to each new boot.
+ * This node's copy of the charter, and the epochs that it is promised to: checksum, length, format,
+ * then the record. It is written in place. The leader sends the charter again to each new boot, and
+ * an epoch that has been founded is stored with the log.
  */
 final class CharterFile {
   private static final String NAME = "charter";
   private static final int FORMAT = 1;
   private static final int HEADER_BYTES = 8;
   private static final long RETRY_NANOS = 5_000_000_000L;
-  private static final Codec<Charter> CODEC = Records.codec(Charter.class);
+  private static final Codec<Contents> CODEC = Records.codec(Contents.class);
 
   private final Environment env;
-  private @Nullable Charter charter;
+  private Contents contents = new Contents(null, List.of());
   private byte[] bytes = {};
   private boolean read;
+  private boolean retryDue;
+
+  private record Contents(@Nullable Charter charter, List<Long> promised) {}
 
   CharterFile(Environment env) {
     this.env = env;
@@ -47,26 +52,44 @@ final class CharterFile {
   }
 
   @Nullable Charter charter() {
-    return charter;
+    return contents.charter;
+  }
+
+  List<Long> promised() {
+    return contents.promised;
   }
 
   void store(Charter next) {
+    if (change(new Contents(next, contents.promised))) {
+      write(() -> {});
+    }
+  }
+
+  /** Calls back once that is durable. */
+  void setPromised(List<Long> epochs, Runnable then) {
+    change(new Contents(contents.charter, epochs));
+    write(then);
+  }
+
+  private boolean change(Contents next) {
     Encoder out = new Encoder(64).putInt(0).putInt(0).putByte(FORMAT);
     CODEC.encode(next, out);
     out.setInt(Integer.BYTES, out.length());
     out.setInt(0, checksum(out.array(), out.length()));
-    charter = next;
-    if (!Arrays.equals(bytes, out.toBytes())) {
-      bytes = out.toBytes();
-      write();
-    }
+    byte[] before = bytes;
+    contents = next;
+    bytes = out.toBytes();
+    return !Arrays.equals(before, bytes);
   }
 
-  private void write() {
+  private void write(Runnable then) {
     Completion done =
         failure -> {
-          if (failure != null) {
-            env.schedule(RETRY_NANOS, this::write);
+          if (failure == null) {
+            then.run();
+          } else if (!retryDue) {
+            retryDue = true;
+            env.schedule(RETRY_NANOS, this::retry);
           }
         };
     DiskFile file = env.disk().open(NAME, Disk.Lane.BULK);
@@ -75,9 +98,14 @@ final class CharterFile {
     file.close();
   }
 
+  private void retry() {
+    retryDue = false;
+    write(() -> {});
+  }
+
   private void onRead(byte[] found) {
     read = true;
-    if (charter != null || found.length <= HEADER_BYTES) {
+    if (found.length <= HEADER_BYTES) {
       return;
     }
     Decoder in = new Decoder(found);
@@ -87,7 +115,7 @@ final class CharterFile {
         && length <= found.length
         && checksum == checksum(found, length)
         && in.getByte() == FORMAT) {
-      charter = CODEC.decode(in);
+      contents = CODEC.decode(in);
       bytes = Arrays.copyOf(found, length);
     }
   }

@@ -67,7 +67,8 @@ public final class ManagerSession implements Managers {
     verifications =
         new Verifications(
             env, group, proposal -> petitions.propose(proposal, Petitions.Urgency.ROUTINE));
-    recollection = new Recollection(env, log, identity, node, () -> syncedVersion);
+    recollection =
+        new Recollection(env, log, identity, node, () -> syncedVersion, this::askToBeInvited);
     firstJoin = new FirstJoin(env, managers, group, this::askToBeInvited);
     confirmations = new Confirmations(env, group);
   }
@@ -300,7 +301,7 @@ public final class ManagerSession implements Managers {
 
     @Override
     public void onMessage(ManagerLink link, ReportMessage message) {
-      if (link.epoch() < log.epoch()) {
+      if (link.epoch() < recollection.epoch()) {
         group.onNotLeader(link);
       }
       if (recollection.takes(link, message)) {

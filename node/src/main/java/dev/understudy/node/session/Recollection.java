@@ -9,6 +9,7 @@ import dev.understudy.protocol.report.ReportMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** Tells managers that are being rebuilt what this node stores, and then refuses the old ones. */
 final class Recollection {
@@ -19,6 +20,7 @@ final class Recollection {
   private final Identity identity;
   private final Managers.Listener node;
   private final LongSupplier syncedVersion;
+  private final Runnable onReleased;
   private final CharterFile charter;
   private long warnedInEpoch;
 
@@ -27,7 +29,9 @@ final class Recollection {
       NodeLog log,
       Identity identity,
       Managers.Listener node,
-      LongSupplier syncedVersion) {
+      LongSupplier syncedVersion,
+      Runnable onReleased) {
+    this.onReleased = onReleased;
     this.env = env;
     this.log = log;
     this.identity = identity;
@@ -36,11 +40,28 @@ final class Recollection {
     this.charter = new CharterFile(env);
   }
 
+  /** Managers of any earlier one are ignored. */
+  long epoch() {
+    long epoch = log.epoch();
+    for (long promised : charter.promised()) {
+      epoch = Math.max(epoch, promised);
+    }
+    return epoch;
+  }
+
   /** Returns whether the message needs nothing more: it is of this matter, or must be ignored. */
   boolean takes(ManagerLink link, ReportMessage message) {
-    if (message instanceof RebuildMessage.Recall recall) {
+    if (!charter.hasBeenRead()) {
+      return true;
+    } else if (message instanceof RebuildMessage.Recall recall) {
       onRecall(link, recall);
-    } else if (link.epoch() < log.epoch()) {
+    } else if (message instanceof RebuildMessage.Release release) {
+      if (charter.promised().contains(release.epoch())) {
+        env.reached("a node is released from an epoch");
+        charter.setPromised(promisedExcept(release.epoch()).toList(), () -> {});
+        onReleased.run();
+      }
+    } else if (link.epoch() < epoch()) {
       refuse(link, message);
     } else if (message instanceof RebuildMessage.Keep keep) {
       charter.store(keep.charter());
@@ -52,9 +73,9 @@ final class Recollection {
 
   private void refuse(ManagerLink link, ReportMessage message) {
     if (message instanceof ReportMessage.FromLeader || message instanceof ReportMessage.NotLeader) {
-      link.send(new RebuildMessage.Outdated());
-      if (message instanceof ReportMessage.FromLeader && warnedInEpoch != log.epoch()) {
-        warnedInEpoch = log.epoch();
+      link.send(new RebuildMessage.Outdated(epoch()));
+      if (message instanceof ReportMessage.FromLeader && warnedInEpoch != epoch()) {
+        warnedInEpoch = epoch();
         env.reached("a node refuses managers of an earlier epoch");
         env.log(
             Environment.Level.WARN,
@@ -64,14 +85,21 @@ final class Recollection {
   }
 
   private void onRecall(ManagerLink link, RebuildMessage.Recall recall) {
-    if (!charter.hasBeenRead() || (log.cluster() != 0 && log.cluster() != recall.cluster())) {
+    if (log.cluster() != 0 && log.cluster() != recall.cluster()) {
       return;
-    }
-    if (recall.epoch() == 0 || recall.epoch() < log.epoch()) {
+    } else if (recall.epoch() == 0 || recall.epoch() < epoch()) {
       answer(link, recall);
+    } else if (log.cluster() == 0) {
+      log.join(recall.cluster(), log.epoch(), () -> onRecall(link, recall));
     } else {
-      log.join(recall.cluster(), recall.epoch(), () -> answer(link, recall));
+      List<Long> epochs =
+          Stream.concat(promisedExcept(recall.epoch()), Stream.of(recall.epoch())).toList();
+      charter.setPromised(epochs, () -> answer(link, recall));
     }
+  }
+
+  private Stream<Long> promisedExcept(long epoch) {
+    return charter.promised().stream().filter(each -> each != epoch && each > log.epoch());
   }
 
   private void answer(ManagerLink link, RebuildMessage.Recall recall) {
@@ -92,7 +120,7 @@ final class Recollection {
     link.send(
         new RebuildMessage.Inventory(
             recall.epoch(),
-            log.epoch(),
+            epoch(),
             syncedVersion.getAsLong(),
             identity.rack(),
             identity.address(),

@@ -16,13 +16,16 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
   /** Tells a node the epoch of what follows on this connection. It is 0 until this is sent. */
   record Epoch(long epoch) implements RebuildMessage {}
 
-  /** The node has joined a later epoch, and ignores this leader. */
-  record Outdated() implements RebuildMessage {}
+  /** The coordinator of that epoch will never found it, so it need keep no group out. */
+  record Release(long epoch) implements RebuildMessage {}
+
+  /** The node has joined or been promised to that later epoch, and ignores this manager. */
+  record Outdated(long epoch) implements RebuildMessage {}
 
   /**
    * Asks a node of that cluster, or of none, for any {@link Stored} and then an {@link Inventory}.
    *
-   * @param epoch 0 only asks. Any other is stored before the node answers, unless it has a later.
+   * @param epoch 0 only asks. To any other the node is promised, durably, before it answers.
    */
   record Recall(long cluster, long epoch) implements RebuildMessage {}
 
@@ -59,7 +62,7 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
   /**
    * From the coordinator to the other managers, again and again. Answered with {@link Enlisted}.
    *
-   * @param ordered whether it is more than a survey, and will be carried through
+   * @param ordered whether an operator has said to go ahead
    * @param emptyCluster a cluster that no node has joined, which its managers should leave; or 0
    */
   record Enlist(Address coordinator, boolean ordered, long emptyCluster)

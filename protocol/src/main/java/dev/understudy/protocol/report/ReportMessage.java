@@ -220,6 +220,7 @@ public sealed interface ReportMessage {
           .with(RebuildMessage.Keep.class)
           .with(RebuildMessage.Epoch.class)
           .with(RebuildMessage.Outdated.class)
+          .with(RebuildMessage.Release.class)
           .with(RebuildMessage.Recall.class)
           .with(RebuildMessage.Stored.class)
           .with(RebuildMessage.Inventory.class)

@@ -1,0 +1,27 @@
+# A leader that reaches its peers and not the nodes
+
+Raft keeps such a leader, and it hears no complaints, so nothing failed over for as long as the cut lasted (121 s seen).
+
+| Option | |
+|---|---|
+| The leader steps down when it hears few nodes | It cannot tell a cut from a dead fleet, and one unheard node can be the one that matters. Not built. |
+| Followers relay the nodes' messages | It mends every pattern of cuts, but each node must dial again, which a fleet of 4,000 spreads over 2 s, and the leader's test of a node's kernel stops working. Not built. |
+| Nodes say whom they reach, and the leadership moves | It uses connections that exist. Chosen. It does not help when every manager is cut from as many waiting nodes. |
+
+A node goes by its kernel's acknowledgements, not by answers. A leader in the middle of a rack's failover answers late too, and
+that is the worst moment to replace it.
+
+| Leader cut off, and a node dies | Before | After |
+|---|---|---|
+| Emulator, 12 nodes, cut from all | no failover | 0.75 s |
+| Real processes on a busy machine, cut from all; and from one manager too; from one node | no failover (the first) | 1.0, 0.9 and 0.4 s |
+
+Exploration then found three more ways to have no useful leader.
+
+- **Every sync takes 0.8 s:** an election took 11 s. Candidates gave up before the votes were stored, voters helped a rival while
+  storing theirs, and writes of other managers' marks kept the disk busy in front of every real write. With all three mended, a
+  commit follows the leader's death within 5 s in 60 of 60 seeds. I did not measure them apart.
+- **The leader's disk stalls while it is cut from one follower.** It handed over only if it saw a working majority without itself.
+- **Loss.** With 20% on every link, three managers changed their leader 19.5 times a minute. Four times the patience, after three
+  silences that ended by themselves in 20 s, makes it 1.3 (15 seeds of 60 s). A commit's p99 rose from 0.90 to 1.05 s. At 5% and
+  below nothing changes.
