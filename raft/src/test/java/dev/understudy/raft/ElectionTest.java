@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,8 +119,8 @@ class ElectionTest {
   @Test
   void heavyLossOnEveryLinkSeldomChangesTheLeader() {
     Group group = Group.running(1, 3);
-    group.world.machines().forEach(machine -> machine.degradeNetwork(0.1, ofMillis(0)));
-    group.world.runFor(ofSeconds(120));
+    group.world.machines().forEach(machine -> machine.degradeNetwork(0.1, Duration.ZERO));
+    group.world.runFor(Duration.ofMinutes(2));
     assertTrue(group.agreement.elections() < 8, group.agreement.elections() + " elections");
   }
 

@@ -57,6 +57,25 @@ class RebuildTest {
     }
   }
 
+  /** The nodes dial the blank managers before those create a cluster, and stay connected. */
+  @Test
+  void managersThatWereRebuiltAreRebuiltAgain() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      Command command = new Command(story);
+      for (int round = 0; round < 2; round++) {
+        story.cluster.managers.forEach(manager -> manager.hold(Machine::wipe));
+        for (Host manager : story.cluster.managers) {
+          manager.release();
+          story.run(ofSeconds(6));
+        }
+        command.run(true);
+        story.run(ofSeconds(2));
+      }
+      assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
   @Test
   void aWorkingGroupIsLeftAlone() {
     try (Story story = new Story(1)) {

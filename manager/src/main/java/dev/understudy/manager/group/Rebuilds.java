@@ -78,7 +78,7 @@ public final class Rebuilds {
     if (message instanceof RebuildMessage.Enlist enlist) {
       onEnlist(link, enlist);
     } else if (message instanceof RebuildMessage.Outdated outdated) {
-      onOutdated(link, outdated.epoch());
+      onOutdated(link, outdated.cluster(), outdated.epoch());
     } else if (census != null && message instanceof RebuildMessage.Stored stored) {
       census.onStored(stored.configs());
     } else if (census != null && message instanceof RebuildMessage.Inventory inventory) {
@@ -104,11 +104,11 @@ public final class Rebuilds {
         : new Leaderless(((Progress) own.reply()).text(), List.of(), census.awaitedMachines());
   }
 
-  private void onOutdated(NodeLink link, long epoch) {
+  private void onOutdated(NodeLink link, long cluster, long epoch) {
     long now = env.nanos();
     if (released.contains(epoch)) {
       link.send(new RebuildMessage.Release(epoch));
-    } else if (epoch > raft.epoch()) {
+    } else if (cluster == raft.cluster() && epoch > raft.epoch()) {
       outdatedSinceNanos = isOutdated() ? outdatedSinceNanos : now;
       outdatedEpoch = raft.epoch();
       outdatedUntilNanos = now + LAPSE_NANOS;

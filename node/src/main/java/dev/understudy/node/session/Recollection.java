@@ -73,7 +73,7 @@ final class Recollection {
 
   private void refuse(ManagerLink link, ReportMessage message) {
     if (message instanceof ReportMessage.FromLeader || message instanceof ReportMessage.NotLeader) {
-      link.send(new RebuildMessage.Outdated(epoch()));
+      link.send(new RebuildMessage.Outdated(log.cluster(), epoch()));
       if (message instanceof ReportMessage.FromLeader && warnedInEpoch != epoch()) {
         warnedInEpoch = epoch();
         env.reached("a node refuses managers of an earlier epoch");

@@ -20,7 +20,7 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
   record Release(long epoch) implements RebuildMessage {}
 
   /** The node has joined or been promised to that later epoch, and ignores this manager. */
-  record Outdated(long epoch) implements RebuildMessage {}
+  record Outdated(long cluster, long epoch) implements RebuildMessage {}
 
   /**
    * Asks a node of that cluster, or of none, for any {@link Stored} and then an {@link Inventory}.
