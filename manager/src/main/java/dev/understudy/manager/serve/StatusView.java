@@ -313,6 +313,7 @@ public final class StatusView {
           lackingMachine
               + " partitions take no writes until a second machine is up, as min_copies is 2");
     }
+    warnings.addAll(Rollout.warnings(state));
     if (alone > 0) {
       warnings.add(alone + " partitions save writes on ONE disk");
     }
