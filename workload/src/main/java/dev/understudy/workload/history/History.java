@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
  * @param settings the service's settings that differ from its defaults, which a check must know
  */
 public record History(List<RequestLog> logs, Map<String, String> settings) {
+  private static final int MOST_UNPACKED_AT_ONCE = 64;
+
   public long size() {
     return logs.stream().mapToLong(RequestLog::size).sum();
   }
@@ -25,27 +27,29 @@ public record History(List<RequestLog> logs, Map<String, String> settings) {
   }
 
   /**
-   * Visits each key of a shard with its requests, in no order of time. A list unpacks a request
-   * each time that it is asked for it, so that a hot key takes little memory.
+   * Visits each key of a shard with its requests, in no order of time. A hot key's list unpacks a
+   * request each time that it is asked for it, and so takes little memory.
    */
   public void forEachKey(int shard, BiConsumer<String, List<Request>> visitor) {
     Map<String, List<Place>> byKey = new LinkedHashMap<>();
     logs.forEach(log -> log.collect(shard, byKey));
-    byKey.forEach(
-        (key, places) ->
-            visitor.accept(
-                key,
-                new AbstractList<>() {
-                  @Override
-                  public Request get(int index) {
-                    return places.get(index).read(key);
-                  }
+    byKey.forEach((key, places) -> visitor.accept(key, requests(key, places)));
+  }
 
-                  @Override
-                  public int size() {
-                    return places.size();
-                  }
-                }));
+  private static List<Request> requests(String key, List<Place> places) {
+    List<Request> lazy =
+        new AbstractList<>() {
+          @Override
+          public Request get(int index) {
+            return places.get(index).read(key);
+          }
+
+          @Override
+          public int size() {
+            return places.size();
+          }
+        };
+    return places.size() <= MOST_UNPACKED_AT_ONCE ? List.copyOf(lazy) : lazy;
   }
 
   /** Visits every request, key by key. */
