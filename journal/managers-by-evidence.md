@@ -43,6 +43,9 @@ again by the ordinary path, running or not.
   its share would have looked like a new epoch and been erased. It is a number of its own.
 - The model showed that the highest version plus a pending proposal's members is not enough: a learner can have acknowledged under a
   version that only a wiped primary knew. Every learner and intact former vouches, and the stored proposal is not needed.
+- I first ignored the configurations of a surviving manager, as adding nothing. Exploration wiped both members of a partition along
+  with two managers, and a node that had been down since before its drop passed for a member. The survivor knew better. With no
+  survivor nothing can show it: the writes are gone either way, but the partition serves where it would have waited for `recover`.
 - Configurations alone cannot tell whom to wait for, as a partition may have moved wholly onto absent nodes. Hence the charter.
 
 **Rebuilding unasked** after a blackout ends the wait for a dead manager. I limited it to when no node has registered, since a

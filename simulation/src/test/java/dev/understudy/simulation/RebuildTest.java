@@ -11,6 +11,7 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.Operator;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Drain;
 import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
@@ -73,6 +74,24 @@ class RebuildTest {
         story.run(ofSeconds(2));
       }
       assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void aManagerThatIsLeftKeepsAStaleCopyFromPassingForTheLatest() {
+    try (Story story = new Story(1)) {
+      int stale = story.backups().get(0);
+      story.stop(stale, Machine::powerLoss);
+      story.client.append("without it");
+      story.run(ofSeconds(3));
+      List<Integer> members = story.config().members().stream().map(Member::node).toList();
+      wipeManagers(story, 2);
+      members.forEach(story::wipe);
+      members.forEach(story::start);
+      story.start(stale);
+      new Command(story).run(true);
+      story.run(ofSeconds(5));
+      assertEquals(List.of(), story.config().members());
     }
   }
 

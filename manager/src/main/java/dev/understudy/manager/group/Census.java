@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a cluster's nodes what they store, in rounds, and makes the managers' state of it. */
@@ -48,7 +49,7 @@ final class Census {
 
   private record Answer(long disk, RebuildMessage.Inventory inventory) {}
 
-  /** What this manager remembers only adds nodes to wait for, and details of absent ones. */
+  /** What this manager remembers counts as one more answer, since the nodes' may be stale. */
   Census(Environment env, long cluster, ClusterState remembered) {
     this.env = env;
     this.cluster = cluster;
@@ -56,6 +57,7 @@ final class Census {
     if (remembered.isLaidOut()) {
       plan = remembered.plan();
       remembered.entries().forEach(entry -> roster.add(entry.record().node()));
+      onStored(IntStream.range(0, plan.partitions()).mapToObj(remembered::config).toList());
     }
   }
 
