@@ -61,7 +61,20 @@ Java cannot stop a thread, so the class loader puts a check in each of the servi
 
 In those runs backups still ran each write as it committed, so a write stuck inside the JDK could strand a thread on all three nodes,
 and eight of them would make all three exit together. Backups now hold a write back until a check shows that the primary got
-past it.
+past it. After that change, on JDK 25 at a load of about 35, the same writes (without the sleeping one) made other partitions wait 18 to 89 ms.
+
+## What it costs
+
+The tutorial's wallet on three nodes with 48 partitions and default settings, at 7,500 writes/s and 2,500 reads/s, in three
+alternating pairs. The machine's load was 35 to 58, and the CPU was read 11 to 17 s into the load, so compilation may be part of it.
+
+| | Cores of all nodes | Write p99, ms |
+|---|---|---|
+| 6bfe78a | 1.59, 1.81, 1.92 | 38, 33, 26 |
+| 6d6bbc2 | 2.11, 2.65, 2.29 | 40, 20, 40 |
+
+That is 19 to 46% more CPU. It holds every change between the two commits. The likely parts are the trip to the worker, the digests and
+the samples, which were not measured apart.
 
 ## The test kit
 
