@@ -2,7 +2,6 @@ package dev.understudy.workload.history;
 
 import dev.understudy.workload.history.RequestLog.Place;
 import java.util.AbstractList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -31,9 +30,7 @@ public record History(List<RequestLog> logs, Map<String, String> settings) {
    * request each time that it is asked for it, and so takes little memory.
    */
   public void forEachKey(int shard, BiConsumer<String, List<Request>> visitor) {
-    Map<String, List<Place>> byKey = new LinkedHashMap<>();
-    logs.forEach(log -> log.collect(shard, byKey));
-    byKey.forEach((key, places) -> visitor.accept(key, requests(key, places)));
+    new Shard(logs, shard).forEachKey((key, places) -> visitor.accept(key, requests(key, places)));
   }
 
   private static List<Request> requests(String key, List<Place> places) {

@@ -5,8 +5,7 @@ import dev.understudy.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.LongStream;
+import java.util.function.Function;
 
 /**
  * Requests packed into arrays, which the collector need not look into. They are divided into shards
@@ -93,21 +92,34 @@ public final class RequestLog {
     return size;
   }
 
-  /** Adds a shard's requests to their keys' lists, in the order in which they were added here. */
-  void collect(int shard, Map<String, List<Place>> byKey) {
-    LongStream.Builder lastFirst = LongStream.builder();
-    for (long address = lastOfShard[shard]; address != NOWHERE; address -= at(address).getVar()) {
-      lastFirst.add(address);
-    }
-    long[] addresses = lastFirst.build().toArray();
-    for (int i = addresses.length - 1; i >= 0; i--) {
-      Decoder in = at(addresses[i]);
+  /** Hears of a record. */
+  interface RecordVisitor {
+    void visit(int keyHash, long address);
+  }
+
+  /** Visits a shard's records, the last first. */
+  void forEachRecord(int shard, RecordVisitor visitor) {
+    for (long address = lastOfShard[shard]; address != NOWHERE; ) {
+      Decoder in = at(address);
+      long back = in.getVar();
       in.getVar();
-      int requests = in.getVarInt();
-      List<Place> places = byKey.computeIfAbsent(in.getString(), key -> new ArrayList<>(2));
-      for (int position = 0; position < requests; position++) {
-        places.add(new Place(unpacker, in.array(), in.position(), position));
+      int hash = 0;
+      for (int left = in.getVarInt(); left > 0; left--) {
+        hash = hash * 131 + in.getByte();
       }
+      visitor.visit(hash, address);
+      address -= back;
+    }
+  }
+
+  /** Adds a record's requests to the list for its key. */
+  void collect(long address, Function<String, List<Place>> listOfKey) {
+    Decoder in = at(address);
+    in.getVar();
+    int requests = in.getVarInt();
+    List<Place> places = listOfKey.apply(in.getString());
+    for (int position = 0; position < requests; position++) {
+      places.add(new Place(unpacker, in.array(), in.position(), position));
     }
   }
 
