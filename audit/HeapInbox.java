@@ -7,17 +7,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The inbox as a heap service, so that the same check applies to those. No inbox is ever full. */
+/** The inbox as a heap service, so that the same check applies to those. */
 public final class HeapInbox implements Inbox, HeapState<HeapInbox.State> {
+  private final int keep;
   private final Map<String, Long> lastIds = new HashMap<>();
   private final Map<String, List<Message>> oldestFirst = new HashMap<>();
 
   public record State(Map<String, Long> lastIds, Map<String, List<Message>> oldestFirst) {}
 
+  HeapInbox(int keep) {
+    this.keep = keep;
+  }
+
   @Override
   public long append(String user, String body) {
     long id = lastIds.merge(user, 1L, Long::sum);
-    oldestFirst.computeIfAbsent(user, none -> new ArrayList<>()).add(new Message(id, body, false));
+    List<Message> held = oldestFirst.computeIfAbsent(user, none -> new ArrayList<>());
+    held.add(new Message(id, body, false));
+    if (held.size() > keep) {
+      held.remove(0);
+    }
     return id;
   }
 

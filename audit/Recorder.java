@@ -1,3 +1,4 @@
+import dev.understudy.api.ServiceException;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
@@ -35,8 +36,8 @@ import java.util.function.Function;
 
 /**
  * Loads the inbox through the typed client, and writes down what was sent and what came back. It
- * judges nothing. Arguments: ADDRESS KEYS RECORD SEED RATE SECONDS GATEWAY_PORT...; with 0 seconds it
- * obeys the lines of its standard input, and runs until that closes.
+ * judges nothing. Arguments: ADDRESS KEYS RECORD SEED RATE SECONDS FULL_INBOXES GATEWAY_PORT...; with
+ * 0 seconds it obeys the lines of its standard input, and runs until that closes.
  */
 public final class Recorder {
   private static final int RANKS = 2000;
@@ -48,16 +49,18 @@ public final class Recorder {
   /** These give up early, so that their writes are retried through another client. */
   private static final int FIRST_IMPATIENT = 2;
 
-  /** A user is then replaced, so that no inbox overflows and the hot spot moves. */
-  private static final int REQUESTS_PER_USER = 600;
+  /** A user then gives up its rank, so that the hot spot moves. */
+  private static final int REQUESTS_PER_RANK = 600;
 
   /** The cost of the search for an order grows with the writes that are open together. */
   private static final int OPEN_WRITES_PER_USER = 6;
 
   private static final int OPEN_READS_PER_USER = 12;
   private static final int WHOLE_INBOX = 1000;
+  private static final int FILLING_BYTES = 200;
   private static final int BALLAST_MESSAGES = 1000;
   private static final int BALLAST_BYTES = 24_000;
+  private static final String DROPPED = "CallDropped";
   private static final long SECOND = 1_000_000_000L;
   private static final long GIVE_UP = 60 * SECOND;
 
@@ -77,6 +80,11 @@ public final class Recorder {
   private final Queue<Request> keptForRepeats = new ConcurrentLinkedQueue<>();
   private final PrintWriter record;
   private final Random random;
+  private final Queue<Runnable> betweenRequests = new ConcurrentLinkedQueue<>();
+
+  /** So many of the hottest ranks belong to users whose inboxes were filled at the start. */
+  private int fullRanks;
+
   private long serial;
   private volatile boolean stopped;
   private volatile boolean readerRests;
@@ -110,6 +118,8 @@ public final class Recorder {
     QUITTER,
     /** Another call under the id of an earlier one. */
     REPEAT,
+    /** Fills an inbox before the load begins. */
+    FILL,
     READ,
     FINAL
   }
@@ -262,6 +272,8 @@ public final class Recorder {
       } else if (failure.getCause() instanceof Gateway.Failure failed
           && failed.getMessage().matches("(REFUSED|UNKNOWN)\\b.*")) {
         onFailure(client, failed.getMessage().startsWith("UNKNOWN"), failed.getMessage());
+      } else if (wasDropped(failure)) {
+        finish("dropped", failure.toString());
       } else {
         finish("error", failure.toString());
       }
@@ -269,7 +281,8 @@ public final class Recorder {
 
     void onFailure(int client, boolean unknown, String reason) {
       doubtful |= unknown;
-      boolean quits = givingUp || role == Role.PLAIN || (role == Role.QUITTER && !doubtful);
+      boolean plain = role == Role.PLAIN || role == Role.FILL;
+      boolean quits = givingUp || plain || (role == Role.QUITTER && !doubtful);
       if (quits || hopeless || reason.contains("expired") || now() - start > GIVE_UP) {
         hopeless |= role == Role.FINAL;
         finish(doubtful ? "unknown" : "refused", reason);
@@ -335,11 +348,57 @@ public final class Recorder {
   private User drawUser() {
     int found = Arrays.binarySearch(popularity, random.nextDouble() * popularity[RANKS - 1]);
     int rank = found < 0 ? -found - 1 : found;
-    if (byRank[rank] == null || byRank[rank].requests == REQUESTS_PER_USER) {
-      byRank[rank] = new User(run + "-" + everyone.size());
-      everyone.add(byRank[rank]);
+    User user = byRank[rank];
+    if (user != null && user.requests < REQUESTS_PER_RANK) {
+      return user;
+    } else if (rank >= fullRanks) {
+      return newUser(rank);
     }
+    int other = random.nextInt(fullRanks);
+    user.requests = 0;
+    byRank[rank] = byRank[other];
+    byRank[other] = user;
+    return user;
+  }
+
+  private User newUser(int rank) {
+    byRank[rank] = new User(run + "-" + everyone.size());
+    everyone.add(byRank[rank]);
     return byRank[rank];
+  }
+
+  private void fill(int ranks) throws InterruptedException {
+    for (fullRanks = 0; fullRanks < ranks; fullRanks++) {
+      newUser(fullRanks);
+    }
+    for (int n = 0; n < WHOLE_INBOX; n++) {
+      for (User user : everyone) {
+        while (user.openWrites.get() >= OPEN_WRITES_PER_USER) {
+          Thread.sleep(1);
+        }
+        user.appends++;
+        String body = ++serial + ".".repeat(FILLING_BYTES);
+        new Request(serial, user, "append", body, Role.FILL).begin(READER + 1);
+      }
+    }
+    awaitOpenAtMost(0);
+  }
+
+  /** It goes to the hottest user, so that whatever it leaves behind is read. */
+  private void misbehave(String method, String misdeed) {
+    serial++;
+    Request request =
+        method.equals("append")
+            ? new Request(serial, byRank[0], method, "!" + misdeed + " " + serial, Role.PERSISTENT)
+            : new Request(serial, byRank[0], method, -1 - Moody.MISDEEDS.indexOf(misdeed), Role.READ);
+    request.begin(anyWriter());
+  }
+
+  private static boolean wasDropped(Throwable failure) {
+    return failure instanceof ServiceException thrown
+        ? thrown.type().equals(DROPPED)
+        : failure.getCause() instanceof Gateway.Failure failed
+            && failed.getMessage().startsWith("THROWN " + DROPPED);
   }
 
   private void sendOne() {
@@ -378,6 +437,9 @@ public final class Recorder {
       long due = (long) ((now() - began) / 1e9 * rate);
       for (sent = Math.max(sent, due - rate / 10); sent < due; sent++) {
         sendOne();
+      }
+      for (Runnable task; (task = betweenRequests.poll()) != null; ) {
+        task.run();
       }
       LockSupport.parkNanos(SECOND / 500);
     }
@@ -427,11 +489,17 @@ public final class Recorder {
     return new Message((Long) field.apply("id"), (String) field.apply("body"), field.apply("read").equals(1L));
   }
 
-  /** Echoes each order once it has been carried out. */
+  /** Answers each order once it has been carried out, with the name of the hottest user. */
   private void obeyInput() throws IOException, InterruptedException {
     BufferedReader orders = new BufferedReader(new InputStreamReader(System.in));
-    for (String order; (order = orders.readLine()) != null; System.out.println(order)) {
+    for (String order; (order = orders.readLine()) != null; System.out.println(byRank[0].name)) {
+      String[] words = order.split(" ");
+      if (words[0].equals("misbehave")) {
+        betweenRequests.add(() -> misbehave(words[1], words[2]));
+        continue;
+      }
       switch (order) {
+        case "name the hottest user" -> {}
         case "toggle reader" -> readerRests = !readerRests;
         case "toggle keeping for repeats" -> keepsForRepeats = !keepsForRepeats;
         case "add ballast" -> addBallast();
@@ -448,7 +516,7 @@ public final class Recorder {
             Path.of(arguments[1]),
             Path.of(arguments[2]),
             Long.parseLong(arguments[3]),
-            List.of(arguments).subList(6, arguments.length));
+            List.of(arguments).subList(7, arguments.length));
     int seconds = Integer.parseInt(arguments[5]);
     // The clients' threads would keep a failed recorder alive.
     Thread.setDefaultUncaughtExceptionHandler(
@@ -456,6 +524,7 @@ public final class Recorder {
           failure.printStackTrace();
           System.exit(1);
         });
+    recorder.fill(Math.max(1, Integer.parseInt(arguments[6])));
     Thread load = new Thread(() -> recorder.load(Integer.parseInt(arguments[4])));
     load.start();
     System.out.println("recording");

@@ -27,11 +27,7 @@ class Changes(Faults):
         self.cluster.remove_node(name)
 
     def _await_share(self, name, of):
-        def has_some():
-            listeners = self.cluster.listeners([name])
-            return any(loop[of] for loop in self.cluster.status()["node_list"] if loop["address"] in listeners)
-
-        wait_until(has_some, f"{name} was given {of}", 90)
+        wait_until(lambda: any(loop[of] for loop in self._loops_of(name)), f"{name} was given {of}", 90)
 
     def node_joins(self):
         """Two disks are lost while replicas move to the new node, so no move may leave fewer copies than before."""
@@ -77,7 +73,7 @@ class Changes(Faults):
         time.sleep(3)
         self.cut_from_servers()
         self.cluster.await_whole()
-        understudy("cluster", "restart", "--dir", self.cluster.root, self.busiest)
+        self.cluster.restart(self.busiest)
 
     def manager_replaced(self):
         """Then another manager fails, so that the new one is needed for the next decision."""

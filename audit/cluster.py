@@ -25,12 +25,12 @@ class Broken(Exception):
         self.promise = promise
 
 
-def understudy(*arguments, timeout=180, launcher=LAUNCHER, jvm=""):
+def understudy(*arguments, timeout=180, launcher=LAUNCHER, jvm="", fine=(0,)):
     environment = os.environ | {"UNDERSTUDY_OPTS": f"{os.environ.get('UNDERSTUDY_OPTS', '')} {jvm}"}
     done = subprocess.run(
         [launcher, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, env=environment
     )
-    if done.returncode:
+    if done.returncode not in fine:
         raise Broken(f"{' '.join(map(str, arguments[:2]))} failed: {done.stderr[-1500:]}")
     return done.stdout
 
@@ -57,6 +57,8 @@ class Cluster:
     def __init__(self, directory, nodes, racks, loops, settings):
         self.root = directory / "cluster"
         self.keys = directory / "keys"
+        self.edition = 0
+        self.launcher = LAUNCHER
         self.nodes = [f"node:{n}" for n in range(nodes)]
         self.managers = [f"manager:{n}" for n in range(3)]
         self.rack_count = racks
@@ -78,7 +80,8 @@ class Cluster:
         ]
 
     def create(self, options, launcher):
-        understudy("keys", self.keys)
+        self.launcher = launcher
+        understudy("keys", self.keys, launcher=launcher)
         self.address = understudy(
             "cluster", "up", "--dir", self.root, "--nodes", len(self.nodes), "--racks", self.rack_count,
             "--tls", self.keys, "--loops", self.loops, "--faults", "--small", f"--jvm={QUICK_COMPILER}",
@@ -89,7 +92,8 @@ class Cluster:
     def _share_classes(self):
         """Most of a short run goes on starting JVMs, and this saves a third of that."""
         archive = self.root / "classes.jsa"
-        understudy("status", "--cluster", self.address, "--tls", self.keys, jvm=f"-XX:ArchiveClassesAtExit={archive}")
+        self.shared_classes = f"-XX:ArchiveClassesAtExit={archive}"
+        self.status()
         self.shared_classes = f"-XX:SharedArchiveFile={archive}"
 
     def destroy(self):
@@ -135,6 +139,8 @@ class Cluster:
         wait_until(lambda: all(threads(pid) <= 1 for pid in pids), f"{names} ended", 60)
 
     def launch(self):
+        """Always with this build, so that is also how an earlier one is upgraded."""
+        self.launcher = LAUNCHER
         understudy("cluster", "up", "--dir", self.root, "--timeout", 0,
                    f"--jvm={QUICK_COMPILER}", f"--jvm={self.shared_classes}", jvm=self.shared_classes)
 
@@ -149,8 +155,18 @@ class Cluster:
     def restart_with_lease(self, name, lease):
         """Only that process has it, until it next starts."""
         understudy("cluster", "up", "--dir", self.root, *_as_options(self.settings | {"lease": lease}))
-        understudy("cluster", "restart", "--dir", self.root, name)
+        self.restart(name)
         understudy("cluster", "up", "--dir", self.root, *_as_options({"lease": DEFAULT_LEASE} | self.settings))
+
+    def restart(self, name):
+        understudy("cluster", "restart", "--dir", self.root, name)
+
+    def install_next_edition(self):
+        """Of Moody.java. Each node has it from its next start."""
+        self.edition += 1
+        classes = shutil.copytree(self.root.parent / "classes", self.root.parent / f"classes-{self.edition}")
+        (classes / "edition").write_text(str(self.edition))
+        understudy("cluster", "up", "--dir", self.root, "--classpath", classes)
 
     def add_node(self):
         ever = json.loads((self.root / "cluster.json").read_text())["shape"]["nodes"]
@@ -165,11 +181,15 @@ class Cluster:
         self.nodes.remove(name)
         shutil.rmtree(files)
 
-    def ask(self, command, *arguments):
-        return understudy(command, "--cluster", self.address, "--tls", self.keys, *arguments, jvm=self.shared_classes)
+    def ask(self, command, *arguments, fine=(0,)):
+        where = ["--cluster", self.address, "--tls", self.keys]
+        return understudy(command, *where, *arguments, launcher=self.launcher, jvm=self.shared_classes, fine=fine)
 
     def status(self):
-        return json.loads(self.ask("status", "--nodes", "--json"))
+        """It has only `awaited` and `warnings` while no manager leads."""
+        if not (answer := self.ask("status", "--nodes", "--json", fine=(0, 1))):
+            raise Broken("`status` gave no answer")
+        return json.loads(answer)
 
     def await_whole(self, seconds=120):
         seen = {}
@@ -178,7 +198,8 @@ class Cluster:
             with contextlib.suppress(Broken):
                 seen.update(self.status())
                 return (
-                    seen["serving"] == seen["partitions"]
+                    seen["manager_leader"]
+                    and seen["serving"] == seen["partitions"]
                     and seen["under_replicated"] == 0
                     and seen["nodes_up"] == len(self.nodes) * self.loops
                     and all(seat["voter"] and seat["reachable"] for seat in seen["managers"])
@@ -211,14 +232,13 @@ class Cluster:
             wait_until(lambda: mark.exists() or not self._pid(name), f"{name} lost power", 60)
         self.send(signal.SIGSTOP, names)
         self.impose(names, power_off=None)
-        for name in names:
-            self._lose_proofs(name)
+        self.lose_proofs(names)
 
-    def _lose_proofs(self, name):
+    def lose_proofs(self, names):
         """A reboot empties /dev/shm, also of what a process that was already dead has left there."""
-        directory = Path(self._entry(name)["dir"]).resolve()
+        directories = [Path(self._entry(name)["dir"]).resolve() for name in names]
         for link in Path(f"/dev/shm/understudy-{os.getuid()}").glob("*.directory"):
-            if link.resolve().is_relative_to(directory):
+            if any(map(link.resolve().is_relative_to, directories)):
                 link.with_suffix("").unlink(missing_ok=True)
 
     def stored_bytes(self, name):
@@ -233,6 +253,9 @@ class Cluster:
         time.sleep(0.1)
         subprocess.run(["cp", "-a", "--sparse=always", live, live + ".old"], check=True)
         self.send(signal.SIGCONT, [name])
+
+    def has_image(self, name):
+        return os.path.exists(self._entry(name)["dir"] + ".old")
 
     def replace_disk(self, name, old):
         """With an empty one, or with its image."""

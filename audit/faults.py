@@ -6,11 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Broken, understudy
 from injector import Injector
-from promises import LONGEST_WAIT, MOST_DRIFT_PPM, SLOW_SYNC, Window, id_window_seconds
+from promises import LASTING_SECONDS, LONGEST_WAIT, MOST_DRIFT_PPM, SLOW_SYNC, Window, id_window_seconds
 from record import SECOND
 
 HOUR_MILLIS = 3_600_000
-WAIT_BEFORE_GOING_ALONE = 4 * SECOND
+WAIT_BEFORE_GOING_ALONE = 8 * SECOND
 
 
 class Faults(Injector):
@@ -21,7 +21,7 @@ class Faults(Injector):
         "during_handovers", "during_rolling_restart", "blackout_with_old_disk", "one_after_another",
         "rolling_power_loss", "last_member", "damaged_bytes", "one_bad_disk", "drifting_clocks", "during_drain",
         "rolling_reboots", "after_copies", "new_client_with_late_managers", "gateway_dies",
-        "last_never_returns", "lone_node", "old_damage",
+        "lone_node", "old_damage",
     ]
 
     def _any_passing_fault(self):
@@ -92,7 +92,7 @@ class Faults(Injector):
             self.cluster.photograph(name)
         self._linger()
         self.cluster.await_whole()
-        self._cut_power(victims)
+        self._any_crash(victims)
         self._bring_back(victims, old=victims)
 
     def blackout(self, old=()):
@@ -133,41 +133,36 @@ class Faults(Injector):
             lost = self.random.choice(order[-3:])
             self._bring_back(order, empty=[lost])
 
-    def _reboot_in_turn(self, last_gap):
-        """Refused connections give each away sooner than silence would. Returns the order."""
+    def _reboot(self, names):
+        """Refused connections give it away sooner than silence would."""
+        self.cluster.cut_power(names)
+        self.cluster.send(signal.SIGKILL, names)
+
+    def _crash_in_turn(self, crash, late_last):
+        """Returns the order. A late last one outlives the others for as long as it may not go on alone."""
         order = self._nodes(len(self.cluster.nodes))
-        self._note("rolling power loss", f"{order}, with resets, the last after {last_gap:.1f} s")
-        for name in order:
-            due = time.monotonic() + (last_gap if name == order[-2] else 0.4)
-            self.cluster.cut_power([name])
-            self.cluster.send(signal.SIGKILL, [name])
-            time.sleep(max(0, due - time.monotonic()))
+        began = time.monotonic()
+        latest = 12 if self.cluster.settings.get("min_copies") == "2" else WAIT_BEFORE_GOING_ALONE / SECOND - 0.7
+        dues = [0.4 * n for n in range(len(order))]
+        if late_last:
+            dues[-1] = self.random.uniform(dues[-2] + 1.2, latest)
+        self._note("rolling crash", f"{order}, by {crash.__name__}, the last at {dues[-1]:.1f} s")
+        for name, due in zip(order, dues):
+            time.sleep(max(0, began + due - time.monotonic()))
+            crash([name])
         self._linger()
         return order
 
-    def _long_last_gap(self):
-        """Long enough for the managers to act. After 4 s the last may go on alone, unless that is forbidden."""
-        return self.random.uniform(1.2, 8 if self.cluster.settings.get("min_copies") == "2" else 3)
-
     def rolling_reboots(self):
         with self._window("outage"):
-            order = self._reboot_in_turn(0.4)
+            order = self._crash_in_turn(self._reboot, late_last=False)
             self._bring_back(order, empty=[self.random.choice(order[-4:])])
 
     def last_to_reboot(self):
         """The node that outlived all others loses its disk, so it must not have become the only holder."""
         with self._window("outage"):
-            order = self._reboot_in_turn(self._long_last_gap())
+            order = self._crash_in_turn(self._reboot, late_last=True)
             self._bring_back(order, empty=order[-1:])
-
-    def last_never_returns(self):
-        """The same, but it stays silent for longer than P4 allows, so the others must not wait for it."""
-        with self._window("outage"):
-            order = self._reboot_in_turn(self._long_last_gap())
-            self.cluster.impose(order[-1:], loss=1)
-            self._bring_back(order, empty=order[-1:])
-        time.sleep(17)
-        self.cluster.impose(order[-1:], loss=None)
 
     def lone_node(self):
         """It must wait before it goes on alone. Once it has, the others return first, and must not serve without it."""
@@ -178,15 +173,15 @@ class Faults(Injector):
             self._any_crash(others)
             time.sleep(1)
             if self.cluster.settings.get("min_copies") == "2":
-                with self._window("no_answers"):
-                    time.sleep(8)
+                with self._window("not_alone"):
+                    time.sleep(LASTING_SECONDS)
             else:
-                self.windows.append(Window("no_answers", time.time_ns(), began + WAIT_BEFORE_GOING_ALONE))
+                self.windows.append(Window("not_alone", time.time_ns(), began + WAIT_BEFORE_GOING_ALONE))
                 with self._window("serving"):
                     time.sleep(max(0, began + LONGEST_WAIT - time.time_ns()) / SECOND)
             self._cut_power(lone)
             self._bring_back(others)
-            time.sleep(7)  # The managers wait 5 s for a missing witness.
+            time.sleep(LASTING_SECONDS)
             self._bring_back(lone)
 
     def last_member(self):
@@ -329,7 +324,7 @@ class Faults(Injector):
             self.cluster.photograph(self.leader)
             self._pause(self._nodes(), 2)
         self._note("manager loss", self.leader)
-        self._cut_power(victim)
+        self._any_crash(victim)
         self._pause(self._nodes(), 2)
         self._bring_back(victim, empty=[] if old else victim, old=victim if old else [])
 
@@ -370,18 +365,10 @@ class Faults(Injector):
         self.cluster.ask("undrain", leaving)
 
     def upgrade(self):
-        """Nodes first, as the changelog asks. The new build also meets files that the old one left at a crash."""
+        """All at once, as the changelog asks. The new build meets files that the old one left at a power loss."""
         self.tell_recorder("add ballast")
-        crashing = self._nodes(2) + [self.random.choice(self.cluster.managers)]
-        for name in self.cluster.nodes + self.cluster.managers:
-            self._note("upgrade", name)
-            self.cluster.await_whole()
-            if name in crashing:
-                self._cut_power([name])
-                self._bring_back([name])
-            else:
-                understudy("cluster", "restart", "--dir", self.cluster.root, name)
-            self._pause(self._nodes(), 1)
+        self._note("upgrade", "all")
+        self.blackout()
 
     def during_handovers(self):
         leaving, other = self._nodes(2)

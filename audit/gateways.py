@@ -4,7 +4,6 @@ import socket
 import subprocess
 
 from cluster import listens, wait_until
-from record import LAUNCHER
 
 
 def _free_port():
@@ -21,7 +20,7 @@ class Gateways:
     def start(self):
         """Starts those that were killed, or never ran."""
         for port in set(self.ports) - set(self.processes):
-            command = [LAUNCHER, "gateway", "--cluster", self.cluster.address, "--tls", self.cluster.keys]
+            command = [self.cluster.launcher, "gateway", "--cluster", self.cluster.address, "--tls", self.cluster.keys]
             with open(self.cluster.root / "logs" / f"gateway-{port}.log", "a") as log:
                 self.processes[port] = subprocess.Popen([*command, f"--port={port}"], stdout=log, stderr=log)
             wait_until(lambda: listens(port), f"the gateway on port {port} listened", 90, 0.2)

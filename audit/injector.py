@@ -20,8 +20,9 @@ class Injector:
         self.windows = []
         self.violations = []
         self.counts = Counter()
-        self.episodes = Counter()
+        self.episodes = []
         self.leader = self.busiest = None
+        self.cut_links = frozenset()
         self.drifted_seconds = 0  # A node's wall clock keeps what it has gained or lost.
 
     def episode(self, name):
@@ -31,7 +32,7 @@ class Injector:
         busiest = max(status["node_list"], key=lambda loop: loop["primaries"])
         self.busiest = self._process_of(busiest)
         self.diary(f"{name}:")
-        self.episodes[name] += 1
+        self.episodes.append((time.time_ns(), name))
         getattr(self, name)()
         if stopped := self.cluster.stopped() + self.gateways.stopped():
             raise Broken(f"{stopped} stopped for no reason, in {name}")
@@ -46,12 +47,21 @@ class Injector:
     def _process_of(self, loop):
         return next(name for name in self.cluster.nodes if loop["address"] in self.cluster.listeners([name]))
 
+    def _loops_of(self, name):
+        return [loop for loop in self.cluster.status()["node_list"] if self._process_of(loop) == name]
+
+    def _placement(self, key):
+        """The processes that hold its partition, the primary's first."""
+        status = json.loads(self.cluster.ask("status", "--nodes", "--json", "--key", key))
+        by_id = {f"node:{loop['node']}": loop for loop in status["node_list"]}
+        return [self._process_of(by_id[member]) for member in [status["primary"], *status["backups"]]]
+
+    def _primary_of(self, key):
+        return self._placement(key)[0]
+
     def _holders(self):
         """The three nodes of some partition. Three that are drawn freely seldom share one."""
-        status = json.loads(self.cluster.ask("status", "--nodes", "--json", "--key", self.random.randrange(1000)))
-        members = [status["primary"], *status["backups"]]
-        holders = [self._process_of(loop) for loop in status["node_list"] if f"node:{loop['node']}" in members]
-        return self.random.sample(holders, 3)
+        return self.random.sample(self._placement(self.random.randrange(1000)), 3)
 
     def _all_but(self, names):
         return [name for name in self.cluster.everyone if name not in names]
@@ -89,11 +99,29 @@ class Injector:
     @contextlib.contextmanager
     def _cut(self, these, those, one_way=False):
         self._note("cut", f"{these} from {those}{', one way' * one_way}")
-        near, far = self.cluster.listeners(these), self.cluster.listeners(those)
-        self.cluster.impose(these, cannot_send_to=far, cannot_hear=None if one_way else far)
-        self.cluster.impose(those, cannot_hear=near, cannot_send_to=None if one_way else near)
+        links = {(near, far) for near in these for far in those}
+        with self._cut_links(links if one_way else links | {(far, near) for near, far in links}):
+            yield
+
+    @contextlib.contextmanager
+    def _cut_links(self, links):
+        """Each is a sender and a receiver. They are cut besides those that already are."""
+        before = self.cut_links
+        self._impose_cuts(before | links)
         yield
-        self.cluster.impose(these + those, cannot_send_to=None, cannot_hear=None)
+        self._impose_cuts(before & self.cut_links)
+
+    def _heal(self):
+        self._impose_cuts(frozenset())
+
+    def _impose_cuts(self, links):
+        for name in {name for link in links ^ self.cut_links for name in link}:
+            self.cluster.impose(
+                [name],
+                cannot_send_to=self.cluster.listeners([receiver for sender, receiver in links if sender == name]),
+                cannot_hear=self.cluster.listeners([sender for sender, receiver in links if receiver == name]),
+            )
+        self.cut_links = links
 
     def _jump(self, names, millis):
         self._note("clock jump", f"{names} to {millis:+} ms")

@@ -5,7 +5,7 @@ starts and ends in time order, and keeps every pair of a state and the open requ
 effect in it. A request that ends must have taken effect in some pair.
 """
 
-from record import READS
+from record import KEEP, READS
 
 
 def answer_to_read(state, call):
@@ -27,7 +27,9 @@ def after_write(state, call, bodies):
         result = last + 1
         if bodies.get(result, call.argument) != call.argument:
             return None
-        state = (result, held | 1 << result, read)
+        if held.bit_count() == KEEP:
+            held &= held - 1
+        state = (result, held | 1 << result, read & held)
     elif call.method == "delete":
         bit = 1 << call.argument
         result = bool(held & bit)

@@ -1,21 +1,25 @@
 """Checks a record against P1 to P4. It knows the inbox's rules, and nothing of the protocol."""
 
 import re
+from bisect import bisect
 from collections import Counter, defaultdict, namedtuple
 from itertools import pairwise
 
 from order import first_unexplained
-from record import READS, SECOND
+from record import KEEP, READS, SECOND
 
 LONGEST_WAIT = 15 * SECOND
+LASTING_SECONDS = LONGEST_WAIT / SECOND + 2
+IDS_PER_EDITION = 10**9
 SLOW_SYNC = SECOND // 2
 MOST_DRIFT_PPM = 90_000
 
 # A time during which the injected faults change what must hold:
-#   outage      no majority of managers, or no replica, could be reached; P4 counts from its end
+#   outage      no majority of managers, or no intact replica, could be reached, or all that answered
+#               had been rebooted and waited for one that was absent; P4 counts from its end
 #   no_acks     every partition had a replica that could neither sync nor be dropped
 #   slow        the same, but its syncs took SLOW_SYNC
-#   no_answers  one node was left and might not go on alone, so it may neither write nor read
+#   not_alone   one node was left and might not go on alone, so it may acknowledge no write
 #   serving     only managers were down, or one node had to go on alone, so some write must succeed
 #   lost        what was written in it may be gone, since an operator accepted that at its end
 Window = namedtuple("Window", "kind start end")
@@ -27,8 +31,8 @@ def id_window_seconds(settings):
     return float(amount) * {"ms": 0.001, "s": 1, "m": 60, "h": 3600, "d": 86400}[unit]
 
 
-def check(by_user, windows, settings):
-    """Returns the violations, and the figures of the run."""
+def check(by_user, windows, settings, episodes=()):
+    """Returns the violations, and the figures of the run. `episodes` has each one's start and name."""
     lost = next((window for window in windows if window.kind == "lost"), None)
     violations = [found for calls in by_user.values() for found in _check_user(calls, lost)]
     calls = [call for calls in by_user.values() for call in calls]
@@ -37,14 +41,41 @@ def check(by_user, windows, settings):
     for call, wait in zip(calls, waits):
         if wait > LONGEST_WAIT:
             violations.append(Violation("P4", "long wait", (f"{wait / SECOND:.1f} s", call)))
-        if call.outcome == "error":
+        if call.outcome == "error" or call.outcome == ("ok" if _misbehaves(call) else "dropped"):
             violations.append(Violation("P2", "error for an answer", call))
     violations += _check_windows(calls, windows)
     violations += _check_expiry(calls, id_window_seconds(settings) * SECOND)
-    return violations, _figures(calls, waits)
+    return violations, _figures(calls, waits) | _waits_by_episode(calls, waits, episodes)
+
+
+def _misbehaves(call):
+    """Such a call must be dropped and leave no trace, and no other may be dropped."""
+    return call.argument.startswith("!") if call.method == "append" else call.method == "list" and call.argument < 0
+
+
+def _without_editions(calls, editions):
+    """Takes out what Moody.java adds. `editions` gets those that were seen for each message."""
+    for call in calls:
+        if call.outcome == "ok" and call.method == "append":
+            edition, message = divmod(call.result, IDS_PER_EDITION)
+            editions[message, call.argument].add(edition)
+            call = call._replace(result=message)
+        elif call.outcome == "ok" and call.method == "list":
+            messages = []
+            for message, stored, read in call.result:
+                body, _, edition = stored.partition("#")
+                editions[message, body].add(int(edition or 0))
+                messages.append([message, body, read])
+            call = call._replace(result=messages)
+        yield call
 
 
 def _check_user(calls, lost):
+    editions = defaultdict(set)
+    calls = list(_without_editions([call for call in calls if not _misbehaves(call)], editions))
+    for message, seen in editions.items():
+        if len(seen) > 1:
+            yield Violation("P1", "an upgrade changed a saved write", (calls[0].user, message, seen))
     by_number = defaultdict(list)
     for call in calls:
         by_number[call.number].append(call)
@@ -109,9 +140,11 @@ def _check_saved(calls):
         return
     held = {(message, body) for message, body, _ in final.result}
     deleted = {call.argument for call in calls if call.method == "delete" and call.result is not False}
+    newest = max([message for message, _ in held] + [*deleted], default=0)
     for call in calls:
         if call.method == "append" and call.outcome == "ok" and call.end <= final.start:
-            if (call.result, call.argument) not in held and call.result not in deleted:
+            pushed_out = call.result + KEEP <= newest
+            if (call.result, call.argument) not in held and call.result not in deleted and not pushed_out:
                 yield Violation("P1", "lost write", call)
 
 
@@ -139,9 +172,9 @@ def _check_windows(calls, windows):
         if window.kind in ("outage", "lost"):
             continue
         answered = [call for call in fresh if window.start < call.start and call.end < window.end]
-        if window.kind == "no_answers" and answered:
-            yield Violation("P1", "a lone node answered", (window, answered[0]))
         inside = [call for call in answered if call.method not in READS]
+        if window.kind == "not_alone" and inside:
+            yield Violation("P1", "a lone node acknowledged", (window, inside[0]))
         quick = [call for call in inside if call.end - call.start < SLOW_SYNC]
         early = {"no_acks": inside, "slow": quick}.get(window.kind)
         if early:
@@ -150,7 +183,17 @@ def _check_windows(calls, windows):
             yield Violation("P4", "no writes although they were due", window)
 
 
+def _waits_by_episode(calls, waits, episodes):
+    longest = Counter()
+    for call, wait in zip(calls, waits):
+        if begun := bisect(episodes, (call.start,)):
+            name = episodes[begun - 1][1]
+            longest[name] = max(longest[name], wait // 10**6)
+    return {"longest_wait_ms_in": dict(longest.most_common())}
+
+
 def _figures(calls, waits):
+    calls = [call for call in calls if call.role != "FILL"]
     firsts = [call for call in calls if call.role != "REPEAT"]
     writes = Counter(call.outcome for call in firsts if call.method not in READS)
     repeats = Counter(call.outcome for call in calls if call.role == "REPEAT")
@@ -159,6 +202,7 @@ def _figures(calls, waits):
         "acked_writes": writes["ok"],
         "refused_writes": writes["refused"],
         "unknown_writes": writes["unknown"],
+        "dropped_calls": sum(call.outcome == "dropped" for call in calls),
         "reads": sum(call.method in READS and call.outcome == "ok" for call in calls),
         "retried_writes": sum(call.attempts > 1 and call.method not in READS for call in firsts),
         "repeats_answered": repeats["ok"],

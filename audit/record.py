@@ -10,6 +10,7 @@ HOME = Path(__file__).resolve().parent.parent
 LAUNCHER = HOME / "bin" / "understudy"
 SECOND = 10**9
 READS = ("list", "unread")
+KEEP = 1000
 
 # A line of the record. Repeats of one request id share a number. Times are Unix nanoseconds, counted
 # on one monotonic clock. Unless the outcome is "ok", the result is the reason. If a gateway answered,
@@ -21,21 +22,25 @@ def _jdk(tool):
     return Path(os.environ["JAVA_HOME"], "bin", tool) if "JAVA_HOME" in os.environ else tool
 
 
-def _jars():
-    subprocess.run([LAUNCHER, "--help"], check=True, stdout=subprocess.DEVNULL)  # Builds if need be.
-    lib = HOME / "lib" if (HOME / "lib").is_dir() else HOME / "target/launcher/current/lib"
+def _jars(launcher):
+    subprocess.run([launcher, "--help"], check=True, stdout=subprocess.DEVNULL)  # Builds if need be.
+    home = launcher.resolve().parent.parent
+    lib = home / "lib" if (home / "lib").is_dir() else home / "target/launcher/current/lib"
     return ":".join(map(str, sorted(lib.resolve().glob("*.jar"))))
 
 
-def compile_classes(classes):
+def compile_classes(classes, launcher):
     sources = (HOME / "audit").glob("*.java")
-    subprocess.run([_jdk("javac"), "-proc:none", "-parameters", "-cp", _jars(), "-d", classes, *sources], check=True)
+    javac = [_jdk("javac"), "-proc:none", "-parameters", "-cp", _jars(launcher)]
+    subprocess.run([*javac, "-d", classes, *sources], check=True)
+    (classes / "edition").write_text("0")
 
 
-def start_recorder(classes, address, keys, file, seed, rate, seconds, gateway_ports=()):
+def start_recorder(classes, address, keys, file, options, seconds, gateway_ports=()):
     """Returns once the load runs. With 0 seconds, it runs until its standard input is closed."""
     command = [_jdk("java"), f"@{HOME}/bin/common.options", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
-    command += ["-cp", f"{classes}:{_jars()}", "Recorder", address, keys, file, seed, rate, seconds, *gateway_ports]
+    command += ["-cp", f"{classes}:{_jars(options.launcher)}", "Recorder", address, keys, file]
+    command += [options.seed, options.rate, seconds, options.full, *gateway_ports]
     recorder = subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     if not recorder.stdout.readline():
         raise RuntimeError("the recorder did not start")
@@ -43,11 +48,12 @@ def start_recorder(classes, address, keys, file, seed, rate, seconds, gateway_po
 
 
 def tell(recorder, order):
-    """Returns once the recorder has carried it out."""
+    """Returns the hottest user's name, once the recorder has carried it out."""
     recorder.stdin.write(f"{order}\n".encode())
     recorder.stdin.flush()
-    if not recorder.stdout.readline():
+    if not (answer := recorder.stdout.readline()):
         raise RuntimeError(f"the recorder stopped at the order to {order}")
+    return answer.decode().strip()
 
 
 def read_record(file):
