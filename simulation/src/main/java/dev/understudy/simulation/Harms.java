@@ -47,8 +47,13 @@ final class Harms {
     tell(machine, checkers.disks()::onBootMemoryLost, managers::onBootMemoryLost);
   }
 
-  void onWrittenOff(Host node) {
-    node.loops.forEach(machine -> tell(machine, checkers.disks()::onWrittenOff, id -> {}));
+  /** Gives what to run once the command has been answered or given up. */
+  Runnable onWriteOffSent(Host node) {
+    world.deliverKeyed();
+    node.mayHalt = true;
+    List<Runnable> ends =
+        node.loops.stream().map(nodeIds::get).map(checkers.disks()::onWriteOffSent).toList();
+    return () -> ends.forEach(Runnable::run);
   }
 
   /** Whether the scenario keeps every loss of a write from going unnoticed. */
@@ -70,14 +75,18 @@ final class Harms {
     if (!sparesDisks()) {
       return true;
     }
+    world.deliverKeyed();
+    // Only the managers could tell that a partition's last copies are gone, so not both may go.
+    boolean mayTakeAll = noticed && allowsDisasters();
     int manager = cluster.managers.indexOf(host);
     if (manager >= 0) {
-      return managers.canSpare(manager, cluster.managerLeader(), noticed && allowsDisasters());
+      mayTakeAll &= checkers.acknowledgements().keepsEveryWrite();
+      return managers.canSpare(manager, cluster.managerLeader(), mayTakeAll);
     }
-    world.deliverKeyed();
     return checkers
         .acknowledgements()
-        .canSpare(node -> cluster.node(node).equals(host), noticed && allowsDisasters());
+        .canSpare(
+            node -> cluster.node(node).equals(host), mayTakeAll && !managers.haveEverLostHalf());
   }
 
   private void tell(Machine machine, IntConsumer ofNode, IntConsumer ofManager) {

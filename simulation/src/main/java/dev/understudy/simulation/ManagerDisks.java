@@ -22,6 +22,7 @@ final class ManagerDisks {
   private final int everyone;
   private final long[] withMajoritySince;
   private long harmedNanos;
+  private boolean everLostHalf;
 
   /** Sets of managers, with a bit for each. */
   private int rebooted;
@@ -49,12 +50,17 @@ final class ManagerDisks {
     harmed |= 1 << id;
     harmedNanos = world.nanos();
     restored |= harm == Monitor.Harm.RESTORED ? 1 << id : 0;
+    everLostHalf |= haveLostHalf();
     damaged |= harm == Monitor.Harm.DAMAGED ? 1 << id : 0;
     withMajoritySince[id] = NEVER;
   }
 
   boolean haveLostHalf() {
     return !isMajority(everyone & ~harmed) && restored == 0;
+  }
+
+  boolean haveEverLostHalf() {
+    return everLostHalf;
   }
 
   /** The managers have a leader again, in answer to a command from that time. */

@@ -20,6 +20,9 @@ final class Rebuilds {
   private static final long PATIENCE_NANOS = 2_000_000_000L;
   private static final int REPEATS_PER_WRITE_OFF = 6;
 
+  /** A leader may outlast its followers' disks for a moment. */
+  private static final int CONVINCING_REFUSALS = 6;
+
   private final World world;
   private final Cluster cluster;
   private final Watch watch;
@@ -28,6 +31,7 @@ final class Rebuilds {
   private final Machine machine;
   private final Environment env;
   private int repeats;
+  private int refusals;
   private long unhinderedSince = Long.MAX_VALUE;
 
   Rebuilds(
@@ -66,8 +70,9 @@ final class Rebuilds {
 
   private void onReply(Reply reply, long askedAt) {
     boolean rebuilt = reply instanceof Progress progress && progress.done();
-    if (rebuilt
-        || (reply instanceof Refused refused && refused.reason().contains("have a leader"))) {
+    boolean led = reply instanceof Refused refused && refused.reason().contains("have a leader");
+    refusals = led ? refusals + 1 : 0;
+    if (rebuilt || refusals >= CONVINCING_REFUSALS) {
       if (rebuilt) {
         env.reached("an operator rebuilds the managers");
       }

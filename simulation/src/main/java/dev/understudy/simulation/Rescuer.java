@@ -131,13 +131,11 @@ final class Rescuer {
 
   private void writeOff(Host host, Runnable then) {
     watch.note(machine.name(), "writes off " + host.name);
-    host.mayHalt = true;
-    harms.onWrittenOff(host);
+    Runnable onAnswered = harms.onWriteOffSent(host);
     ask(
         new WriteOff(List.of(cluster.nodes.indexOf(host)), List.of(), false, true),
         reply -> {
-          // It may have taken effect as late as this, on a node that had just come back.
-          harms.onWrittenOff(host);
+          onAnswered.run();
           if (reply instanceof OperatorMessage.Progress progress && progress.done()) {
             env.reached("an operator writes a node off");
           }

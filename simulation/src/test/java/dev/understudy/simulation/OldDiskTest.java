@@ -199,9 +199,8 @@ class OldDiskTest {
               story.config().former(learner) != null
                   && story.config().evidence().vouchers().isEmpty());
       story.start(learner);
-      story.await(() -> !story.config().learners().isEmpty());
+      story.awaitEvent("node:" + learner + " p0 send Ack");
       story.world.cut(story.nodes(), story.managers());
-      story.run(ofMillis(100));
       List<Drive.Snapshot> images = members.stream().map(story::image).toList();
       story.client.append("after it");
       story.client.append("which tells the learner of the commit");

@@ -156,8 +156,7 @@ final class Story implements AutoCloseable {
 
   /** Tells the checkers that an operator is about to write the node off. */
   void expectWriteOff(int node) {
-    cluster.nodes.get(node).mayHalt = true;
-    harms.onWrittenOff(cluster.nodes.get(node));
+    harms.onWriteOffSent(cluster.nodes.get(node)).run();
   }
 
   void start(int node) {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Which members acknowledged each committed entry above the floor. */
@@ -145,6 +146,13 @@ public final class Acknowledgements {
       }
     }
     return true;
+  }
+
+  /** Whether each write is on an intact disk that acknowledged it. */
+  public boolean keepsEveryWrite() {
+    return IntStream.range(0, latest.length)
+        .mapToObj(configurations::of)
+        .allMatch(config -> config == null || isKeptWithout(config, node -> false));
   }
 
   private boolean isKeptWithout(Config config, IntPredicate hit) {

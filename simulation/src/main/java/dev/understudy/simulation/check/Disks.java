@@ -18,6 +18,9 @@ public final class Disks {
     boolean stoppedCleanly;
     boolean restored;
 
+    /** Write-offs that may take effect at any moment, even on a later boot. */
+    int pendingWriteOffs;
+
     /** Damage may lie unread for any time, so it taints later boots too. */
     boolean damaged;
   }
@@ -56,10 +59,20 @@ public final class Disks {
     disk.damaged |= harm == Monitor.Harm.DAMAGED;
   }
 
-  public void onWrittenOff(int node) {
+  private void onWrittenOff(int node) {
     allHarms++;
     Disk disk = changing(node);
     disk.now = new Tally(disk.now.harms + 1, disk.now.doubts + 1);
+  }
+
+  /** Gives what to run once the command has been answered or given up. */
+  public Runnable onWriteOffSent(int node) {
+    onWrittenOff(node);
+    changing(node).pendingWriteOffs++;
+    return () -> {
+      onWrittenOff(node);
+      changing(node).pendingWriteOffs--;
+    };
   }
 
   /** Whether the disk still holds all that it has synced since that life began. */
@@ -67,13 +80,16 @@ public final class Disks {
     Disk disk = of(life.node());
     // A rebuild of the managers names no boot, so then only a disk that was never harmed will do.
     Tally then = life.boot() == Member.DOUBTED ? UNTOUCHED.now : disk.atBoot.get(life.boot());
-    return then != null && then.harms == disk.now.harms && !disk.damaged;
+    return then != null
+        && then.harms == disk.now.harms
+        && !disk.damaged
+        && disk.pendingWriteOffs == 0;
   }
 
   /** Whether it is intact, and every restart since that life can be proven. */
   boolean isSure(Member life) {
     Disk disk = of(life.node());
-    return disk.now.equals(disk.atBoot.get(life.boot())) && !disk.damaged;
+    return isIntact(life) && disk.now.equals(disk.atBoot.get(life.boot()));
   }
 
   int harms(int node) {
