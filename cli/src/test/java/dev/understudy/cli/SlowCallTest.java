@@ -1,0 +1,226 @@
+package dev.understudy.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.api.Key;
+import dev.understudy.api.Read;
+import dev.understudy.api.Rows;
+import dev.understudy.api.ServiceException;
+import dev.understudy.api.Store;
+import dev.understudy.env.Address;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Write;
+import dev.understudy.rocks.RocksStore;
+import dev.understudy.runtime.RealEnvironment;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.runtime.Security;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Services;
+import dev.understudy.service.TypedMethod;
+import dev.understudy.state.StateSettings;
+import dev.understudy.state.calls.CallLimits;
+import dev.understudy.state.disk.DiskEngine;
+import dev.understudy.state.engine.Engine;
+import dev.understudy.state.engine.Host;
+import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.memory.MemoryEngine;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Calls that block or fail badly, on real threads, which the emulator does not have. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SlowCallTest implements Host.Events {
+  private static final Semaphore GO_ON = new Semaphore(0);
+  private static final BlockingQueue<Error> CAUGHT = new LinkedBlockingQueue<>();
+
+  @TempDir Path directory;
+
+  private final BoundService service = Services.bind(Counter.class);
+  private final long[] lastIndex = new long[2];
+  private RealEnvironment env;
+  private @Nullable RocksStore store;
+  private List<LiveState> partitions;
+
+  public interface Counting {
+    @dev.understudy.api.Write
+    long add(@Key String key);
+
+    @dev.understudy.api.Write
+    long addAroundWait(@Key String key);
+
+    @dev.understudy.api.Write
+    long recurse(@Key String key);
+
+    @dev.understudy.api.Write
+    byte[] addAndReturnTooMuch(@Key String key);
+
+    @Read
+    long readWithoutEnd(@Key String key);
+  }
+
+  public static final class Counter implements Counting {
+    private final Store store;
+    private long cached = -1;
+
+    public Counter(Store store) {
+      this.store = store;
+    }
+
+    @Override
+    public long add(String key) {
+      byte[] stored = store.rows(key).get(Rows.key(0));
+      cached = 1 + (cached >= 0 ? cached : stored == null ? 0 : Rows.number(stored));
+      store.rows(key).put(Rows.key(0), Rows.key(cached));
+      store.rows(key).put(Rows.key(1), new byte[1000]);
+      return cached;
+    }
+
+    @Override
+    public long addAroundWait(String key) {
+      add(key);
+      GO_ON.acquireUninterruptibly();
+      try {
+        return add(key);
+      } catch (Error revoked) {
+        CAUGHT.add(revoked);
+        return -1;
+      }
+    }
+
+    @Override
+    @SuppressWarnings("InfiniteRecursion")
+    public long recurse(String key) {
+      return store.rows(key).get(Rows.key(0)).length + recurse(key);
+    }
+
+    @Override
+    public byte[] addAndReturnTooMuch(String key) {
+      add(key);
+      return new byte[5 << 20];
+    }
+
+    @Override
+    public long readWithoutEnd(String key) {
+      while (true) {
+        store.rows(key).get(Rows.key(1));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowCallHoldsUpOnlyItsOwnPartition(boolean disk) {
+    start(disk, CallLimits.NO_TIME_LIMIT);
+    CompletableFuture<Object> slow = write(0, "addAroundWait");
+    CompletableFuture<Object> behind = write(0, "add");
+
+    assertEquals(1L, write(1, "add").join());
+    assertFalse(slow.isDone() || behind.isDone());
+    GO_ON.release();
+
+    assertEquals(List.of(2L, 3L), List.of(slow.join(), behind.join()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCallPastItsTimeLosesItsChangesAndItsStore(boolean disk) throws InterruptedException {
+    start(disk, new CallLimits(1_000_000_000, 1 << 20));
+    write(0, "add").join();
+
+    assertDropped("addAroundWait ran for over 1000 ms", write(0, "addAroundWait"));
+    assertDropped("the same call has overrun its time", write(0, "addAroundWait"));
+    assertEquals(2L, write(0, "add").join());
+    GO_ON.release();
+
+    assertTrue(CAUGHT.take().getMessage().contains("may not use its store"));
+    assertEquals(3L, write(0, "add").join());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCallThatBreaksALimitNamesItAndLeavesNothing(boolean disk) {
+    start(disk, new CallLimits(Long.MAX_VALUE, 16 << 20));
+    write(0, "add").join();
+    TypedMethod read = service.contract().method("readWithoutEnd");
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    env.execute(
+        () ->
+            partitions.get(0).read(read.encode("k"), (status, result) -> answer.complete(result)));
+
+    assertDropped("readWithoutEnd read over 16 MiB", answer.thenApply(read::decode));
+    assertDropped("recurse overflowed its stack", write(0, "recurse"));
+    assertDropped("returned over 4 MiB", write(0, "addAndReturnTooMuch"));
+    assertEquals(2L, write(0, "add").join());
+  }
+
+  private static void assertDropped(String cause, CompletableFuture<Object> call) {
+    ServiceException thrown =
+        (ServiceException) assertThrows(RuntimeException.class, call::join).getCause();
+    assertTrue(thrown.wasDropped() && thrown.detail().contains(cause), thrown.getMessage());
+  }
+
+  private void start(boolean disk, CallLimits limits) {
+    env =
+        RealEnvironment.start(
+            RuntimeOptions.server(
+                "slow", new Address("127.0.0.1", 0), directory, Security.LOOPBACK));
+    store = disk ? new RocksStore(directory.resolve("store")) : null;
+    Host host =
+        new Host(env, service, StateSettings.DEFAULTS.withCalls(limits), Observer.NONE, this);
+    CompletableFuture<List<LiveState>> opened = new CompletableFuture<>();
+    env.execute(
+        () -> {
+          Engine engine = store == null ? new MemoryEngine(host) : new DiskEngine(host, store);
+          engine.open(
+              none ->
+                  opened.complete(
+                      List.of(engine.attach(0, Position.EMPTY), engine.attach(1, Position.EMPTY))));
+        });
+    partitions = opened.join();
+  }
+
+  /** Runs a write, and commits it at once. */
+  private CompletableFuture<Object> write(int partition, String name) {
+    TypedMethod method = service.contract().method(name);
+    long index = ++lastIndex[partition];
+    Entry draft = new Entry(1, index, 0, 0, new Write(7, index, 0, 0, method.encode("k")));
+    LiveState state = partitions.get(partition);
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    env.execute(
+        () ->
+            state.run(draft, ran -> state.apply(ran, (status, result) -> answer.complete(result))));
+    return answer.thenApply(method::decode);
+  }
+
+  @AfterEach
+  void stop() {
+    env.close();
+    if (store != null) {
+      store.close();
+    }
+  }
+
+  @Override
+  public void onReady(int partition) {}
+
+  @Override
+  public void onDurable(int partition, Position position, long costBytes) {}
+
+  @Override
+  public void onDamaged(int partition, String reason) {}
+}
