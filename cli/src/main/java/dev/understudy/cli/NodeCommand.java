@@ -7,6 +7,7 @@ import dev.understudy.cli.server.Server;
 import dev.understudy.cli.server.ServerOptions;
 import dev.understudy.cli.support.Ranges;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Pacing;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.rocks.RocksStore;
@@ -38,6 +39,12 @@ import picocli.CommandLine.Option;
 final class NodeCommand implements Callable<Integer> {
   private static final long MAX_TURN_GAP_NANOS = 20_000_000;
 
+  /** As a divisor of the heap with which the process starts. */
+  private static final int WRITE_BACK_SHARE = 16;
+
+  /** More would make a restart replay for long. */
+  private static final long MAX_WRITE_BACK_BYTES = 256 << 20;
+
   @Mixin private ServerOptions server = new ServerOptions();
 
   @Option(
@@ -68,7 +75,7 @@ final class NodeCommand implements Callable<Integer> {
     Ranges.require("--loops", loops, 1, NodeIds.MAX_LOOPS);
     BoundService bound = service.bind();
     Settings settings = server.settings();
-    StateSettings state = Tuning.state(settings);
+    StateSettings state = withRoomToWriteBack(Tuning.state(settings));
     CallLimits limits = state.calls().within(Runtime.getRuntime().maxMemory() / loops);
     List<NodeOptions> options =
         IntStream.range(0, loops)
@@ -87,7 +94,7 @@ final class NodeCommand implements Callable<Integer> {
         Objects.requireNonNullElse(store, StoreKind.of(settings)) == StoreKind.DISK
             && bound.usesStore();
     String name = NodeIds.processName(id);
-    long turnGapNanos = settings.number("turn_gap", 0);
+    long turnGapNanos = settings.number("turn_gap", Pacing.DEFAULT_LONGEST_GAP_NANOS);
     if (turnGapNanos > MAX_TURN_GAP_NANOS) {
       throw new IllegalArgumentException(
           "turn_gap must be at most 20ms, or heartbeats would be late");
@@ -102,6 +109,18 @@ final class NodeCommand implements Callable<Integer> {
             (env, loop, directory) ->
                 new NodeRole(
                     env, options.get(loop), hosted, onDisk ? openStore(env, directory) : null));
+  }
+
+  /**
+   * Each write-back of a partition stores all its request ids. With thousands of partitions, the
+   * usual room would be full after a few writes to each.
+   */
+  private StateSettings withRoomToWriteBack(StateSettings state) {
+    long roomBytes = Runtime.getRuntime().totalMemory() / WRITE_BACK_SHARE / loops;
+    boolean usual = state.writeBackBytes() == StateSettings.DEFAULTS.writeBackBytes();
+    return usual && roomBytes > state.writeBackBytes()
+        ? state.withWriteBackBytes(Math.min(MAX_WRITE_BACK_BYTES, roomBytes))
+        : state;
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.understudy.env.Network;
 import dev.understudy.env.Timer;
 import dev.understudy.env.Work;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -31,6 +32,7 @@ final class EmulatedProcess implements Environment {
   final Machine machine;
   final Sockets sockets;
   final Worker worker = new Worker(this);
+  final Ticks ticks = new Ticks(this);
   boolean alive = true;
 
   /** What the turn in progress has cost so far. */
@@ -46,7 +48,6 @@ final class EmulatedProcess implements Environment {
   private boolean inTurn;
   private boolean paused;
   private long busyUntil;
-  private long gapEndsAt;
 
   EmulatedProcess(Machine machine) {
     this.machine = machine;
@@ -65,6 +66,14 @@ final class EmulatedProcess implements Environment {
       } else {
         turn();
       }
+    }
+  }
+
+  /** As {@link #wake}, with all of them in one turn. */
+  void wakeAll(List<Runnable> tasks) {
+    if (alive) {
+      ready.addAll(tasks.subList(0, tasks.size() - 1));
+      wake(tasks.get(tasks.size() - 1));
     }
   }
 
@@ -118,13 +127,11 @@ final class EmulatedProcess implements Environment {
     if (now > busyUntil) {
       did(Work.WAKE_UP);
     }
-    boolean batched = false;
     try {
       for (int left = ready.size(); left > 0 && alive; left--) {
         spentNanos += TASK_NANOS;
         ready.remove().run();
       }
-      batched = !endOfTurn.isEmpty();
       for (int done = 0; !endOfTurn.isEmpty(); done++) {
         if (done == MAX_END_OF_TURN_TASKS) {
           throw new IllegalStateException(
@@ -141,22 +148,11 @@ final class EmulatedProcess implements Environment {
       machine.tell(() -> machine.world.monitor.onCrash(now, machine, thrown));
     }
     busyUntil = now + spentNanos;
-    if (batched && machine.turnGapNanos > 0) {
-      sleepOutGap();
-    }
     inTurn = false;
     machine.busyNanos += spentNanos;
     machine.longestTurnNanos = Math.max(machine.longestTurnNanos, spentNanos);
     spentNanos = 0;
     requestTurn();
-  }
-
-  private void sleepOutGap() {
-    if (gapEndsAt > busyUntil) {
-      busyUntil = gapEndsAt;
-      did(Work.WAKE_UP);
-    }
-    gapEndsAt = busyUntil + machine.turnGapNanos;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.understudy.emulator;
 
 import dev.understudy.env.Connection;
 import dev.understudy.env.Network;
+import dev.understudy.env.Pacing;
 import dev.understudy.env.Receiver;
 import dev.understudy.env.Rights;
 import dev.understudy.env.Work;
@@ -23,6 +24,10 @@ final class Endpoint extends Transmitter implements Connection, Runnable {
   private @Nullable Packet lastArrived;
   private boolean reading = true;
   private boolean readDue;
+
+  /** Null for a client's connection. */
+  private Pacing.@Nullable Peer asPeer = new Pacing.Peer();
+
   private boolean streamEnded;
 
   Endpoint(Machine machine, Machine remote, @Nullable EmulatedProcess process) {
@@ -145,9 +150,14 @@ final class Endpoint extends Transmitter implements Connection, Runnable {
       lastArrived = packet;
       if (reading && !readDue) {
         readDue = true;
-        process.wake(this);
+        process.ticks.read(this);
       }
     }
+  }
+
+  @Override
+  public void rationReading() {
+    asPeer = null;
   }
 
   private void requestRead() {
@@ -183,6 +193,9 @@ final class Endpoint extends Transmitter implements Connection, Runnable {
         machine.framesReceived++;
         Objects.requireNonNull(receiver).onFrame(frame, 0, frame.length);
       }
+    }
+    if (process != null && asPeer != null) {
+      process.ticks.onPeerRead(asPeer, bytes);
     }
     onConsumed(bytes);
     readDue = false;

@@ -263,7 +263,7 @@ public final class Machine {
     return longest;
   }
 
-  /** Makes the loop sleep after a turn that batched work, as a real one with that gap does. */
+  /** Lets the loop leave its connections unread for up to this long, as a real one would. */
   public void setTurnGap(long nanos) {
     turnGapNanos = nanos;
   }

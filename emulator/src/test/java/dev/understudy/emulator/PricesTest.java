@@ -51,14 +51,4 @@ class PricesTest {
     assertEquals(List.of(1L, 2L), ranAtMillis);
     assertEquals(10, machine.usage().busyNanos() / MILLISECOND);
   }
-
-  @Test
-  void gapKeepsBatchingTurnsApart() {
-    machine.setTurnGap(5 * MILLISECOND);
-    for (int millis = 1; millis <= 8; millis++) {
-      runAt(millis, () -> env.atEndOfTurn(() -> {}));
-    }
-    world.runFor(Duration.ofSeconds(1));
-    assertEquals(List.of(1L, 2L, 6L, 6L, 6L, 6L, 11L, 11L), ranAtMillis);
-  }
 }

@@ -1,6 +1,7 @@
 package dev.understudy.runtime;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
@@ -13,7 +14,14 @@ final class Backlog {
   /** Netty tells how much it holds only as the distance to this mark. */
   static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(MAX_BYTES, MAX_BYTES);
 
+  /** One record of TLS. More has nothing to gain from waiting. */
+  private static final int MAX_HELD_BYTES = 16 << 10;
+
   private final Loop loop;
+  private final Runnable sendHeld = this::sendHeld;
+
+  /** Frames that wait for the moment of their tick. They do not count as a backlog. */
+  private @Nullable ByteBuf held;
 
   /** Null until the other side is reached and, under TLS, identified. */
   private @Nullable Channel socket;
@@ -30,6 +38,27 @@ final class Backlog {
   void onReady(Channel ready) {
     socket = ready;
     writeEarly();
+  }
+
+  /** Keeps a frame for the moment that {@link Ticks} choose, unless that would keep too much. */
+  boolean tryHold(ByteBufAllocator allocator, byte[] frame, int length) {
+    if (Integer.BYTES + length + (held == null ? 0 : held.readableBytes()) > MAX_HELD_BYTES) {
+      return false;
+    }
+    if (held == null) {
+      held = allocator.directBuffer(2 * (Integer.BYTES + length));
+      loop.ticks.hold(sendHeld);
+    }
+    held.writeInt(length).writeBytes(frame, 0, length);
+    return true;
+  }
+
+  void sendHeld() {
+    ByteBuf due = held;
+    if (due != null) {
+      held = null;
+      add(due);
+    }
   }
 
   /** Netty would queue a borrower's write as a task, which a later write could overtake. */

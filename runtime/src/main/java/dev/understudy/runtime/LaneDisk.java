@@ -137,7 +137,15 @@ final class LaneDisk implements Disk {
             handle().sync();
           },
           lane == Lane.LOG && length <= SMALL_SYNC_BYTES ? loop::runSoonest : loop::execute,
-          done);
+          lane == Lane.LOG ? awaited(done) : done);
+    }
+
+    private Completion awaited(Completion done) {
+      loop.ticks.onAwaited();
+      return failure -> {
+        loop.ticks.onArrived();
+        done.onComplete(failure);
+      };
     }
 
     @Override

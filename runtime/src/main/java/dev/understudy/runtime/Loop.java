@@ -12,7 +12,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -24,6 +23,8 @@ import org.slf4j.LoggerFactory;
  * turn in its place: see {@link #runSoonest}.
  */
 final class Loop {
+  final Ticks ticks = new Ticks();
+
   private final String name;
   private final IoEventLoopGroup group;
   private final SingleThreadEventLoop netty;
@@ -37,8 +38,6 @@ final class Loop {
   private boolean spinning;
   private long spinNanos;
   private long spinUntilNanos;
-  private long turnGapNanos;
-  private long nextTurnNanos;
   private volatile boolean stopped;
 
   Loop(String name, Consumer<Throwable> onFatal) {
@@ -51,7 +50,7 @@ final class Loop {
             1,
             new DefaultThreadFactory(name, true),
             executor -> {
-              made.complete(new Poller(executor));
+              made.complete(new Poller(executor, ticks));
               return made.join();
             });
     poller = made.join();
@@ -109,7 +108,7 @@ final class Loop {
       return;
     }
     try {
-      if (turnGapNanos > 0 || netty.pendingTasks() > 0) {
+      if (netty.pendingTasks() > 0) {
         execute(task);
       } else {
         borrower = Thread.currentThread();
@@ -147,10 +146,6 @@ final class Loop {
         spin();
       }
     }
-    if (turnGapNanos > 0) {
-      LockSupport.parkNanos(nextTurnNanos - System.nanoTime());
-      nextTurnNanos = System.nanoTime() + turnGapNanos;
-    }
   }
 
   /** Netty polls its sockets without sleeping while it has a task, so this leaves it one. */
@@ -167,10 +162,6 @@ final class Loop {
 
   void setSpin(long nanos) {
     spinNanos = nanos;
-  }
-
-  void setTurnGap(long nanos) {
-    turnGapNanos = nanos;
   }
 
   void guard(Runnable task) {

@@ -75,7 +75,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     this.network = network;
     this.dialed = dialed;
     loop = network.loop;
-    sizes = new ReadSizes(network.budget, this);
+    sizes = new ReadSizes(network.budget, loop.ticks, this);
     backlog = new Backlog(loop);
     receiver = receivers.apply(this);
   }
@@ -118,7 +118,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       return;
     }
     int whole = Integer.BYTES + length;
-    int sent = waiting == 0 && whole <= SmallTransfers.MAX_BYTES ? sendSmall(frame, length) : 0;
+    if (loop.ticks.isPacing()
+        && waiting == 0
+        && backlog.tryHold(network.allocator, frame, length)) {
+      return;
+    }
+    backlog.sendHeld();
+    int sent =
+        backlog.bytes() == 0 && whole <= SmallTransfers.MAX_BYTES ? sendSmall(frame, length) : 0;
     if (sent < whole && ending == null) {
       ByteBuf out = network.allocator.directBuffer(whole);
       backlog.add(out.writeInt(length).writeBytes(frame, 0, length).skipBytes(sent));
@@ -225,6 +232,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     stopWaitingForFirstFrame();
     if (channel != null && channel.isOpen()) {
       if (ready) {
+        backlog.sendHeld();
         backlog.writeEarly();
         Timer linger = loop.schedule(LINGER_NANOS, this::closeSocket);
         channel.closeFuture().addListener(done -> linger.cancel());

@@ -15,17 +15,41 @@ import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Netty's wait for sockets, with two additions. While the loop's thread sleeps in it, another
- * thread may borrow the loop. And a connection may do a read itself, without Netty's pipeline.
+ * Netty's wait for sockets, with three additions. While the loop's thread sleeps in it, another
+ * thread may borrow the loop. And a connection may do a read itself, without Netty's pipeline. And
+ * between {@link Ticks}, the loop waits for everything but its sockets.
  *
  * <p>The loop's thread takes the loop back before it touches any channel or task. To Netty a
  * borrower is just another thread, whose calls it queues.
  */
 final class Poller implements IoHandler {
+  /** Makes Netty take what the sockets have now. */
+  private static final IoHandlerContext NO_WAIT =
+      new IoHandlerContext() {
+        @Override
+        public boolean canBlock() {
+          return false;
+        }
+
+        @Override
+        public long delayNanos(long nowNanos) {
+          return 0;
+        }
+
+        @Override
+        public long deadlineNanos() {
+          return 0;
+        }
+      };
+
   private final IoHandler epoll;
+  private final Ticks ticks;
+  private volatile @Nullable Thread resting;
   private final IdentityHashMap<Object, Watched> byHandle = new IdentityHashMap<>();
 
   /** Has a permit only while the loop's thread sleeps and nobody has borrowed the loop. */
@@ -33,7 +57,8 @@ final class Poller implements IoHandler {
 
   private boolean lent;
 
-  Poller(ThreadAwareExecutor loop) {
+  Poller(ThreadAwareExecutor loop, Ticks ticks) {
+    this.ticks = ticks;
     epoll = EpollIoHandler.newFactory().newHandler(loop);
   }
 
@@ -53,6 +78,13 @@ final class Poller implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
+    long restNanos = ticks.restNanos(System.nanoTime());
+    if (restNanos > 0) {
+      rest(context, restNanos);
+      return 0;
+    } else if (ticks.isPacing()) {
+      return epoll.run(NO_WAIT);
+    }
     if (context.canBlock()) {
       lent = true;
       unattended.release();
@@ -62,6 +94,14 @@ final class Poller implements IoHandler {
     } finally {
       takeBack();
     }
+  }
+
+  private void rest(IoHandlerContext context, long nanos) {
+    resting = Thread.currentThread();
+    if (context.canBlock()) {
+      LockSupport.parkNanos(Math.min(nanos, context.delayNanos(System.nanoTime())));
+    }
+    resting = null;
   }
 
   private void takeBack() {
@@ -83,6 +123,7 @@ final class Poller implements IoHandler {
 
   @Override
   public void prepareToDestroy() {
+    ticks.sendHeld();
     epoll.prepareToDestroy();
   }
 
@@ -93,6 +134,7 @@ final class Poller implements IoHandler {
 
   @Override
   public void wakeup() {
+    LockSupport.unpark(resting);
     epoll.wakeup();
   }
 

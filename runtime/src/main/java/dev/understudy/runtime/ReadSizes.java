@@ -1,5 +1,6 @@
 package dev.understudy.runtime;
 
+import dev.understudy.env.Pacing;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
 import java.util.function.IntConsumer;
@@ -15,6 +16,8 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
 
   private final ReadBudget budget;
   private final NettyConnection connection;
+  private final Ticks ticks;
+  private final Pacing.Peer peer = new Pacing.Peer();
   private boolean rationed;
   private @Nullable IntConsumer shedder;
   private boolean overdue;
@@ -25,10 +28,11 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
   /** Follows the traffic, so that a quiet connection gets a small buffer from the pool's cache. */
   private int guessBytes = LEAST_GUESS_BYTES;
 
-  ReadSizes(ReadBudget budget, NettyConnection connection) {
+  ReadSizes(ReadBudget budget, Ticks ticks, NettyConnection connection) {
     super(PEER_READS_PER_TURN);
     this.connection = connection;
     this.budget = budget;
+    this.ticks = ticks;
   }
 
   void ration() {
@@ -65,8 +69,13 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
     int wanted =
         full ? 4 * Math.max(bytes, guessBytes) : Math.max(2 * bytes, guessBytes - guessBytes / 16);
     guessBytes = Math.max(LEAST_GUESS_BYTES, Math.min(wanted, ReadBudget.PEER_READ_BYTES));
+    if (full) {
+      ticks.onLeftUnread();
+    }
     if (rationed) {
       onRationedRead(bytes, full);
+    } else {
+      ticks.onPeerRead(peer, bytes);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.understudy.env.BootMemory;
 import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Network;
+import dev.understudy.env.Pacing;
 import dev.understudy.env.Timer;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -98,12 +99,13 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     return CompletableFuture.supplyAsync(task, this);
   }
 
-  /**
-   * Keeps turns at least this far apart. Under sparse traffic each message otherwise pays for a
-   * wake-up, and each write for a sync, of its own. Every hop may wait this long.
-   */
+  /** Lets the loop gather work for up to this long, as {@link Pacing} decides. */
   public void setTurnGap(long nanos) {
-    execute(() -> loop.setTurnGap(nanos));
+    pace(new Pacing(nanos, new Processors()::busyShare));
+  }
+
+  void pace(Pacing pacing) {
+    execute(() -> loop.ticks.follow(pacing));
   }
 
   /** Polls for this long after sending anything, since waking a thread takes tens of µs. */
@@ -148,7 +150,14 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
 
   @Override
   public <T> void offload(Supplier<T> work, Consumer<T> then) {
-    runOn(worker, work, then);
+    loop.ticks.onAwaited();
+    runOn(
+        worker,
+        work,
+        result -> {
+          loop.ticks.onArrived();
+          then.accept(result);
+        });
   }
 
   @Override

@@ -31,6 +31,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -260,15 +261,24 @@ class NetworkTest {
     CountDownLatch left = new CountDownLatch(clients * 2000);
     Receiver counter =
         new Receiver() {
+          private boolean slowed;
+
           @Override
           public void onFrame(byte[] bytes, int offset, int length) {
             left.countDown();
+            if (!slowed) {
+              slowed = true;
+              server.atEndOfTurn(
+                  () -> {
+                    LockSupport.parkNanos(10_000_000);
+                    slowed = false;
+                  });
+            }
           }
 
           @Override
           public void onClosed(boolean refused, String reason) {}
         };
-    server.setTurnGap(10_000_000);
     listen(
         server,
         connection -> {

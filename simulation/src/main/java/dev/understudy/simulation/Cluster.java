@@ -5,6 +5,7 @@ import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Pacing;
 import dev.understudy.log.LogSettings;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.Manager;
@@ -162,7 +163,7 @@ final class Cluster implements Targets.View {
   }
 
   private Consumer<Runnable> startNode(NodeOptions options, Machine machine, Environment env) {
-    machine.setTurnGap(scenario.settings().number("turn_gap", 0));
+    machine.setTurnGap(scenario.settings().number("turn_gap", Pacing.DEFAULT_LONGEST_GAP_NANOS));
     boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
     StoreFaults faults =
         nodes.get(NodeIds.machine(options.node())).stores.get(NodeIds.loop(options.node()));

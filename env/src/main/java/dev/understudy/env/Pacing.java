@@ -1,0 +1,85 @@
+package dev.understudy.env;
+
+import java.util.function.DoubleSupplier;
+
+/**
+ * Decides how long a node leaves its sockets unread, so that one wake-up, one sync and one packet
+ * to each peer serve many calls. That costs latency, so the gap is 0 unless all of these hold: the
+ * processors are getting scarce, many peers are active, and what they send comes in small pieces.
+ * The measurements are in journal/pacing.md.
+ */
+public final class Pacing {
+  public static final long DEFAULT_LONGEST_GAP_NANOS = 8_000_000;
+
+  private static final long PERIOD_NANOS = 250_000_000;
+
+  /** Well above what heartbeats bring in a period. */
+  private static final int ACTIVE_READS = 10;
+
+  /** With fewer, frames fill by themselves as the load grows, and callers are often waiting. */
+  private static final int LEAST_ACTIVE_PEERS = 6;
+
+  private static final int BATCHED_READ_BYTES = 8192;
+
+  /** The gap grows from nothing to its longest between these shares of the processors. */
+  private static final double AMPLE_SHARE = 0.4;
+
+  private static final double SCARCE_SHARE = 0.7;
+
+  /** Sleeping for less saves nothing. */
+  private static final long LEAST_GAP_NANOS = 200_000;
+
+  private final long longestGapNanos;
+  private final DoubleSupplier busyShare;
+  private long gapNanos;
+  private long periodEndNanos;
+  private int activePeers;
+  private long reads;
+  private long readBytes;
+
+  /** What is counted for one connection with another server. */
+  public static final class Peer {
+    private long periodEndNanos;
+    private int reads;
+  }
+
+  /**
+   * Starts with no gap.
+   *
+   * @param busyShare how much of the machine's processor time was taken since it was last asked
+   */
+  public Pacing(long longestGapNanos, DoubleSupplier busyShare) {
+    this.longestGapNanos = longestGapNanos;
+    this.busyShare = busyShare;
+  }
+
+  public void onRead(Peer peer, int bytes) {
+    if (peer.periodEndNanos != periodEndNanos) {
+      peer.periodEndNanos = periodEndNanos;
+      peer.reads = 0;
+    }
+    activePeers += ++peer.reads == ACTIVE_READS ? 1 : 0;
+    reads++;
+    readBytes += bytes;
+  }
+
+  /** The least time between two readings of the sockets, or 0. */
+  public long gapNanos(long nowNanos) {
+    if (nowNanos >= periodEndNanos) {
+      boolean sparse = activePeers >= LEAST_ACTIVE_PEERS && readBytes < reads * BATCHED_READ_BYTES;
+      long wanted = sparse ? (long) (longestGapNanos * scarcity()) : 0;
+      // The gap lowers the share that it follows, so larger steps would swing.
+      gapNanos += (wanted - gapNanos) / (sparse ? 4 : 2);
+      periodEndNanos = nowNanos + PERIOD_NANOS;
+      activePeers = 0;
+      reads = 0;
+      readBytes = 0;
+    }
+    return gapNanos < LEAST_GAP_NANOS ? 0 : gapNanos;
+  }
+
+  private double scarcity() {
+    double beyondAmple = (busyShare.getAsDouble() - AMPLE_SHARE) / (SCARCE_SHARE - AMPLE_SHARE);
+    return Math.max(0, Math.min(1, beyondAmple));
+  }
+}

@@ -1,0 +1,105 @@
+package dev.understudy.runtime;
+
+import static dev.understudy.runtime.Loops.next;
+import static dev.understudy.runtime.Loops.on;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Connection;
+import dev.understudy.env.Pacing;
+import dev.understudy.runtime.Loops.Heard;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class PacingTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long LONGEST = 8 * MILLISECOND;
+
+  @AutoClose private final Loops loops = new Loops();
+  private double busyShare = 1;
+  private final Pacing pacing = new Pacing(LONGEST, () -> busyShare);
+  private long nowNanos;
+
+  /** Five seconds in which each peer sends that many bytes at that interval. */
+  private long gapAfter(int peerCount, int everyMillis, int bytes) {
+    List<Pacing.Peer> peers = Stream.generate(Pacing.Peer::new).limit(peerCount).toList();
+    for (int millis = 0; millis < 5000; millis += everyMillis) {
+      nowNanos += everyMillis * MILLISECOND;
+      pacing.gapNanos(nowNanos);
+      peers.forEach(peer -> pacing.onRead(peer, bytes));
+    }
+    return pacing.gapNanos(nowNanos);
+  }
+
+  @Test
+  void theGapFollowsHowBusyTheMachineIs() {
+    assertEquals(LONGEST, gapAfter(16, 5, 300), 0.01 * LONGEST);
+    busyShare = 0.55;
+    assertEquals(0.5 * LONGEST, gapAfter(16, 5, 300), 0.01 * LONGEST);
+    busyShare = 0.3;
+    assertEquals(0, gapAfter(16, 5, 300));
+  }
+
+  @Test
+  void fewPeersHeartbeatsAndFullFramesAreNeverPaced() {
+    assertEquals(0, gapAfter(2, 1, 300));
+    assertEquals(0, gapAfter(16, 50, 300));
+    assertEquals(0, gapAfter(16, 1, 20_000));
+  }
+
+  @Test
+  void aTickSendsOnceItsWorkIsDoneOrAtHalfTime() {
+    gapAfter(16, 5, 300);
+    Ticks ticks = new Ticks();
+    ticks.follow(pacing);
+    List<String> sent = new ArrayList<>();
+    assertEquals(0, ticks.restNanos(nowNanos));
+    ticks.hold(() -> sent.add("prepare"));
+    ticks.onAwaited();
+    assertTrue(ticks.restNanos(nowNanos + MILLISECOND) > 0 && sent.isEmpty());
+    ticks.hold(() -> sent.add("ack"));
+    ticks.onArrived();
+    assertTrue(ticks.restNanos(nowNanos + 2 * MILLISECOND) > 0);
+    assertEquals(List.of("prepare", "ack"), sent);
+
+    ticks.hold(() -> sent.add("late"));
+    ticks.onAwaited();
+    assertEquals(0, ticks.restNanos(nowNanos + LONGEST));
+    ticks.restNanos(nowNanos + LONGEST + MILLISECOND);
+    assertFalse(sent.contains("late"));
+    ticks.restNanos(nowNanos + LONGEST * 3 / 2);
+    assertTrue(sent.contains("late"));
+  }
+
+  @Test
+  void aPacedLoopKeepsHeldAndLargeFramesInOrder() throws Exception {
+    nowNanos = System.nanoTime();
+    // This clock is then five seconds ahead, so the gap stays for that long.
+    gapAfter(16, 5, 300);
+    Address address = Loops.freeAddress();
+    RealEnvironment server = loops.start(address);
+    server.pace(pacing);
+    on(server, () -> Loops.echo(server));
+    RealEnvironment client = loops.start((Address) null);
+    Heard heard = new Heard();
+    Connection connection = client.call(() -> client.network().connect(address, heard)).join();
+    Random random = new Random(1);
+    List<byte[]> frames = new ArrayList<>();
+    for (int i = 0; i < 500; i++) {
+      byte[] frame = new byte[random.nextInt(1 << random.nextInt(17))];
+      random.nextBytes(frame);
+      frames.add(frame);
+      on(client, () -> connection.send(frame, frame.length));
+    }
+    for (byte[] frame : frames) {
+      assertArrayEquals(frame, next(heard.frames));
+    }
+  }
+}
