@@ -116,6 +116,7 @@ final class Dispatcher implements Link.Listener {
     links.recentNanos = now;
     List<Lane> troubled = sweep(now);
     links.pace.onTroubledLanes(troubled.size());
+    links.onOpenCalls(calls.size());
     for (Lane lane : troubled) {
       while (isOutOfTime(lane, now)) {
         String cause = routes.route(lane.partition) == null ? directory.problem() : lane.trouble;

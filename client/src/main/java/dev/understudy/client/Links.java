@@ -69,6 +69,11 @@ final class Links {
     return switchboard.connect(address, Hello.Purpose.CALLS, CallMessage.CODEC, handler);
   }
 
+  /** Follows the number of calls that are open. */
+  void onOpenCalls(int count) {
+    switchboard.gatherFor(pace.gatherNanos(count, leastRecentFirst.size()));
+  }
+
   /** Lets the link send from its outbox at the end of this turn. */
   void sendSoon(Link link) {
     if (!link.outbox.isDue && !link.outbox.isEmpty()) {

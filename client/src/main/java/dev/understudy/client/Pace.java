@@ -14,6 +14,17 @@ final class Pace {
   /** Leaves most of the 15 s in which a partition must be back. */
   private static final long LONGEST_NANOS = 2_500_000_000L;
 
+  private static final int LEAST_GATHERING_LINKS = 6;
+  private static final int LEAST_GATHERED_CALLS = 2;
+  private static final int GATHER_SHARE = 3;
+  private static final long LEAST_GATHER_NANOS = 2_000_000;
+  private static final long LONGEST_GATHER_NANOS = 8_000_000;
+
+  /** With very many links it waits longer, so that it sends about 16,000 packets a second. */
+  private static final long PACKET_NANOS = 60_000;
+
+  private static final int MOST_PACKETS = 400;
+
   private long usualNanos;
   private int factor = 1;
 
@@ -29,6 +40,18 @@ final class Pace {
   void onAnswered(long nanos) {
     long step = Math.max(LEAST_STEP_NANOS, usualNanos / 32);
     usualNanos = Math.max(0, usualNanos + (nanos > usualNanos ? step : -step));
+  }
+
+  /**
+   * How long calls should wait for company. Nodes that are short of processor time answer slowly,
+   * so the time to an answer says how much a packet is worth, and hides most of the wait. A caller
+   * with few nodes, or few calls for each, would gain nothing.
+   */
+  long gatherNanos(int openCalls, int links) {
+    boolean gains = links >= LEAST_GATHERING_LINKS && openCalls >= LEAST_GATHERED_CALLS * links;
+    long longest = Math.max(LONGEST_GATHER_NANOS, Math.min(links, MOST_PACKETS) * PACKET_NANOS);
+    long nanos = Math.min(longest, usualNanos / GATHER_SHARE);
+    return gains && nanos >= LEAST_GATHER_NANOS ? nanos : 0;
   }
 
   /** A time-out, made longer while most answers are slow, when slowness is no sign of failure. */

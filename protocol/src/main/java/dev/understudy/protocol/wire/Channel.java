@@ -78,7 +78,7 @@ public final class Channel<M> {
     if (switchboard.env.tracing()) {
       switchboard.env.trace(partitionOf(message), "send " + message);
     }
-    if (buffer.length() >= FULL_BYTES) {
+    if (buffer.length() >= switchboard.fullBytes()) {
       flush();
     }
   }

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes one loop's channels, and sends what they have gathered at the end of each turn. */
 public final class Switchboard {
-  private static final int KEPT_BUFFERS = 32;
+  private static final int KEPT_BUFFERS = 256;
+  private static final int KEPT_LARGE_BUFFERS = 32;
+  private static final int GATHERED_BYTES = 8 << 10;
 
   final Environment env;
   private final Map<Hello.Purpose, Consumer<Incoming>> acceptors = new TreeMap<>();
@@ -24,6 +26,7 @@ public final class Switchboard {
   private final ArrayDeque<Encoder> spareBuffers = new ArrayDeque<>();
   private final Runnable flushAll = this::flushAll;
   private boolean flushDue;
+  private long gatherNanos;
   private long cluster;
   private Member self;
 
@@ -42,6 +45,16 @@ public final class Switchboard {
 
   public long cluster() {
     return cluster;
+  }
+
+  /** Makes small frames wait this long for more messages. With 0 they leave with their turn. */
+  public void gatherFor(long nanos) {
+    gatherNanos = nanos;
+  }
+
+  /** A frame this long goes out at once. */
+  int fullBytes() {
+    return gatherNanos == 0 ? Channel.FULL_BYTES : GATHERED_BYTES;
   }
 
   /** Dials. Messages may be sent at once. */
@@ -83,14 +96,20 @@ public final class Switchboard {
     unflushed.add(channel);
     if (!flushDue) {
       flushDue = true;
-      env.lastInTurn(flushAll);
+      if (gatherNanos == 0) {
+        env.lastInTurn(flushAll);
+      } else {
+        env.schedule(gatherNanos, flushAll);
+      }
     }
     Encoder spare = spareBuffers.pollLast();
     return spare == null ? new Encoder(256) : spare;
   }
 
   void returnBuffer(Encoder buffer) {
-    if (spareBuffers.size() < KEPT_BUFFERS && buffer.array().length <= 4 * Channel.FULL_BYTES) {
+    int mostBytes =
+        spareBuffers.size() < KEPT_LARGE_BUFFERS ? 4 * Channel.FULL_BYTES : GATHERED_BYTES;
+    if (spareBuffers.size() < KEPT_BUFFERS && buffer.array().length <= mostBytes) {
       buffer.clear();
       spareBuffers.add(buffer);
     }
