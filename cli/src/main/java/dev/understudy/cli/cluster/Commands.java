@@ -1,5 +1,6 @@
 package dev.understudy.cli.cluster;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.understudy.cli.Main;
 import dev.understudy.cli.cluster.Shape.Place;
 import dev.understudy.cli.options.StoreKind;
@@ -7,6 +8,7 @@ import dev.understudy.workload.scenario.Machine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +23,9 @@ final class Commands {
 
   private static final int MANY_PARTITIONS = 30_000;
   private static final int PARTITIONS_PER_MB = 400;
+  private static final int LEAST_PAUSELESS_CORES = 4;
+  private static final long LEAST_PAUSELESS_MEMORY_MB = 12_000;
+  private static final long MOST_TOUCHED_MB = 4096;
 
   private final Shape shape;
   private final Launch launch;
@@ -51,6 +56,8 @@ final class Commands {
     options.addAll(optionsIn("server.options"));
     if (isNode(place) && launch.small()) {
       options.addAll(optionsIn("small.options"));
+    } else if (isNode(place) && ownsMachine()) {
+      options.addAll(pauselessOptions());
     } else {
       options.add("-XX:+UseG1GC");
     }
@@ -80,6 +87,49 @@ final class Commands {
     command.addAll(launch.jvm());
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     return command;
+  }
+
+  /**
+   * Whether a node of the disk store is this machine's only process, and its heap is left to us.
+   */
+  private boolean ownsMachine() {
+    return shape.hosts().size() > 1
+        && shape.places().size() == 1
+        && launch.store() == StoreKind.DISK
+        && cores == null
+        && launch.heapMb() == 0
+        && !setsHeap()
+        && launch.jvm().stream().noneMatch(Commands::choosesCollector)
+        && Runtime.getRuntime().availableProcessors() >= LEAST_PAUSELESS_CORES
+        && (Linux.memoryBytes() >> 20) >= LEAST_PAUSELESS_MEMORY_MB
+        && hasShenandoah();
+  }
+
+  /** Oracle's builds of the JDK leave it out, and its options with it. */
+  private static boolean hasShenandoah() {
+    try {
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+          .getVMOption("ShenandoahGCMode");
+      return true;
+    } catch (IllegalArgumentException absent) {
+      return false;
+    }
+  }
+
+  /**
+   * G1 stops a busy node for 30 to 50 ms every second or two, and a write waits for three nodes.
+   * Shenandoah does not, and unlike ZGC it gets huge pages on a usual Linux. Collecting when the
+   * heap is half full keeps garbage from being taken for a call that hoards memory.
+   */
+  private static List<String> pauselessOptions() {
+    long usualMb = (Linux.memoryBytes() >> 20) / 4;
+    return List.of(
+        "-XX:+UseShenandoahGC",
+        "-Xms" + Math.min(usualMb, MOST_TOUCHED_MB) + "m",
+        "-Xmx" + 2 * usualMb + "m",
+        "-XX:SoftMaxHeapSize=" + usualMb + "m",
+        "-XX:+AlwaysPreTouch",
+        "-XX:+UseTransparentHugePages");
   }
 
   /** In a virtual machine the first touch of a page is slow, and would fall inside a collection. */
