@@ -2,6 +2,7 @@ package dev.understudy.cli;
 
 import dev.understudy.cli.cluster.LocalCluster;
 import dev.understudy.cli.cluster.LocalProcess;
+import dev.understudy.cli.cluster.Shape;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Names;
 import dev.understudy.cli.support.Operations;
@@ -13,8 +14,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,6 +57,11 @@ final class ClusterCommand {
           "Restarts processes one at a time, each after a handover and only while the cluster is whole.")
   int restart(
       @Mixin Directory directory,
+      @Option(
+              names = "--by-rack",
+              description =
+                  "A rack at a time. Run it on every machine at once: the managers give the turns.")
+          boolean byRack,
       @Parameters(
               paramLabel = "PROCESS",
               arity = "0..*",
@@ -78,11 +87,23 @@ final class ClusterCommand {
           cluster.start(cluster.processes()),
           ClusterCommand::canSpareOne,
           RECOVERY_LIMIT);
-      for (int done = 0; done < chosen.size(); done++) {
-        List<LocalProcess> one = List.of(chosen.get(done));
-        System.err.printf("Restarting %s (%d of %d)%n", one.get(0).name(), done + 1, chosen.size());
-        LocalProcess.stop("TERM", one);
-        cluster.await(operations, cluster.start(one), ClusterCommand::canSpareOne, RECOVERY_LIMIT);
+      Map<String, List<LocalProcess>> groups = new LinkedHashMap<>();
+      for (LocalProcess process : chosen) {
+        String group = byRack ? groupOf(process, cluster.shape()) : process.name();
+        groups.computeIfAbsent(group, absent -> new ArrayList<>()).add(process);
+      }
+      int done = 0;
+      for (var group : groups.entrySet()) {
+        if (byRack) {
+          operations.complete(new OperatorMessage.TakeTurn(group.getKey()));
+        }
+        System.err.printf("Restarting %s (%d of %d)%n", group.getKey(), ++done, groups.size());
+        LocalProcess.stop("TERM", group.getValue());
+        cluster.await(
+            operations,
+            cluster.start(group.getValue()),
+            ClusterCommand::canSpareOne,
+            RECOVERY_LIMIT);
       }
       System.out.println("Restarted " + chosen.size() + " processes.");
     }
@@ -143,6 +164,13 @@ final class ClusterCommand {
               .text());
     }
     return 0;
+  }
+
+  /** With fewer racks than replicas, a rack holds several of a partition's. */
+  private static String groupOf(LocalProcess process, Shape shape) {
+    return process.isNode() && shape.racks() >= shape.replicas()
+        ? "rack " + process.place().rack()
+        : process.name();
   }
 
   private static boolean canSpareOne(Status status) {

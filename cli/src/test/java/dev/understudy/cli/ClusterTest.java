@@ -104,7 +104,7 @@ class ClusterTest {
     assertEquals("ready\n", get(port + 11, "/ready"));
 
     long before = ClusterFile.read(directory()).processes().get(1).pid();
-    run("cluster", "restart", "--dir", directory(), "node:0").exits(0);
+    run("cluster", "restart", "--dir", directory(), "--by-rack", "node:0").exits(0);
     assertNotEquals(before, ClusterFile.read(directory()).processes().get(1).pid());
     assertTrue(run("incident", "--cluster", address).exits(0).contains("do = \"restart\""));
 

@@ -4,6 +4,7 @@ import dev.understudy.manager.decide.Planner;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Partitioning;
@@ -30,6 +31,7 @@ public final class Operations {
   private final StatusView view;
   private final Recoveries recoveries;
   private final WriteOffs writeOffs;
+  private final RestartTurns turns;
 
   public Operations(ClusterState state, Agenda agenda, Fleet fleet, Planner planner, Raft raft) {
     this.state = state;
@@ -40,6 +42,7 @@ public final class Operations {
     view = new StatusView(state, raft, fleet, planner.slots());
     recoveries = new Recoveries(state, agenda, fleet, planner, view);
     writeOffs = new WriteOffs(state, agenda, fleet, planner, view);
+    turns = new RestartTurns(agenda.now());
   }
 
   public StatusView view() {
@@ -82,7 +85,16 @@ public final class Operations {
       recoveries.recoverAll(recover, reply);
     } else if (request instanceof OperatorMessage.WriteOff writeOff && exists(0, reply)) {
       writeOffs.answer(writeOff, reply);
+    } else if (request instanceof OperatorMessage.TakeTurn take && exists(0, reply)) {
+      reply.accept(turns.ask(take.group(), agenda.now(), this::isWhole));
     }
+  }
+
+  private boolean isWhole() {
+    return state.underReplicated() == 0
+        && view.unavailable().isEmpty()
+        && state.entries().stream().noneMatch(entry -> entry.record().health() == Health.LEAVING)
+        && raft.seats().stream().allMatch(seat -> seat.voter() && raft.isReachable(seat.id()));
   }
 
   private void describe(int partition, Consumer<Reply> reply) {

@@ -88,6 +88,12 @@ public sealed interface OperatorMessage {
    */
   record Resume(int partition, boolean confirmed) implements Request {}
 
+  /**
+   * Asks to restart a group of processes that the cluster can spare together. Answered with {@link
+   * Progress}, done if they may stop now.
+   */
+  record TakeTurn(String group) implements Request {}
+
   record Refused(String reason) implements Reply {}
 
   /** The manager does not lead. Operators never see this: their client follows it. */
@@ -247,5 +253,6 @@ public sealed interface OperatorMessage {
           .with(Leaderless.class)
           .with(Resume.class)
           .with(RecoverAll.class)
-          .with(RecoveryOfAll.class);
+          .with(RecoveryOfAll.class)
+          .with(TakeTurn.class);
 }
