@@ -39,6 +39,7 @@ public final class RocksStore implements DiskStore {
   private @Nullable RocksDB db;
   private ReadAhead readAhead = new ReadAhead();
   private Unflushed unflushed = new Unflushed(null);
+  private final DiskReads diskReads = new DiskReads();
   private long loads;
 
   /** Keeps the database from being closed under a view that is read beside the worker. */
@@ -231,7 +232,8 @@ public final class RocksStore implements DiskStore {
 
   @Override
   public boolean isCold() {
-    return readAhead.isCold(System.nanoTime());
+    long now = System.nanoTime();
+    return readAhead.isCold(now) && diskReads.wereLately(now);
   }
 
   @Override

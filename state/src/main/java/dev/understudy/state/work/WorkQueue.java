@@ -19,6 +19,14 @@ import org.jspecify.annotations.Nullable;
 public final class WorkQueue {
   private static final int BATCHES_AT_ONCE = 3;
   private static final int BATCH_TASKS = 1024;
+  private static final int SLICES_AT_ONCE = 2;
+
+  /** A millisecond or two, which is what a call may find ahead of it in each slice. */
+  private static final int LEAST_SLICE_TASKS = 128;
+
+  /** As a divisor of what has gathered. Slices grow with it, so the worker keeps up in the end. */
+  private static final int SLICE_SHARE = 8;
+
   private static final long FULL_BYTES = 16 << 20;
   private static final long GATHERING_NANOS = 20_000_000;
   private static final long LONGEST_PRETENDED_NANOS = 3_000_000;
@@ -29,13 +37,19 @@ public final class WorkQueue {
   private final ArrayDeque<Task> waiting = new ArrayDeque<>();
   private final Runnable send = this::send;
   private final Runnable onGathered = this::onGathered;
-  private final List<Track> gathering = new ArrayList<>(0);
+  private final ArrayDeque<Track> gathering = new ArrayDeque<>(0);
   private final long fullBytes;
   private int batchesOut;
   private int calls;
   private long bytes;
   private long progressNanos;
-  private long gatheredBytes;
+  private long unripeBytes;
+  private int gatheredTasks;
+
+  /** How many of the first gathering tracks have waited for long enough. */
+  private int ripeTracks;
+
+  private int slicesOut;
   private boolean gatheringEnds;
   private boolean sendDue;
 
@@ -99,8 +113,9 @@ public final class WorkQueue {
   }
 
   /**
-   * Adds a task that nobody waits for. It goes with its track's next other task, or else with all
-   * that have gathered in a while, which spares the worker wake-ups and cache misses.
+   * Adds a task that nobody waits for. It goes with its track's next other task, or else with those
+   * that have gathered in a while, which spares the worker wake-ups and cache misses. They go in
+   * slices, so that after a stall no call waits behind all of them.
    */
   public void addLater(Task task) {
     Track track = Objects.requireNonNull(task.track());
@@ -110,9 +125,10 @@ public final class WorkQueue {
     }
     track.gathered.add(task);
     bytes += task.weightBytes();
-    gatheredBytes += task.weightBytes();
-    if (gatheredBytes > fullBytes / 32) {
-      releaseAll();
+    gatheredTasks++;
+    unripeBytes += task.weightBytes();
+    if (unripeBytes > fullBytes / 32) {
+      ripenAll();
     } else if (!gatheringEnds) {
       gatheringEnds = true;
       env.schedule(GATHERING_NANOS, onGathered);
@@ -121,18 +137,18 @@ public final class WorkQueue {
 
   private void onGathered() {
     gatheringEnds = false;
-    releaseAll();
+    ripenAll();
   }
 
-  private void releaseAll() {
-    gathering.forEach(this::release);
-    gathering.clear();
-    gatheredBytes = 0;
+  private void ripenAll() {
+    ripeTracks = gathering.size();
+    unripeBytes = 0;
     sendSoon();
   }
 
   private void release(Track track) {
     if (track.gathered != null) {
+      gatheredTasks -= track.gathered.size();
       track.gathered.forEach(this::enqueue);
       track.gathered = null;
     }
@@ -220,6 +236,7 @@ public final class WorkQueue {
   /** The thread that had a batch has left it, so another batch must follow. */
   void onSetAside() {
     batchesOut--;
+    slicesOut = 0;
     progressNanos = env.nanos();
     add(() -> {});
   }
@@ -229,14 +246,46 @@ public final class WorkQueue {
   }
 
   private void sendSoon() {
-    if (!sendDue && batchesOut < BATCHES_AT_ONCE && !waiting.isEmpty()) {
+    if (!sendDue && (maySendWaiting() || maySendSlice())) {
       sendDue = true;
       env.atEndOfTurn(send);
     }
   }
 
+  private boolean maySendWaiting() {
+    return !waiting.isEmpty() && batchesOut - slicesOut < BATCHES_AT_ONCE;
+  }
+
+  private boolean maySendSlice() {
+    return ripeTracks > 0 && slicesOut < SLICES_AT_ONCE;
+  }
+
   private void send() {
     sendDue = false;
+    if (maySendWaiting()) {
+      sendBatch(this::finish);
+    }
+    if (maySendSlice()) {
+      int sliceTasks = Math.max(LEAST_SLICE_TASKS, gatheredTasks / SLICE_SHARE);
+      int leave = gatheredTasks - Math.min(BATCH_TASKS, sliceTasks);
+      for (; ripeTracks > 0 && gatheredTasks > leave; ripeTracks--) {
+        release(gathering.remove());
+      }
+      if (!waiting.isEmpty()) {
+        slicesOut++;
+        sendBatch(this::finishSlice);
+      }
+    }
+    sendSoon();
+  }
+
+  private void finishSlice(Agenda.Outcome outcome) {
+    slicesOut = Math.max(0, slicesOut - 1);
+    finish(outcome);
+    sendSoon();
+  }
+
+  private void sendBatch(Consumer<Agenda.Outcome> then) {
     Task[] batch = new Task[Math.min(waiting.size(), BATCH_TASKS)];
     Arrays.setAll(batch, unused -> waiting.remove());
     long now = env.nanos();
@@ -244,8 +293,7 @@ public final class WorkQueue {
       progressNanos = now;
     }
     boolean delaying = calls > 0 && env.rarely("a call is set aside as slow");
-    env.offload(() -> agenda.run(Arrays.asList(batch), now, delaying), this::finish);
-    sendSoon();
+    env.offload(() -> agenda.run(Arrays.asList(batch), now, delaying), then);
   }
 
   private void onCallEnded(Task call) {
