@@ -33,6 +33,9 @@ final class Rebuild {
   /** Time for every node that runs to reach a manager that has just started, and to answer. */
   private static final long ANSWER_NANOS = 3_000_000_000L;
 
+  /** How long a new group keeps a place open for a listed manager that has not answered. */
+  private static final long LATE_NANOS = 10_000_000_000L;
+
   /** Leaves room for terms that only absent managers and clients have heard of. */
   private static final int TERM_GAP = 1000;
 
@@ -332,12 +335,30 @@ final class Rebuild {
   private void awaitVoters() {
     List<Seat> seats = raft.seats();
     List<Integer> present = muster.answers().stream().map(Enlisted::id).toList();
-    if (raft.epoch() == epoch
-        && raft.leader() != null
-        && !seats.isEmpty()
+    List<Address> unseated =
+        managers.stream()
+            .filter(address -> seats.stream().noneMatch(seat -> seat.address().equals(address)))
+            .toList();
+    if (raft.epoch() != epoch || raft.leader() == null || seats.isEmpty()) {
+      return;
+    }
+    // A blank manager that starts late is known to nobody by its number until it answers.
+    List<Enlisted> late =
+        muster.answers().stream().filter(each -> unseated.contains(each.address())).toList();
+    late.forEach(each -> raft.add(each.id(), each.address()));
+    if ((unseated.isEmpty() || env.nanos() - roundNanos > LATE_NANOS)
         && seats.stream().allMatch(seat -> seat.voter() || !present.contains(seat.id()))) {
       long voters = seats.stream().filter(Seat::voter).count();
-      end(done("the managers are rebuilt, and " + voters + " of them vote"));
+      end(
+          done(
+              "the managers are rebuilt, and "
+                  + voters
+                  + " of them vote"
+                  + (unseated.isEmpty()
+                      ? ""
+                      : ". None answers at "
+                          + unseated
+                          + ": start it, and run `understudy add-manager`")));
     }
   }
 
