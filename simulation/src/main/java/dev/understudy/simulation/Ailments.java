@@ -19,6 +19,19 @@ final class Ailments {
     return host.isRunning() && host.faults.stream().allMatch(Ailments::isMild);
   }
 
+  /** Whether a fault that the process works through makes each step of a failover slow. */
+  static boolean isHampered(Host host) {
+    return works(host)
+        && host.faults.stream()
+            .anyMatch(
+                fault -> fault.syncNanos() > MILD_SYNC_NANOS / 2 || fault.loss() > MILD_LOSS / 2);
+  }
+
+  static boolean isSlowdown(Fault fault) {
+    return (fault.kind() == Fault.Kind.SLOW_DISK || fault.kind() == Fault.Kind.BAD_NETWORK)
+        && isMild(fault);
+  }
+
   private static boolean isMild(Fault fault) {
     return switch (fault.kind()) {
       case CUT, CLOCK_JUMP, CLOCK_DRIFT -> true;

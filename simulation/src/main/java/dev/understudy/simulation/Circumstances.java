@@ -8,6 +8,7 @@ import dev.understudy.simulation.check.BackInTime;
 import dev.understudy.simulation.check.Checkers;
 import dev.understudy.simulation.check.Conditions;
 import dev.understudy.workload.history.Request;
+import dev.understudy.workload.scenario.Fault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /** Follows who works and who reaches whom, and has P4 judged by that. */
 final class Circumstances implements Conditions {
@@ -35,6 +37,7 @@ final class Circumstances implements Conditions {
   private long leaderFailedNanos = -1;
   private boolean looking;
   private boolean changed;
+  private boolean hasHadFailure;
 
   /** A moment at which a client's own fault, or a cut, kept it from a partition. */
   private record Hindrance(int client, int partition, long nanos) {}
@@ -65,6 +68,10 @@ final class Circumstances implements Conditions {
       }
     }
     onChange();
+  }
+
+  void onFault(Fault fault) {
+    hasHadFailure |= !Ailments.isSlowdown(fault);
   }
 
   void onChange() {
@@ -163,6 +170,13 @@ final class Circumstances implements Conditions {
   @Override
   public List<IntPredicate> majorities() {
     return managed;
+  }
+
+  @Override
+  public boolean isHampered() {
+    return hasHadFailure
+        && Stream.concat(cluster.managers.stream(), cluster.nodes.stream())
+            .anyMatch(Ailments::isHampered);
   }
 
   @Override

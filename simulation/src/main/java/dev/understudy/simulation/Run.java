@@ -38,6 +38,7 @@ final class Run implements Injector.Listener {
   /** The workload ends its own phases, unless a client has been frozen for good. */
   private static final Duration OVERTIME = Duration.ofMinutes(10);
 
+  private static final Duration STORM_PERIOD = Duration.ofMillis(100);
   private static final long PROGRESS_NANOS = 5_000_000_000L;
 
   private final Simulation options;
@@ -137,6 +138,10 @@ final class Run implements Injector.Listener {
       report = report.with("excused_loss", Result.EXCUSED_LOSS);
       coverage.count(Result.EXCUSED_LOSS, 1);
     }
+    if (violations.isEmpty() && watch.checkers.backInTime().wasLate()) {
+      report = report.with("late", Result.LATE);
+      coverage.count(Result.LATE, 1);
+    }
     if (!Objects.equals(report.number("undecided_keys"), 0.0)) {
       coverage.count(Result.UNDECIDED, 1);
     }
@@ -191,6 +196,7 @@ final class Run implements Injector.Listener {
     Duration whole = warmup.plusNanos(scenario.workload().durationNanos());
     zero = start + warmup.toNanos();
     meter.begin();
+    watchForStorm();
     world.after(whole, meter::end);
     Targets targets = new Targets(scenario, cluster, new SeededRandom(~options.seed));
     Injector injector = new Injector(world, cluster, targets, harms, this);
@@ -212,6 +218,16 @@ final class Run implements Injector.Listener {
     clients.begin(LoadDriver::readBack);
     world.runUntil(() -> mustStop() || clients.areDone(), OVERTIME);
     return !mustStop();
+  }
+
+  private void watchForStorm() {
+    long mostEvents = scenario.settings().number("max_events", Long.MAX_VALUE);
+    if (world.events() > mostEvents) {
+      watch.verdicts.broken(
+          "storm", -1, "the processes have kept each other busy for " + mostEvents + " events");
+    } else {
+      world.after(STORM_PERIOD, this::watchForStorm);
+    }
   }
 
   private void judgeWaits(List<Request> overdue) {
@@ -270,6 +286,7 @@ final class Run implements Injector.Listener {
     }
     drawnFaults.computeIfAbsent(fault, key -> new ArrayDeque<>()).add(ends);
     meter.onFault();
+    circumstances.onFault(fault);
     onDisturbance(hit);
   }
 

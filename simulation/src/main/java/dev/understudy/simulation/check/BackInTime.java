@@ -21,6 +21,10 @@ public final class BackInTime {
   public static final Duration LIMIT = Duration.ofSeconds(15);
 
   private static final long LIMIT_NANOS = LIMIT.toNanos();
+
+  /** A failover takes some 20 syncs and round trips in a row, so P4 is missed if each is slow. */
+  private static final long HAMPERED_LIMIT_NANOS = 2 * LIMIT_NANOS;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Configurations configurations;
@@ -30,9 +34,11 @@ public final class BackInTime {
   private final Verdicts verdicts;
   private final @Nullable Track[] tracks;
   private long lookedNanos;
+  private long hamperedNanos = -1;
+  private boolean wasLate;
 
   /** A time in which a partition was owed service throughout. */
-  private record Spell(long fromNanos, long toNanos) {}
+  private record Spell(long fromNanos, long toNanos, long limitNanos) {}
 
   private static final class Track {
     @Nullable Config seen;
@@ -66,6 +72,7 @@ public final class BackInTime {
    * @param changed false if the conditions are as they were at the last call
    */
   public void look(Conditions conditions, boolean changed, long nanos) {
+    hamperedNanos = conditions.isHampered() ? nanos : hamperedNanos;
     for (int partition = 0; partition < tracks.length; partition++) {
       Config config = configurations.of(partition);
       Track track = tracks[partition];
@@ -120,8 +127,8 @@ public final class BackInTime {
             && leavesDoubts(config, conditions);
     track.untidySince = !untidy ? NEVER : isNew ? nanos : Math.min(track.untidySince, nanos);
     track.calm = obstacle == null && !untidy && track.prospect != Prospect.NONE;
-    if (Math.max(Math.min(track.stuckSince, track.untidySince), track.owedSince)
-        <= nanos - LIMIT_NANOS) {
+    long since = Math.max(Math.min(track.stuckSince, track.untidySince), track.owedSince);
+    if (since <= nanos - limitFrom(since)) {
       String reason = untidy ? "a voucher or an ended boot has been kept" : obstacle;
       verdicts.broken("P4", config.partition(), "for 15 s " + reason + ", in " + config);
     }
@@ -138,11 +145,12 @@ public final class BackInTime {
       long from = Math.max(spell.fromNanos, request.startNanos());
       long to = Math.min(spell.toNanos, request.endNanos());
       for (long nanos : hindered) {
-        if (nanos - from <= LIMIT_NANOS) {
+        if (nanos - from <= spell.limitNanos) {
           from = Math.max(from, nanos);
         }
       }
-      if (to - from > LIMIT_NANOS) {
+      wasLate |= to - from > LIMIT_NANOS;
+      if (to - from > spell.limitNanos) {
         verdicts.broken(
             "P4",
             partition,
@@ -158,13 +166,22 @@ public final class BackInTime {
         .allMatch(track -> track != null && track.owedSince < lookedNanos - LIMIT_NANOS);
   }
 
+  /** Whether some request has waited over 15 s while it was owed an answer, hampered or not. */
+  public boolean wasLate() {
+    return wasLate;
+  }
+
+  private long limitFrom(long nanos) {
+    return hamperedNanos >= nanos ? HAMPERED_LIMIT_NANOS : LIMIT_NANOS;
+  }
+
   /** The long spells so far, with the one that is still going on. */
   private List<Spell> spells(Track track) {
     if (track.owedSince >= lookedNanos - LIMIT_NANOS) {
       return track.longSpells;
     }
     List<Spell> spells = new ArrayList<>(track.longSpells);
-    spells.add(new Spell(track.owedSince, lookedNanos));
+    spells.add(new Spell(track.owedSince, lookedNanos, limitFrom(track.owedSince)));
     return spells;
   }
 

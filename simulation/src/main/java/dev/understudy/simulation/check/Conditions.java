@@ -19,6 +19,9 @@ public interface Conditions {
   /** For each majority of the managers that could decide now, the nodes that reach all of it. */
   List<IntPredicate> majorities();
 
+  /** Whether a failure has to be got over on very slow disks, or through heavy packet loss. */
+  boolean isHampered();
+
   /** When the node last stopped working, or met a new fault while it worked. */
   long failedNanos(int node);
 

@@ -19,6 +19,9 @@ final class ScenarioDraw {
   /** After the faults, long enough for P4 to be judged. */
   private static final long LIVENESS_MILLIS = 16_000;
 
+  /** Several times what the busiest seeds take. A storm would otherwise exhaust the memory. */
+  private static final long MOST_EVENTS = 2_000_000;
+
   private final Dice dice;
   private Scenario scenario;
 
@@ -101,6 +104,7 @@ final class ScenarioDraw {
   }
 
   private void settings() {
+    set("settings.max_events", MOST_EVENTS);
     set("settings.store", dice.pick("memory", "disk"));
     set("settings.rare_branches", dice.pick(0.0, 1.0, 1.0));
     set("settings.copy_delay", dice.pick("500ms", "3s", "60s"));

@@ -408,6 +408,11 @@ class CheckersTest {
     }
 
     @Override
+    public boolean isHampered() {
+      return false;
+    }
+
+    @Override
     public long leaderFailedNanos() {
       return -1;
     }

@@ -132,6 +132,7 @@ final class Keys {
               Map.entry("misbehaving", FLAG),
               Map.entry("call_time", time(100 * MILLISECOND)),
               Map.entry("recover", FLAG),
+              Map.entry("max_events", whole(1, 1L << 50)),
               Map.entry(
                   "disk_faults", choice("rule", new String[] {"any", "spare_one", "noticeable"})),
               Map.entry("rare_branches", real(0, 1)),
