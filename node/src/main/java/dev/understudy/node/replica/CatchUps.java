@@ -13,7 +13,15 @@ import java.util.Set;
  * link and the disk with hundreds of batches at once. Those that writers wait for go first.
  */
 final class CatchUps {
-  private static final int BATCHES_PER_PEER = 4;
+  static final int BATCH_BYTES = 256 << 10;
+
+  private static final int FULL_BATCHES_PER_PEER = 4;
+
+  /**
+   * Among thousands of partitions a batch is a few entries. Four of those in each round trip would
+   * hardly outrun the new writes.
+   */
+  private static final int MOST_BATCHES_PER_PEER = 64;
 
   private final Environment env;
   private final Map<Integer, Turns> byPeer = new HashMap<>();
@@ -26,6 +34,14 @@ final class CatchUps {
     Turns turns = byPeer.computeIfAbsent(follower.link.peer(), Turns::new);
     turns.waiting.add(follower);
     turns.grantSoon();
+  }
+
+  /** Notes the size of a batch that was read back from the disk. */
+  void onRead(Follower follower, long bytes) {
+    Turns turns = byPeer.get(follower.link.peer());
+    if (turns != null) {
+      turns.usualBytes = Math.max(bytes, turns.usualBytes - turns.usualBytes / 8);
+    }
   }
 
   /** Ends a follower's turn, or its wait for one. */
@@ -44,6 +60,9 @@ final class CatchUps {
     private final List<Follower> sending = new ArrayList<>();
     private boolean grantDue;
 
+    /** A large batch counts at once, and is forgotten gradually. */
+    private long usualBytes = BATCH_BYTES;
+
     Turns(int peer) {
       this.peer = peer;
     }
@@ -56,7 +75,9 @@ final class CatchUps {
     }
 
     private void grant() {
-      while (sending.size() < BATCHES_PER_PEER && !waiting.isEmpty()) {
+      long fitting = (long) FULL_BATCHES_PER_PEER * BATCH_BYTES / usualBytes;
+      long batches = Math.max(FULL_BATCHES_PER_PEER, Math.min(MOST_BATCHES_PER_PEER, fitting));
+      while (sending.size() < batches && !waiting.isEmpty()) {
         Follower next =
             waiting.stream()
                 .filter(Follower::isRequired)

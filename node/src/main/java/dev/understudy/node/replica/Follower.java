@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A primary's side of its attachment to one other replica: how far it is, and what to send it. */
 final class Follower {
-  private static final int BATCH_BYTES = 256 << 10;
-
   /** A learner that falls this far behind is fed in batches, so that it holds up nobody. */
   private static final long MAX_UNACKED_ENTRIES = 16_384;
 
@@ -300,7 +298,7 @@ final class Follower {
       cacheAfterIndex = log.lastIndex();
       reading = true;
       long readFor = ticket;
-      int bytes = replica.node.parts.env().rarely("tiny catch-up batch") ? 1 : BATCH_BYTES;
+      int bytes = replica.node.parts.env().rarely("tiny catch-up batch") ? 1 : CatchUps.BATCH_BYTES;
       log.read(nextIndex, bytes, entries -> onRead(readFor, entries));
     }
   }
@@ -314,6 +312,7 @@ final class Follower {
       primary.onDetached(this);
       return;
     }
+    replica.node.catchUps.onRead(this, entries.stream().mapToLong(Entry::weightBytes).sum());
     Entries.of(entries).forEach(this::send);
     sendCachedTail();
     cacheAfterIndex = Long.MAX_VALUE;
