@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -81,12 +82,10 @@ final class ClusterCommand {
         // This fails at once, with the reason, if they run a release that cannot work with this.
         operations.status();
       }
+      // Waiting for a whole cluster here would make this machine miss its rack's turn.
+      Predicate<Status> mayGoOn = byRack ? status -> true : ClusterCommand::canSpareOne;
       // An interrupted run may have left one process stopped.
-      cluster.await(
-          operations,
-          cluster.start(cluster.processes()),
-          ClusterCommand::canSpareOne,
-          RECOVERY_LIMIT);
+      cluster.await(operations, cluster.start(cluster.processes()), mayGoOn, RECOVERY_LIMIT);
       Map<String, List<LocalProcess>> groups = new LinkedHashMap<>();
       for (LocalProcess process : chosen) {
         String group = byRack ? groupOf(process, cluster.shape()) : process.name();
@@ -99,12 +98,9 @@ final class ClusterCommand {
         }
         System.err.printf("Restarting %s (%d of %d)%n", group.getKey(), ++done, groups.size());
         LocalProcess.stop("TERM", group.getValue());
-        cluster.await(
-            operations,
-            cluster.start(group.getValue()),
-            ClusterCommand::canSpareOne,
-            RECOVERY_LIMIT);
+        cluster.await(operations, cluster.start(group.getValue()), mayGoOn, RECOVERY_LIMIT);
       }
+      cluster.await(operations, List.of(), ClusterCommand::canSpareOne, RECOVERY_LIMIT);
       System.out.println("Restarted " + chosen.size() + " processes.");
     }
     return 0;

@@ -86,8 +86,19 @@ public final class Operations {
     } else if (request instanceof OperatorMessage.WriteOff writeOff && exists(0, reply)) {
       writeOffs.answer(writeOff, reply);
     } else if (request instanceof OperatorMessage.TakeTurn take && exists(0, reply)) {
-      reply.accept(turns.ask(take.group(), agenda.now(), this::isWhole));
+      reply.accept(turns.ask(take.group(), agenda.now(), recovery()));
     }
+  }
+
+  private RestartTurns.Recovery recovery() {
+    if (!isWhole()) {
+      return RestartTurns.Recovery.SHORT_OF_REPLICAS;
+    }
+    int replicas = state.plan().replicas();
+    return state.entries().stream()
+            .allMatch(entry -> entry.primaries() >= entry.partitionCount() / replicas * 3 / 4)
+        ? RestartTurns.Recovery.COMPLETE
+        : RestartTurns.Recovery.UNEVEN;
   }
 
   private boolean isWhole() {
