@@ -11,6 +11,7 @@ import dev.understudy.state.rows.RowSource;
 import dev.understudy.state.rows.Slabs;
 import dev.understudy.state.rows.Slot;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CachedRows implements Groups {
   private static final byte[] NO_KEY = {};
+  private static final byte[] ASKED_KEY = {0};
+
+  /** Finding a group's highest key costs about as much as storing this many deletes. */
+  private static final int DELETES_WORTH_A_SCAN = 8;
 
   final HotRows hot;
 
@@ -39,7 +44,7 @@ final class CachedRows implements Groups {
   private final long tableSeed;
   private Layer changes;
 
-  /** For some groups, the highest key that the store has. */
+  /** For some groups, the highest key that the store has, or how often it was wanted. */
   private GroupTable highestStored;
 
   /** Until then, the store may hold rows of an earlier life of the partition. */
@@ -269,6 +274,11 @@ final class CachedRows implements Groups {
       Rows known = highestStored.rows(name);
       byte[] slot = known.get(NO_KEY);
       if (slot == null) {
+        byte[] asked = Objects.requireNonNullElse(known.get(ASKED_KEY), new byte[1]);
+        if (asked[0]++ < DELETES_WORTH_A_SCAN) {
+          known.put(ASKED_KEY, asked);
+          return false;
+        }
         byte[] group = Keys.group(area, name);
         byte[][] highest = {Slot.of(null)};
         scanStored(

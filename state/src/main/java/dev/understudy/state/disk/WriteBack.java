@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteBack {
   /** One partition's changes are written in one go, while all other partitions wait. */
-  private static final long PARTITION_LIMIT_BYTES = 1 << 20;
+  private static final long PARTITION_LIMIT_BYTES = 256 << 10;
 
   /** How much may be written after a batch only because it is old. */
   private static final long AGED_BYTES_A_BATCH = 256 << 10;
