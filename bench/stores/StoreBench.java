@@ -54,6 +54,7 @@ public final class StoreBench implements Host.Events {
       service.contract().method("append").encode("u00000", "x".repeat(200));
   private final char[] draws = zipfDraws();
   private final LiveState[] states = new LiveState[PARTITIONS];
+  private final long[] lastIndexes = new long[PARTITIONS];
   private final AtomicLong answered = new AtomicLong();
   private final PartitionState.Answer answer = (status, body) -> answered.lazySet(answered.get() + 1);
   private final AtomicLong checkpointBytes = new AtomicLong();
@@ -120,9 +121,9 @@ public final class StoreBench implements Host.Events {
     for (long end = Math.min(limit, sent + TURN); sent < end; sent++) {
       int user = draws[(int) (sent % DRAWS)];
       LiveState state = states[user % PARTITIONS];
-      long index = state.appliedIndex() + 1;
+      long index = ++lastIndexes[user % PARTITIONS];
       Write write = new Write(sent % 4, index, wall, index - 20, commandOf(user));
-      state.apply(new Entry(1, index, wall, 0, write), answer);
+      state.run(new Entry(1, index, wall, 0, write), ran -> state.apply(ran, answer));
     }
     // The log asks when it begins a segment, which holds about this many appends.
     for (; asked < (sent >> 16 << 16) * PARTITIONS / ROUND; asked++) {
