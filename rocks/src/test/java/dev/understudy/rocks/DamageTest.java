@@ -97,7 +97,7 @@ class DamageTest {
         rig.checkpoint();
         rig.crash();
         rig.start();
-        assertEquals(round * ENTRIES, rig.durable.index());
+        assertEquals((long) round * ENTRIES, rig.durable.index());
         assertArrayEquals(right, rig.readEverything());
       }
     }

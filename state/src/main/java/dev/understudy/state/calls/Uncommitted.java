@@ -45,7 +45,7 @@ final class Uncommitted {
   }
 
   static long bitOf(byte[] name) {
-    return 1L << (Arrays.hashCode(name) * 0x9E3779B9 >>> 26);
+    return 1L << ((Arrays.hashCode(name) * 0x9E3779B9) >>> 26);
   }
 
   Rows appliedRows(byte[] name) {

@@ -26,6 +26,7 @@ public abstract class Invocation {
   /** How often it has entered the state. It wraps. */
   int entries;
 
+  @SuppressWarnings("UnusedVariable") // The updater reads it.
   private volatile int settled;
 
   /** A limit that a call has broken. It is an error, so that services do not catch it by chance. */

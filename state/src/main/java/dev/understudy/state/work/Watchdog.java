@@ -4,6 +4,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.state.work.Agenda.Running;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,7 +99,7 @@ final class Watchdog {
 
   private void watchWorker() {
     Running now = agenda.running.get();
-    seenNanos = now == seen ? seenNanos + TICK_NANOS : 0;
+    seenNanos = Objects.equals(now, seen) ? seenNanos + TICK_NANOS : 0;
     seen = now;
     if (now == null || seenNanos == 0 || (aside.size() >= MOST_ASIDE && seenNanos < limitNanos)) {
       return;
@@ -154,7 +155,8 @@ final class Watchdog {
   }
 
   void onReturned(Running returned) {
-    Aside each = aside.stream().filter(call -> call.running == returned).findAny().orElseThrow();
+    Aside each =
+        aside.stream().filter(call -> call.running.equals(returned)).findAny().orElseThrow();
     aside.remove(each);
     anyAside = !aside.isEmpty();
     if (each.stage == Stage.RUNNING) {
