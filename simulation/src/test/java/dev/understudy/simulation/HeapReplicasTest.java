@@ -2,6 +2,7 @@ package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.HeapState;
@@ -16,6 +17,7 @@ import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
 import dev.understudy.service.Versions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -276,6 +278,25 @@ public class HeapReplicasTest {
     assertSays("balance overflowed its stack", rig.call("balance", "deep"));
     rig.restartAll(OVERFLOWING);
     assertEquals(7L, rig.call("balance", "k"));
+    assertEquals(List.of(), rig.alarms);
+  }
+
+  @Test
+  void aHandoverWaitsForTheWritesThatMayYetFail() {
+    rig = new HeapRig(PLAIN, OVERFLOWING);
+    int leaver = rig.primary();
+    rig.call("deposit", "k", 1);
+
+    rig.leave(leaver);
+    List<CompletableFuture<Object>> answers = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      answers.add(rig.send("deposit", "k", POISON));
+      rig.world.runFor(Duration.ofNanos(500_000));
+    }
+
+    answers.forEach(answer -> assertSays("it changed nothing", rig.await(answer)));
+    assertNotEquals(leaver, rig.primary());
+    assertEquals(1L, rig.call("balance", "k"));
     assertEquals(List.of(), rig.alarms);
   }
 

@@ -28,7 +28,9 @@ import dev.understudy.workload.scenario.Settings;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -45,6 +47,7 @@ final class HeapRig implements AutoCloseable {
   /** Each with the name of its process in front. */
   final List<String> alarms = new ArrayList<>();
 
+  private final Map<Integer, Node> running = new HashMap<>();
   private final BoundService contract;
   private final List<Address> managers;
   private final Client client;
@@ -93,7 +96,12 @@ final class HeapRig implements AutoCloseable {
             Tuning.timing(SETTINGS),
             Tuning.log(SETTINGS),
             Tuning.state(SETTINGS));
-    Node.start(machine.start(), options, service, null, Observer.NONE);
+    running.put(node, Node.start(machine.start(), options, service, null, Observer.NONE));
+  }
+
+  /** Has a node hand its roles over, as at SIGTERM. */
+  void leave(int node) {
+    running.get(node).leave(() -> {});
   }
 
   /** Kills a node, and returns once it has come back with other code. */

@@ -23,7 +23,7 @@ final class Handovers {
     this.facts = facts;
   }
 
-  /** Ends the term of a handover that cannot finish, as its primary may have stopped already. */
+  /** Gives up a handover that does not finish, and the term too unless the primary is in touch. */
   void reviewPending(Draft draft) {
     if (draft.successor == NodeIds.NONE) {
       askedNanos.remove(draft.partition);
@@ -36,7 +36,12 @@ final class Handovers {
         || facts.hasPassed(since + RELEASE_NANOS, draft)) {
       facts.agenda.reached("manager: a handover is given up");
       askedNanos.remove(draft.partition);
-      draft.vacate();
+      if (facts.isLed(draft) && !facts.fleet.isMute(facts.view(draft.primary()))) {
+        // It may be waiting for a slow call. If it has stopped, it says so again.
+        draft.successor = NodeIds.NONE;
+      } else {
+        draft.vacate();
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package dev.understudy.node.replica;
 import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.state.Rerun;
 import dev.understudy.state.heap.Note;
 import dev.understudy.state.heap.Stop;
@@ -47,12 +48,27 @@ final class Attester {
       caller.answer(
           request.tag(), CallMessage.Status.INVALID, reason.getBytes(StandardCharsets.UTF_8));
       return true;
+    } else if (request instanceof CallMessage.WriteRequest
+        && replica.config().successor() != NodeIds.NONE
+        && replica.state.rerun() != null) {
+      caller.refuseForNow(request.tag());
+      primary.advance();
+      return true;
     } else if (request instanceof CallMessage.ReadRequest && replica.commitIndex() < useIndex) {
       // It may call a method that only the new version has.
       caller.refuseForNow(request.tag());
       return true;
     }
     return false;
+  }
+
+  /**
+   * Whether a handover must wait, and no write be taken meanwhile. Only the primary that logged a
+   * write knows that it was never answered, so a successor could not skip one that fails.
+   */
+  boolean holdsBackHandover() {
+    Rerun rerun = replica.state.rerun();
+    return rerun != null && (!primary.writes.isEmpty() || replica.commitIndex() < resumptionIndex);
   }
 
   boolean isAtImpasse() {

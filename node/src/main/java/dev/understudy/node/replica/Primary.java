@@ -237,7 +237,9 @@ final class Primary implements Role {
     }
     if (isLeading()) {
       commit();
-      if (phase == Phase.SERVING && replica.config().successor() != NodeIds.NONE) {
+      if (phase == Phase.SERVING
+          && replica.config().successor() != NodeIds.NONE
+          && !attester.holdsBackHandover()) {
         release(replica.config().member(replica.config().successor()));
       } else if (!isSettled()) {
         proposer.considerMembers();
@@ -367,6 +369,7 @@ final class Primary implements Role {
     boolean attesting = attester.advance();
     return unapplied
         || attesting
+        || replica.config().successor() != NodeIds.NONE
         || !isSettled()
         || !reads.isEmpty()
         || replica.commitIndex() < replica.log.lastIndex();
