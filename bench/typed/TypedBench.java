@@ -1,8 +1,14 @@
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.understudy.inbox.Inbox;
 import dev.understudy.inbox.Message;
 import dev.understudy.remote.Cluster;
 import dev.understudy.remote.Remote;
+import java.io.BufferedOutputStream;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -12,6 +18,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -29,8 +36,10 @@ import org.HdrHistogram.Recorder;
  * Each user's ids must be 1 to n, each given once, and n must be the newest message at the end.
  */
 public final class TypedBench {
-  private static final int USERS = 45_000;
-  private static final int BODY_BYTES = 200;
+  private static final int USERS = Integer.getInteger("users", 45_000);
+  private static final int BODY_BYTES = Integer.getInteger("body", 200);
+  private static final double ZIPF = Double.parseDouble(System.getProperty("zipf", "0.99"));
+  private static final int GATEWAY_CONNECTIONS = 16;
   private static final int PROBES = 5_000;
   private static final long SECOND = 1_000_000_000;
   private static final long PACING_NANOS = 500_000;
@@ -77,13 +86,14 @@ public final class TypedBench {
     running = true;
     clusters.forEach(each -> each.spinFor(Duration.ofMillis(kind.equals("spinning") ? 1 : 0)));
     List<CompletableFuture<Void>> callers = new ArrayList<>();
-    for (int i = 0; i < inFlight; i++) {
+    int count = kind.equals("gateway") ? Math.min(inFlight, GATEWAY_CONNECTIONS) : inFlight;
+    for (int i = 0; i < count; i++) {
       Remote<Inbox> inbox = clients.get(i % clients.size());
       CompletableFuture<Void> done = new CompletableFuture<>();
       switch (kind) {
         case "async" -> keepCalling(inbox, done);
-        case "blocking", "spinning" ->
-            done = CompletableFuture.runAsync(() -> block(inbox), task -> new Thread(task).start());
+        case "blocking", "spinning" -> done = onThread(() -> block(inbox));
+        case "gateway" -> done = onThread(() -> pipeline(inFlight / count));
         default -> throw new IllegalArgumentException("no phase is called " + kind);
       }
       callers.add(done);
@@ -181,6 +191,43 @@ public final class TypedBench {
     }
   }
 
+  private static CompletableFuture<Void> onThread(Runnable work) {
+    return CompletableFuture.runAsync(work, task -> new Thread(task).start());
+  }
+
+  private record Sent(int user, long startNanos) {}
+
+  /** Keeps so many commands open on one connection to the gateway. */
+  private void pipeline(int depth) {
+    byte[] tail = ("$" + BODY_BYTES + "\r\n" + body + "\r\n").getBytes(US_ASCII);
+    try (Socket socket = new Socket("127.0.0.1", Integer.getInteger("gateway"))) {
+      socket.setTcpNoDelay(true);
+      OutputStream out = new BufferedOutputStream(socket.getOutputStream(), 1 << 16);
+      BufferedReader in =
+          new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+      ArrayDeque<Sent> open = new ArrayDeque<>();
+      while (running || !open.isEmpty()) {
+        while (running && open.size() < depth) {
+          int user = drawUser();
+          String head = "*3\r\n$12\r\nINBOX.APPEND\r\n$" + users[user].length() + "\r\n";
+          open.add(new Sent(user, System.nanoTime()));
+          out.write((head + users[user] + "\r\n").getBytes(US_ASCII));
+          out.write(tail);
+        }
+        out.flush();
+        for (boolean more = !open.isEmpty(); more; more = in.ready()) {
+          Sent sent = open.remove();
+          long id = Long.parseLong(in.readLine().substring(1));
+          if (!record(sent.user(), id, sent.startNanos())) {
+            throw givenTwice(sent.user(), id);
+          }
+        }
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
   /** Returns whether the id is new. */
   private boolean record(int user, long id, long startNanos) {
     waits.recordValue(System.nanoTime() - startNanos);
@@ -216,12 +263,12 @@ public final class TypedBench {
 
   /** Each user as often as its share of the traffic. */
   private static int[] zipfDraws() {
-    double total = IntStream.rangeClosed(1, USERS).mapToDouble(k -> Math.pow(k, -0.99)).sum();
+    double total = IntStream.rangeClosed(1, USERS).mapToDouble(k -> Math.pow(k, -ZIPF)).sum();
     int[] draws = new int[1 << 21];
     double share = 0;
     int filled = 0;
     for (int user = 0; user < USERS; user++) {
-      share += Math.pow(user + 1, -0.99) / total;
+      share += Math.pow(user + 1, -ZIPF) / total;
       for (; filled < Math.min(1, share) * draws.length; filled++) {
         draws[filled] = user;
       }
