@@ -101,7 +101,7 @@ final class LoadCommand implements Callable<Integer> {
       throws IOException {
     StartFile.Step step = StartFile.await(file);
     for (; step instanceof StartFile.Round round; step = StartFile.await(file)) {
-      load.changeTraffic(round.rate(), TimeUnit.SECONDS.toNanos(round.seconds()));
+      load.changeTraffic((double) round.rate(), TimeUnit.SECONDS.toNanos(round.seconds()));
       load.run(System.nanoTime() + nanosUntil(round.unixSeconds()), watch);
       showUnchecked(load, share);
     }
