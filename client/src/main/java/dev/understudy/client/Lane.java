@@ -1,7 +1,5 @@
 package dev.understudy.client;
 
-import dev.understudy.env.Address;
-import dev.understudy.protocol.CallMessage;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +31,6 @@ final class Lane {
 
   Outbox.@Nullable Turn turn;
   boolean relayed;
-
-  /** The primary's address while the target is an entry node. */
-  @Nullable Address beyondEntry;
-
-  boolean shunsEntries;
   int relayChoice;
 
   /** Whether something other than delay has suggested that the route is old. */
@@ -182,10 +175,7 @@ final class Lane {
     progressNanos = inFlight++ == 0 ? now : progressNanos;
     link.openCalls++;
     link.outbox.movingCalls += stalled ? 0 : 1;
-    link.send(
-        beyondEntry == null
-            ? call.request(relayed)
-            : new CallMessage.Forward(primary, beyondEntry, call.request(false)));
+    link.send(call.request(relayed));
   }
 
   private void unqueue(Call call) {

@@ -33,13 +33,11 @@ final class Navigator {
   private final Routes routes;
   private final Links links;
   private final Directory directory;
-  private final Entries entries;
 
   Navigator(Routes routes, Links links, Directory directory) {
     this.routes = routes;
     this.links = links;
     this.directory = directory;
-    entries = new Entries(links);
   }
 
   /**
@@ -55,17 +53,6 @@ final class Navigator {
   private @Nullable Link aimAfresh(Lane lane, long now) {
     lane.aimedAtGeneration = routes.generation();
     int node = routes.primary(lane.partition);
-    Link entry = lane.shunsEntries || lane.doubtsRoute ? null : entries.choose(node, now);
-    lane.beyondEntry = entry == null ? null : links.addressOf(node);
-    if (entry != null) {
-      if (entry != lane.target || node != lane.primary) {
-        lane.recall(false);
-        lane.target = entry;
-        lane.primary = node;
-      }
-      lane.relayed = false;
-      return entry;
-    }
     Link primary = links.to(node);
     long unreachable = primary == null ? 0 : primary.unreachableNanos(now);
     Link chosen = primary;
@@ -106,15 +93,6 @@ final class Navigator {
 
   /** Asks the partition's replicas, or failing them a manager, as far as that is due. */
   void seek(Lane lane, long now) {
-    lane.shunsEntries = true;
-    if (lane.beyondEntry != null && lane.target != null) {
-      lane.target.probe(now);
-      Link direct = aimAfresh(lane, now);
-      if (direct != null) {
-        direct.outbox.offer(lane, now);
-        links.sendSoon(direct);
-      }
-    }
     Route route = routes.route(lane.partition);
     int helpers = route == null ? 0 : askReplicas(lane, route, now) - lane.cluelessReplicas;
     long waited = now - lane.waitingSinceNanos();

@@ -5,7 +5,6 @@ import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Family;
 import dev.understudy.protocol.wire.Records;
 import java.util.List;
-import dev.understudy.env.Address;
 import org.jspecify.annotations.Nullable;
 
 /** What clients and nodes say to each other. A tag is the client's, and comes back unchanged. */
@@ -83,9 +82,6 @@ public sealed interface CallMessage {
 
   record Pong(long clusterWallMillis) implements CallMessage {}
 
-  /** A trial only: a node must not dial whatever address a client names. */
-  record Forward(int node, Address address, Request request) implements CallMessage {}
-
   Codec<CallMessage> CODEC =
       new Family<CallMessage>()
           .with(
@@ -110,16 +106,5 @@ public sealed interface CallMessage {
           .with(
               Pong.class,
               (m, out) -> out.putLong(m.clusterWallMillis),
-              in -> new Pong(in.getLong()))
-          .with(
-              Forward.class,
-              (m, out) ->
-                  CallMessage.CODEC.encode(
-                      m.request,
-                      out.putVar(m.node).putString(m.address.host()).putVar(m.address.port())),
-              in ->
-                  new Forward(
-                      in.getVarInt(),
-                      new Address(in.getString(), in.getVarInt()),
-                      (Request) CallMessage.CODEC.decode(in)));
+              in -> new Pong(in.getLong()));
 }

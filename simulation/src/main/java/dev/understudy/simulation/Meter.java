@@ -93,10 +93,6 @@ final class Meter {
         .with("cluster_start_s", rounded(clusterStartedAt / 1e9))
         .with("clients_start_s", rounded(Math.max(0, clientsStartedAt - clusterStartedAt) / 1e9))
         .with("node_frames_per_s", rounded(perSecond(Reading::nodeFrames) / nodes))
-        .with("client_dials", (double) read().count("client", Work.CONNECTION))
-        .with("node_dials", (double) read().count("node", Work.CONNECTION))
-        .with("client_frames", perSecond(at -> at.count("client", Work.FRAME)))
-        .with("node_frames", perSecond(at -> at.count("node", Work.FRAME)))
         .with("node_cores", rounded(perSecond(Reading::nodeBusyNanos) / 1e9 / nodes))
         .with(
             "client_cores",

@@ -179,8 +179,6 @@ public final class Calls {
           replicas.countRefusal();
           send(CallMessage.Response.crowded(request.tag()));
         }
-      } else if (message instanceof CallMessage.Forward forward) {
-        relay.forward(this, forward);
       } else if (message instanceof CallMessage.Locate locate) {
         locator.locate(locate, this::send);
       } else if (message instanceof CallMessage.Ping) {

@@ -42,12 +42,6 @@ final class Relay {
     return true;
   }
 
-  void forward(Caller caller, CallMessage.Forward forward) {
-    byPrimary
-        .computeIfAbsent(forward.node(), node -> new Hop(node, forward.address()))
-        .pass(caller, forward.request());
-  }
-
   void onTick() {
     if (!byPrimary.isEmpty()) {
       for (Hop hop : List.copyOf(byPrimary.values())) {
