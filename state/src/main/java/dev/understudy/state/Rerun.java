@@ -29,4 +29,7 @@ public interface Rerun {
 
   /** The digests that have not been logged, due or not. */
   Note.@Nullable Check takeCheck();
+
+  /** Whether every entry through that index has run to its end, or been skipped. */
+  boolean hasRunThrough(long index);
 }

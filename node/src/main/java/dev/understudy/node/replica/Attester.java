@@ -68,7 +68,8 @@ final class Attester {
    */
   boolean holdsBackHandover() {
     Rerun rerun = replica.state.rerun();
-    return rerun != null && (!primary.writes.isEmpty() || replica.commitIndex() < resumptionIndex);
+    return rerun != null
+        && !(primary.writes.isEmpty() && rerun.hasRunThrough(replica.log.lastIndex()));
   }
 
   boolean isAtImpasse() {

@@ -242,6 +242,11 @@ public final class HeapCalls implements Rerun {
   }
 
   @Override
+  public boolean hasRunThrough(long index) {
+    return isPastResumptions() && finishedIndex >= index;
+  }
+
+  @Override
   public void releaseWaiting() {
     if (stage instanceof Stopped stopped) {
       stage = new Stopped(stopped.stop, false);
