@@ -11,6 +11,7 @@ import dev.understudy.env.Pacing;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.rocks.RocksStore;
+import dev.understudy.rocks.StoreDirectories;
 import dev.understudy.runtime.Natives;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.service.BoundService;
@@ -45,6 +46,12 @@ final class NodeCommand implements Callable<Integer> {
   /** More would make a restart replay for long. */
   private static final long MAX_WRITE_BACK_BYTES = 256 << 20;
 
+  /** Room for a worker's caches, and for a call that reads as much as it may. */
+  private static final long WORKER_HEAP_BYTES = 1L << 30;
+
+  /** One loop cannot keep more busy. */
+  private static final int MOST_USUAL_WORKERS = 8;
+
   @Mixin private ServerOptions server = new ServerOptions();
 
   @Option(
@@ -66,6 +73,9 @@ final class NodeCommand implements Callable<Integer> {
       description = "Where a service's Store lives. Default: disk.")
   private @Nullable StoreKind store;
 
+  @Option(names = "--sharers", hidden = true, description = "Nodes that run on the same cores.")
+  private int sharers = 1;
+
   @Mixin private ServiceOptions service = new ServiceOptions();
 
   @Override
@@ -73,10 +83,16 @@ final class NodeCommand implements Callable<Integer> {
     int id = Ranges.require("--id", server.id(), 0, NodeIds.machine(-1));
     Ranges.require("--rack", rack, 0, 1_000_000);
     Ranges.require("--loops", loops, 1, NodeIds.MAX_LOOPS);
+    Ranges.require("--sharers", sharers, 1, Integer.MAX_VALUE);
     BoundService bound = service.bind();
     Settings settings = server.settings();
-    StateSettings state = withRoomToWriteBack(Tuning.state(settings));
-    CallLimits limits = state.calls().within(Runtime.getRuntime().maxMemory() / loops);
+    boolean onDisk =
+        Objects.requireNonNullElse(store, StoreKind.of(settings)) == StoreKind.DISK
+            && bound.usesStore();
+    int wanted = onDisk ? (int) settings.number("workers", usualWorkers()) : 1;
+    int workers = StoreDirectories.in(server.directory().resolve("loop-0"), wanted).size();
+    StateSettings state = withRoomToWriteBack(Tuning.state(settings), workers);
+    CallLimits limits = state.calls().within(Runtime.getRuntime().maxMemory() / loops / workers);
     List<NodeOptions> options =
         IntStream.range(0, loops)
             .mapToObj(
@@ -90,9 +106,6 @@ final class NodeCommand implements Callable<Integer> {
                         Tuning.log(settings),
                         state.withCalls(limits)))
             .toList();
-    boolean onDisk =
-        Objects.requireNonNullElse(store, StoreKind.of(settings)) == StoreKind.DISK
-            && bound.usesStore();
     String name = NodeIds.processName(id);
     long turnGapNanos = settings.number("turn_gap", Pacing.DEFAULT_LONGEST_GAP_NANOS);
     if (turnGapNanos > MAX_TURN_GAP_NANOS) {
@@ -108,15 +121,26 @@ final class NodeCommand implements Callable<Integer> {
             RuntimeOptions.DEFAULT_MAX_CONNECTIONS,
             (env, loop, directory) ->
                 new NodeRole(
-                    env, options.get(loop), hosted, onDisk ? openStore(env, directory) : null));
+                    env,
+                    options.get(loop),
+                    hosted,
+                    onDisk ? openStores(env, directory, wanted) : null));
+  }
+
+  /** The other cores are for the loop, the kernel, compactions and the collector. */
+  private long usualWorkers() {
+    Runtime machine = Runtime.getRuntime();
+    long fitting =
+        Math.min(machine.availableProcessors() / 2, machine.maxMemory() / WORKER_HEAP_BYTES);
+    return Math.max(1, Math.min(MOST_USUAL_WORKERS, fitting / loops / sharers));
   }
 
   /**
    * Each write-back of a partition stores all its request ids. With thousands of partitions, the
    * usual room would be full after a few writes to each.
    */
-  private StateSettings withRoomToWriteBack(StateSettings state) {
-    long roomBytes = Runtime.getRuntime().totalMemory() / WRITE_BACK_SHARE / loops;
+  private StateSettings withRoomToWriteBack(StateSettings state, int workers) {
+    long roomBytes = Runtime.getRuntime().totalMemory() / WRITE_BACK_SHARE / loops / workers;
     boolean usual = state.writeBackBytes() == StateSettings.DEFAULTS.writeBackBytes();
     return usual && roomBytes > state.writeBackBytes()
         ? state.withWriteBackBytes(Math.min(MAX_WRITE_BACK_BYTES, roomBytes))
@@ -127,9 +151,16 @@ final class NodeCommand implements Callable<Integer> {
    * Left to itself, RocksDB would leave a copy of its library in /tmp each time a node is killed.
    * The worker unpacks it while the loop recovers the log, and before it opens the store.
    */
-  private static RocksStore openStore(Environment env, Path directory) {
+  private static List<RocksStore> openStores(Environment env, Path directory, int wanted) {
+    List<Path> stores = StoreDirectories.in(directory, wanted);
+    if (stores.size() != wanted) {
+      env.log(
+          Environment.Level.INFO,
+          "Workers: %d, as when this directory was made. A new one would have %d."
+              .formatted(stores.size(), wanted));
+    }
     env.offload(() -> loadRocksDb(directory.resolveSibling("native")), loaded -> {});
-    return new RocksStore(directory.resolve("store"));
+    return stores.stream().map(RocksStore::new).toList();
   }
 
   private static Path loadRocksDb(Path directory) {

@@ -31,7 +31,7 @@ final class EmulatedProcess implements Environment {
 
   final Machine machine;
   final Sockets sockets;
-  final Worker worker = new Worker(this);
+  final Workers workers = new Workers(this);
   final Ticks ticks = new Ticks(this);
   boolean alive = true;
 
@@ -202,8 +202,8 @@ final class EmulatedProcess implements Environment {
   }
 
   @Override
-  public <T> void offload(Supplier<T> work, Consumer<T> then) {
-    worker.offload(work, then);
+  public <T> void offload(int worker, Supplier<T> work, Consumer<T> then) {
+    workers.offload(worker, work, then);
   }
 
   @Override

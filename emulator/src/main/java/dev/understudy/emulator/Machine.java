@@ -162,14 +162,14 @@ public final class Machine {
   /** Called from offloaded work: its result, and all work behind it, comes this much later. */
   public void blockWorker(long nanos) {
     if (process != null) {
-      process.worker.block(nanos);
+      process.workers.block(nanos);
     }
   }
 
   /** Ends such a wait early. */
   public void unblockWorker() {
     if (process != null) {
-      process.worker.unblock();
+      process.workers.unblock();
     }
   }
 

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A process's one thread for work that may block. While it is blocked, the loop turns on. */
+/** One of a process's threads for work that may block. While it is blocked, the loop turns on. */
 final class Worker {
   private static final long OFFLOAD_NANOS = 50_000;
 

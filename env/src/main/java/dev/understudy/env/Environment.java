@@ -37,10 +37,16 @@ public interface Environment {
   }
 
   /**
-   * Runs work that may block on this loop's one worker, in order, and hands its result to the loop.
-   * The work must touch nothing that the loop uses meanwhile.
+   * Runs work that may block on one of this loop's workers, in order, and hands its result to the
+   * loop. The work must touch nothing that the loop or another worker uses meanwhile. Workers are
+   * numbered from 0, and each starts when it is first used.
    */
-  <T> void offload(Supplier<T> work, Consumer<T> then);
+  <T> void offload(int worker, Supplier<T> work, Consumer<T> then);
+
+  /** Runs work on the first worker. */
+  default <T> void offload(Supplier<T> work, Consumer<T> then) {
+    offload(0, work, then);
+  }
 
   /**
    * As {@link #offload}, in an order of its own and beside the worker, so that requests do not wait
@@ -56,7 +62,7 @@ public interface Environment {
    *
    * @return what interrupts the thread that was left
    */
-  default Runnable replaceWorker() {
+  default Runnable replaceWorker(int worker) {
     throw new UnsupportedOperationException();
   }
 

@@ -48,12 +48,12 @@ public final class Node {
     this.bootNanos = env.nanos();
   }
 
-  /** Starts a node. Without a disk store, state is kept in memory and checkpointed to files. */
+  /** Starts a node. Without disk stores, state is kept in memory and checkpointed to files. */
   public static Node start(
       Environment env,
       NodeOptions options,
       Service service,
-      @Nullable DiskStore diskStore,
+      @Nullable List<? extends DiskStore> diskStores,
       Observer observer) {
     Node node = new Node(env, options, service, observer);
     SharedLog.open(
@@ -70,7 +70,7 @@ public final class Node {
               log,
               service,
               options.state(),
-              diskStore,
+              diskStores,
               observer,
               state -> node.running = node.new Running(switchboard, log, state));
         });

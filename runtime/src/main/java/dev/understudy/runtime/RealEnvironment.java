@@ -11,9 +11,11 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
@@ -32,7 +34,8 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   private final NettyNetwork network;
   private final @Nullable LaneDisk disk;
   private final MappedMemory bootMemory;
-  private final Worker worker;
+  private final String name;
+  private final List<Worker> workers = new CopyOnWriteArrayList<>();
   private final ExecutorService bulkWorker;
 
   private RealEnvironment(RuntimeOptions options, @Nullable Storage storage) {
@@ -40,7 +43,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     network = new NettyNetwork(loop, options);
     disk = storage == null ? null : new LaneDisk(loop, storage);
     bootMemory = openBootMemory(options);
-    worker = new Worker(options.name() + "-worker");
+    name = options.name();
     bulkWorker = loop.newHelper("copies");
   }
 
@@ -149,7 +152,11 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   }
 
   @Override
-  public <T> void offload(Supplier<T> work, Consumer<T> then) {
+  public <T> void offload(int number, Supplier<T> work, Consumer<T> then) {
+    while (workers.size() <= number) {
+      workers.add(new Worker(name + "-worker" + (workers.isEmpty() ? "" : "-" + workers.size())));
+    }
+    Worker worker = workers.get(number);
     loop.ticks.onAwaited();
     runOn(
         worker,
@@ -166,8 +173,8 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   }
 
   @Override
-  public Runnable replaceWorker() {
-    return worker.replaceThread()::pull;
+  public Runnable replaceWorker(int number) {
+    return workers.get(number).replaceThread()::pull;
   }
 
   @Override
@@ -216,7 +223,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   @Override
   public void close() {
     loop.close();
-    worker.shutdown();
+    workers.forEach(Worker::shutdown);
     bulkWorker.shutdown();
     network.close();
     bootMemory.close();

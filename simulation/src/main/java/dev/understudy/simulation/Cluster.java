@@ -18,8 +18,6 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Route;
 import dev.understudy.service.Service;
 import dev.understudy.state.StateSettings;
-import dev.understudy.state.disk.EmulatedStore;
-import dev.understudy.state.disk.StoreFaults;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fleet;
 import dev.understudy.workload.scenario.Machine.Role;
@@ -146,7 +144,8 @@ final class Cluster implements Targets.View {
     for (int loop = 0; loop < loops; loop++) {
       machines.add(world.add(loop == 0 ? name : name + "." + loop, rack));
     }
-    Host host = new Host(world, name, machines, program, up -> watch.onRunning(name, up));
+    int workers = (int) scenario.settings().number("workers", 1);
+    Host host = new Host(world, name, machines, workers, program, up -> watch.onRunning(name, up));
     machines.forEach(machine -> byMachine.put(machine.name(), host));
     return host;
   }
@@ -165,8 +164,6 @@ final class Cluster implements Targets.View {
   private Consumer<Runnable> startNode(NodeOptions options, Machine machine, Environment env) {
     machine.setTurnGap(scenario.settings().number("turn_gap", Pacing.DEFAULT_LONGEST_GAP_NANOS));
     boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
-    StoreFaults faults =
-        nodes.get(NodeIds.machine(options.node())).stores.get(NodeIds.loop(options.node()));
     Service service = watch.service(machine);
     Node node =
         Node.start(
@@ -175,7 +172,11 @@ final class Cluster implements Targets.View {
             scenario.settings().flag("misbehaving", false) && service.usesStore()
                 ? new Misbehaving(service)
                 : service,
-            onDisk ? new EmulatedStore(faults) : null,
+            onDisk
+                ? nodes
+                    .get(NodeIds.machine(options.node()))
+                    .openStores(NodeIds.loop(options.node()))
+                : null,
             watch.observer(options.node(), machine, env));
     return node::leave;
   }

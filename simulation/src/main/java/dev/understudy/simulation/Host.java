@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
+import dev.understudy.state.disk.EmulatedStore;
 import dev.understudy.state.disk.StoreFaults;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
@@ -11,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,14 +61,36 @@ final class Host {
 
   /** The process starts at the first {@link #release}. */
   Host(
-      World world, String name, List<Machine> loops, Program program, Consumer<Boolean> onRunning) {
+      World world,
+      String name,
+      List<Machine> loops,
+      int workers,
+      Program program,
+      Consumer<Boolean> onRunning) {
     this.world = world;
     this.name = name;
     this.loops = loops;
-    stores = loops.stream().map(loop -> new StoreFaults(loop::blockWorker)).toList();
+    stores =
+        loops.stream()
+            .flatMap(
+                loop -> Stream.generate(() -> new StoreFaults(loop::blockWorker)).limit(workers))
+            .toList();
     this.program = program;
     this.onRunning = onRunning;
     loops.forEach(loop -> farewells.add(Runnable::run));
+  }
+
+  /** The disk stores of one loop, for a new life of the process. */
+  List<EmulatedStore> openStores(int loop) {
+    List<StoreFaults> faults = storesOf(loop);
+    return IntStream.range(0, faults.size())
+        .mapToObj(worker -> new EmulatedStore(faults.get(worker), worker))
+        .toList();
+  }
+
+  List<StoreFaults> storesOf(int loop) {
+    int workers = stores.size() / loops.size();
+    return stores.subList(loop * workers, (loop + 1) * workers);
   }
 
   /** Stops the process in the given way, and keeps it down until a matching {@link #release}. */

@@ -4,6 +4,7 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.state.disk.StoreFaults;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import dev.understudy.workload.scenario.Target;
@@ -151,9 +152,9 @@ final class Injector {
           // Damage that lies unread is no failure yet.
           Machine machine = host.loops.get(loop);
           harms.onHarm(machine, Monitor.Harm.DAMAGED);
-          host.stores
-              .get(loop)
-              .damageABlock(() -> machine.tell(() -> listener.onDisturbance(List.of(host))));
+          for (StoreFaults store : host.storesOf(loop)) {
+            store.damageABlock(() -> machine.tell(() -> listener.onDisturbance(List.of(host))));
+          }
         }
         yield () -> {};
       }

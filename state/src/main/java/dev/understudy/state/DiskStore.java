@@ -8,12 +8,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An ordered key-value store on disk, shared by all partitions of a loop. No key is empty. It has
+ * An ordered key-value store on disk, shared by all partitions of a worker. No key is empty. It has
  * no log of its own: a crash keeps a prefix of the batches, with at least those written before the
  * last flush.
  *
  * <p>{@link #open} and {@link #flush} are called on the loop. All else may block, is called on the
- * loop's worker, and throws {@link Failure}.
+ * store's worker, and throws {@link Failure}.
  */
 public interface DiskStore extends AutoCloseable {
   /** Opens the store. One that is too damaged to open is set aside, and starts empty. */

@@ -8,7 +8,7 @@ import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.Service;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
-import dev.understudy.state.disk.DiskEngine;
+import dev.understudy.state.disk.SpreadEngine;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.Position;
@@ -38,7 +38,8 @@ public final class NodeStates implements NodeState {
   /**
    * Finds the durable states and makes them agree with the log, without loading any.
    *
-   * @param diskStore null keeps rows in memory. A heap service has no use for it.
+   * @param diskStores one for each worker. Null keeps rows in memory. A heap service has no use for
+   *     them.
    */
   public static void open(
       Environment env,
@@ -46,17 +47,17 @@ public final class NodeStates implements NodeState {
       NodeLog log,
       Service service,
       StateSettings settings,
-      @Nullable DiskStore diskStore,
+      @Nullable List<? extends DiskStore> diskStores,
       Observer observer,
       Consumer<NodeState> ready) {
-    DiskStore store = service.usesStore() ? diskStore : null;
-    NodeStates states = new NodeStates(env, switchboard, log, service, settings, store, observer);
+    List<? extends DiskStore> stores = service.usesStore() ? diskStores : null;
+    NodeStates states = new NodeStates(env, switchboard, log, service, settings, stores, observer);
     Consumer<TreeMap<Integer, Position>> opened =
         found -> {
           states.reconcile(found);
           env.atEndOfTurn(() -> ready.accept(states));
         };
-    StoreChoice.confirm(env, store != null, () -> states.engine.open(opened));
+    StoreChoice.confirm(env, stores != null, () -> states.engine.open(opened));
   }
 
   private NodeStates(
@@ -65,14 +66,14 @@ public final class NodeStates implements NodeState {
       NodeLog log,
       Service service,
       StateSettings settings,
-      @Nullable DiskStore diskStore,
+      @Nullable List<? extends DiskStore> diskStores,
       Observer observer) {
     this.env = env;
     this.log = log;
     usesStore = service.usesStore();
     idWindowMillis = settings.idWindowMillis();
     Host host = new Host(env, service, settings, observer, new EngineEvents());
-    engine = diskStore == null ? new MemoryEngine(host) : new DiskEngine(host, diskStore);
+    engine = diskStores == null ? new MemoryEngine(host) : new SpreadEngine(host, diskStores);
 
     copies =
         new Copies(

@@ -68,7 +68,7 @@ final class StateRig implements NodeState.Listener, NodeLog.Listener {
         log,
         service,
         StateSettings.DEFAULTS.withWriteBackBytes(4096),
-        kind == Kind.DISK ? new EmulatedStore() : null,
+        kind == Kind.DISK ? List.of(new EmulatedStore()) : null,
         Observer.NONE,
         found -> {
           states = found;

@@ -171,6 +171,7 @@ final class Commands {
       arguments.addAll(
           List.of(
               "--rack=" + place.rack(), "--loops=" + shape.loops(), "--store=" + launch.store()));
+      arguments.add("--sharers=" + (cores == null ? nodes.size() : 1));
       arguments.addAll(launch.service());
     } else if (foundingNodes > 0) {
       arguments.addAll(

@@ -11,6 +11,7 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
 import dev.understudy.rocks.RocksStore;
+import dev.understudy.rocks.StoreDirectories;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
@@ -24,12 +25,14 @@ import dev.understudy.state.StateSettings;
 import dev.understudy.state.StoreChoice;
 import dev.understudy.state.calls.CallLimits;
 import dev.understudy.state.disk.DiskEngine;
+import dev.understudy.state.disk.SpreadEngine;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.heap.Stop;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.memory.MemoryEngine;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -69,7 +72,7 @@ public final class Replay implements AutoCloseable {
         RealEnvironment.start(
             new RuntimeOptions("replay", null, copy.directory(), Security.LOOPBACK, 0, this::fail));
     boolean onDisk = StoreChoice.isDisk(env.disk().filesAtStart().keySet());
-    store = onDisk ? new RocksStore(copy.directory().resolve("store")) : null;
+    store = onDisk ? storeOf(copy, partition) : null;
     log = openLog(copy.node(), partition);
 
     StateSettings settings = StateSettings.DEFAULTS.withCalls(CallLimits.NO_TIME_LIMIT);
@@ -83,6 +86,11 @@ public final class Replay implements AutoCloseable {
       entries.forEach(calls::foresee);
       next = entries.isEmpty() ? Long.MAX_VALUE : next + entries.size();
     }
+  }
+
+  private static DiskStore storeOf(ScratchCopy copy, int partition) {
+    List<Path> stores = StoreDirectories.in(copy.directory(), 1);
+    return new RocksStore(stores.get(SpreadEngine.storeOf(partition, stores.size())));
   }
 
   private PartitionLog openLog(int node, int partition) {

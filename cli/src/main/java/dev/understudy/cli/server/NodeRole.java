@@ -11,6 +11,7 @@ import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.work.Ailment;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A node on one loop. */
@@ -22,9 +23,12 @@ public final class NodeRole implements Role, Observer {
   private long copiedBytes;
 
   public NodeRole(
-      Environment env, NodeOptions options, Service service, @Nullable DiskStore store) {
+      Environment env,
+      NodeOptions options,
+      Service service,
+      @Nullable List<? extends DiskStore> stores) {
     loop = Integer.toString(NodeIds.loop(options.node()));
-    node = Node.start(env, options, service, store, this);
+    node = Node.start(env, options, service, stores, this);
     meters = new MethodMeters(Schema.decode(service.schema()));
     node.meterCalls(meters);
   }

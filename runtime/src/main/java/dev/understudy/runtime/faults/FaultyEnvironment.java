@@ -117,8 +117,8 @@ public final class FaultyEnvironment implements Environment {
   }
 
   @Override
-  public <T> void offload(Supplier<T> work, Consumer<T> then) {
-    real.offload(work, then);
+  public <T> void offload(int worker, Supplier<T> work, Consumer<T> then) {
+    real.offload(worker, work, then);
   }
 
   @Override
@@ -127,8 +127,8 @@ public final class FaultyEnvironment implements Environment {
   }
 
   @Override
-  public Runnable replaceWorker() {
-    return real.replaceWorker();
+  public Runnable replaceWorker(int worker) {
+    return real.replaceWorker(worker);
   }
 
   @Override

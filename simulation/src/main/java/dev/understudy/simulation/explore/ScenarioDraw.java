@@ -59,6 +59,9 @@ final class ScenarioDraw {
     if (base == null && inbox && new Dice(SeededRandom.mix(seed, 77)).oneIn(4)) {
       draw.set("settings.misbehaving", true);
     }
+    if (base == null) {
+      draw.set("settings.workers", new Dice(SeededRandom.mix(seed, 78)).pick(1, 2, 3, 5));
+    }
     Scenario drawn = draw.scenario;
     List<Fault> faults = new ArrayList<>(drawn.faults());
     faults.addAll(new FaultDraw(draw.dice, drawn, stormMillis).faults());

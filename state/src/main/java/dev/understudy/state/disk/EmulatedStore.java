@@ -34,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  * compaction finds. It holds everything on the heap, so it is not for real processes.
  */
 public final class EmulatedStore implements DiskStore {
-  private static final String JOURNAL = "store-journal";
-  private static final String REWRITTEN = "store-journal-new";
   private static final int BLOCK_BYTES = 64 << 10;
   private static final int PUT = 0;
   private static final int DELETE = 1;
@@ -43,6 +41,7 @@ public final class EmulatedStore implements DiskStore {
 
   private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private final StoreFaults faults;
+  private final String journalName;
   private List<Change> unflushed = new ArrayList<>();
   private @Nullable Environment env;
 
@@ -56,23 +55,25 @@ public final class EmulatedStore implements DiskStore {
 
   /** A store that never stalls, and whose only damage is that of its journal. */
   public EmulatedStore() {
-    this(new StoreFaults(nanos -> {}));
+    this(new StoreFaults(nanos -> {}), 0);
   }
 
-  public EmulatedStore(StoreFaults faults) {
+  /** The number tells it from the other stores on its disk. */
+  public EmulatedStore(StoreFaults faults, int number) {
+    journalName = number == 0 ? "store-journal" : "store-journal-" + number;
     this.faults = faults;
   }
 
   @Override
   public void open(Environment env, Runnable ready) {
     this.env = env;
-    Long length = env.disk().filesAtStart().get(JOURNAL);
+    Long length = env.disk().filesAtStart().get(journalName);
     if (length == null) {
       faults.onReplaced();
       env.atEndOfTurn(ready);
       return;
     }
-    DiskFile file = env.disk().open(JOURNAL, Lane.BULK);
+    DiskFile file = env.disk().open(journalName, Lane.BULK);
     // What a killed process left unsynced must not count as durable until it is.
     Completion synced =
         failure -> {
@@ -141,16 +142,16 @@ public final class EmulatedStore implements DiskStore {
           if (at == 0) {
             rewrite(env.disk(), out, ended);
           } else {
-            writeFile(env.disk(), JOURNAL, at, out, ended);
+            writeFile(env.disk(), journalName, at, out, ended);
           }
         });
   }
 
-  private static void rewrite(Disk disk, Encoder out, Completion done) {
+  private void rewrite(Disk disk, Encoder out, Completion done) {
+    String fresh = journalName + "-new";
     Runnable sync = () -> disk.syncDirectory(Lane.BULK, done);
-    Runnable rename = () -> disk.rename(REWRITTEN, JOURNAL, Lane.BULK, orFail(sync, done));
-    disk.delete(
-        REWRITTEN, Lane.BULK, absent -> writeFile(disk, REWRITTEN, 0, out, orFail(rename, done)));
+    Runnable rename = () -> disk.rename(fresh, journalName, Lane.BULK, orFail(sync, done));
+    disk.delete(fresh, Lane.BULK, absent -> writeFile(disk, fresh, 0, out, orFail(rename, done)));
   }
 
   private static void writeFile(Disk disk, String name, long at, Encoder out, Completion done) {

@@ -112,7 +112,7 @@ final class Watchdog {
       now.park();
       anyAside = true;
       agenda.running.set(null);
-      interrupt = env.replaceWorker();
+      interrupt = env.replaceWorker(0);
     }
     aside.add(new Aside(now, interrupt, seenNanos, env.heapShare()));
     now.call().onSetAside();

@@ -119,6 +119,7 @@ final class Keys {
               Map.entry("suspicion", time(MILLISECOND)),
               Map.entry("disk_stall", time(MILLISECOND)),
               Map.entry("store", choice("store", new String[] {"memory", "disk"})),
+              Map.entry("workers", whole(1, 32)),
               Map.entry("min_copies", whole(1, 2)),
               Map.entry("copysets", whole(0, 1000)),
               Map.entry("id_window", time(MILLISECOND)),

@@ -1,0 +1,41 @@
+package dev.understudy.emulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** A process's workers. Each draws its own delays, so their work interleaves in every order. */
+final class Workers {
+  private final EmulatedProcess process;
+  private final List<Worker> workers = new ArrayList<>(1);
+  private Worker running;
+
+  Workers(EmulatedProcess process) {
+    this.process = process;
+    running = new Worker(process);
+    workers.add(running);
+  }
+
+  <T> void offload(int number, Supplier<T> work, Consumer<T> then) {
+    while (workers.size() <= number) {
+      workers.add(new Worker(process));
+    }
+    Worker worker = workers.get(number);
+    worker.offload(
+        () -> {
+          running = worker;
+          return work.get();
+        },
+        then);
+  }
+
+  /** Makes the work that is running take this much longer. */
+  void block(long nanos) {
+    running.block(nanos);
+  }
+
+  void unblock() {
+    workers.forEach(Worker::unblock);
+  }
+}
