@@ -14,23 +14,21 @@ public enum Resending {
   /** Take all writes. For libraries whose resending has been turned off. */
   TRUSTED;
 
-  /** How their names in {@code CLIENT SETINFO} begin. Frameworks add to the end. */
-  private static final List<String> LIBRARIES =
-      List.of("ioredis", "iovalkey", "lettuce", "redis-py", "valkey-py", "go-redis");
+  /**
+   * How the names in {@code CLIENT SETINFO} begin of the libraries that send a command only once.
+   * Frameworks add to the end. Any other may resend, as most do.
+   */
+  private static final List<String> SENDING_ONCE =
+      List.of("node-redis", "jedis", "redis-cli", "valkey-cli");
 
   /** The error for each write without an id from that library, or null if there is none. */
   Replies.@Nullable Failure objectionTo(String library) {
     String announced = library.toLowerCase(Locale.ROOT);
-    return LIBRARIES.stream()
-        .filter(known -> this == NEEDS_IDS && announced.startsWith(known))
-        .map(
-            known ->
-                Replies.Failure.usage(
-                    known
-                        + " sends commands again by itself, which could apply a write twice: end"
-                        + " each write with ID and a new UUIDv7 (or an id from NEWID), as in"
-                        + " SERVICE.METHOD ARG... ID <uuid>"))
-        .findFirst()
-        .orElse(null);
+    return this == TRUSTED || SENDING_ONCE.stream().anyMatch(announced::startsWith)
+        ? null
+        : Replies.Failure.usage(
+            "this library may send commands again by itself, which could apply a write twice: end"
+                + " each write with ID and a new UUIDv7 (or an id from NEWID), as in"
+                + " SERVICE.METHOD ARG... ID <uuid>");
   }
 }

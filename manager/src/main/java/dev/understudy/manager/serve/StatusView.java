@@ -12,6 +12,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.CopyStatus;
@@ -29,6 +30,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -74,7 +76,7 @@ public final class StatusView {
         replicas,
         state.entries().stream().mapToInt(entry -> serving(entry, inDoubt)).sum(),
         state.underReplicated(),
-        unavailable.size(),
+        unavailable.size() + impasses(),
         alone,
         nodes.size(),
         (int) state.entries().stream().filter(e -> e.record().health().isAlive()).count(),
@@ -332,5 +334,16 @@ public final class StatusView {
       }
     }
     return warnings;
+  }
+
+  /** Partitions that have a primary, but refuse every call until an operator resumes them. */
+  private int impasses() {
+    return (int)
+        state.entries().stream()
+            .map(entry -> reportOf(entry.record().node()))
+            .filter(Objects::nonNull)
+            .flatMap(report -> report.stopped().stream())
+            .filter(StoppedReplica::blocksPartition)
+            .count();
   }
 }
