@@ -170,7 +170,7 @@ final class Cluster implements Targets.View {
             env,
             options,
             scenario.settings().flag("misbehaving", false) && service.usesStore()
-                ? new Misbehaving(service)
+                ? Misbehaving.of(service)
                 : service,
             onDisk
                 ? nodes

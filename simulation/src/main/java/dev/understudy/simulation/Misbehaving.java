@@ -5,6 +5,7 @@ import dev.understudy.api.Store;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
+import dev.understudy.service.WrappedService;
 import java.io.DataInput;
 import java.io.DataOutput;
 
@@ -12,7 +13,7 @@ import java.io.DataOutput;
  * Makes some calls of a store service fail badly once they have done their work. The history counts
  * such a call as refused, so its check finds any trace that one leaves.
  */
-final class Misbehaving implements Service {
+final class Misbehaving implements StateMachine {
   private static final int ONE_CALL_IN = 30;
 
   /** Filling a limit takes real time. */
@@ -20,90 +21,61 @@ final class Misbehaving implements Service {
 
   private static final byte[] FILLER = new byte[1 << 20];
 
-  private final Service service;
+  private final Store store;
+  private final StateMachine machine;
+  private long luck = 1;
+  private boolean failed;
 
-  Misbehaving(Service service) {
-    this.service = service;
+  private Misbehaving(Service service, Store store) {
+    this.store = store;
+    machine = service.open(store);
+  }
+
+  static Service of(Service service) {
+    return new WrappedService(service, store -> new Misbehaving(service, store));
+  }
+
+  /** The seed follows the entry, so a retry that ran again would fare differently. */
+  @Override
+  public byte[] write(byte[] command, long wallMillis, long seed) {
+    luck = seed;
+    return afterwards(machine.write(command, wallMillis, seed), true);
   }
 
   @Override
-  public boolean usesStore() {
-    return true;
+  public byte[] read(byte[] command) {
+    return afterwards(machine.read(command), false);
   }
 
-  @Override
-  public StateMachine open(Store store) {
-    return new Instance(store);
-  }
-
-  @Override
-  public String methodOf(byte[] bytes, int offset, int length) {
-    return service.methodOf(bytes, offset, length);
-  }
-
-  @Override
-  public byte[] schema() {
-    return service.schema();
-  }
-
-  @Override
-  public Gate gate(byte[] enabledSchema, int partitions) {
-    return service.gate(enabledSchema, partitions);
-  }
-
-  private final class Instance implements StateMachine {
-    private final Store store;
-    private final StateMachine machine;
-    private long luck = 1;
-    private boolean failed;
-
-    Instance(Store store) {
-      this.store = store;
-      machine = service.open(store);
+  private byte[] afterwards(byte[] result, boolean writing) {
+    if (failed) {
+      // An instance must not be used after a dropped call. No check takes this for an answer.
+      return new byte[0];
     }
-
-    /** The seed follows the entry, so a retry that ran again would fare differently. */
-    @Override
-    public byte[] write(byte[] command, long wallMillis, long seed) {
-      luck = seed;
-      return afterwards(machine.write(command, wallMillis, seed), true);
+    luck = SeededRandom.mix(luck, 1) >>> 1;
+    failed = luck % ONE_CALL_IN == 0;
+    if (failed) {
+      fail(luck / ONE_CALL_IN, writing);
     }
+    return result;
+  }
 
-    @Override
-    public byte[] read(byte[] command) {
-      return afterwards(machine.read(command), false);
+  private void fail(long how, boolean writing) {
+    if (!writing || how % ONE_FAILURE_IN_FILLS != 0) {
+      throw how % 2 == 0 ? new StackOverflowError() : new OutOfMemoryError("on purpose");
     }
-
-    private byte[] afterwards(byte[] result, boolean writing) {
-      if (failed) {
-        // An instance must not be used after a dropped call. No check takes this for an answer.
-        return new byte[0];
+    try {
+      for (long row = 0; ; row++) {
+        store.rows("filler").put(Rows.key(row), FILLER);
       }
-      luck = SeededRandom.mix(luck, 1) >>> 1;
-      failed = luck % ONE_CALL_IN == 0;
-      if (failed) {
-        fail(luck / ONE_CALL_IN, writing);
-      }
-      return result;
+    } catch (Error caught) {
+      // The call is dropped all the same.
     }
-
-    private void fail(long how, boolean writing) {
-      if (!writing || how % ONE_FAILURE_IN_FILLS != 0) {
-        throw how % 2 == 0 ? new StackOverflowError() : new OutOfMemoryError("on purpose");
-      }
-      try {
-        for (long row = 0; ; row++) {
-          store.rows("filler").put(Rows.key(row), FILLER);
-        }
-      } catch (Error caught) {
-        // The call is dropped all the same.
-      }
-    }
-
-    @Override
-    public void save(DataOutput out) {}
-
-    @Override
-    public void load(DataInput in) {}
   }
+
+  @Override
+  public void save(DataOutput out) {}
+
+  @Override
+  public void load(DataInput in) {}
 }

@@ -83,6 +83,21 @@ class VerdictsTest {
   }
 
   @Test
+  void rebootedMembersThatAreCutFromEachOtherDoNotSwapTheRoleWithoutEnd() {
+    try (Story story = new Story(1, "fleet.replicas", 2)) {
+      List<Integer> members = story.config().nodes();
+      story.client.append("saved");
+      members.forEach(member -> story.stop(member, Machine::powerLoss));
+      story.world.cut(List.of(story.node(members.get(0))), List.of(story.node(members.get(1))));
+      members.forEach(story::start);
+      story.assertWaits(Duration.ofSeconds(10));
+      assertTrue(story.count("p0 is fencing") < 10);
+      story.world.heal();
+      assertEquals(List.of("saved"), story.client.bodies());
+    }
+  }
+
+  @Test
   void aFlappingNodeIsReadmittedMoreSlowlyEachTime() {
     try (Story story = new Story(1)) {
       int node = story.backups().get(0);

@@ -155,9 +155,10 @@ final class Succession {
   private void replaceForCuts(Draft draft) {
     Member blamed = draft.primary();
     boolean stuck = isWithoutStandIn(draft) || !draft.isMember(blamed.node());
-    Predicate<Member> better =
-        each -> facts.isSure(each) || !facts.cuts.isDoubted(each.node(), voters(draft, blamed));
-    replace(draft, better, "manager: a primary that is cut off is replaced");
+    replace(
+        draft,
+        each -> canGatherEvidence(each, draft),
+        "manager: a primary that is cut off is replaced");
     if (!draft.hasNewTerm() && stuck) {
       Facts.those(
               otherHolders(draft),
@@ -169,6 +170,16 @@ final class Succession {
     if (draft.hasNewTerm() && stuck) {
       facts.yields.pause(draft, blamed.node(), true);
     }
+  }
+
+  /** Whether it reaches a sure member or else every voter, the blamed primary included. */
+  private boolean canGatherEvidence(Member member, Draft draft) {
+    List<Member> others = voters(draft, member);
+    return facts.isSure(member)
+        || !facts.cuts.isDoubted(member.node(), others)
+        || Facts.any(
+            draft.members(),
+            other -> facts.isSure(other) && !facts.cuts.isDoubted(member.node(), List.of(other)));
   }
 
   private static List<Member> voters(Draft draft, Member except) {
