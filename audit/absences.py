@@ -15,8 +15,8 @@ class Absences(Changes):
         "killed_and_two_stay_away", "planned_reboot_and_one_stays_away", "last_killed_never_returns",
         "blackout_and_a_node_stays_away", "last_rebooted_never_returns", "blackout_and_a_manager_stays_away",
         "manager_killed_while_another_is_away", "manager_rebooted_while_another_is_away",
-        "old_images_return_first", "old_image_of_a_clean_stop", "old_image_of_a_manager", "managers_lose_their_disks",
-        "returns_after_minutes",
+        "old_images_after_a_reboot", "old_images_without_a_reboot", "old_image_of_a_clean_stop",
+        "old_image_of_a_manager", "managers_lose_their_disks", "returns_after_minutes",
     ]
 
     # These must resume unaided, so the outage ends while some are still away.
@@ -114,28 +114,33 @@ class Absences(Changes):
 
     # In these, only the absent have all the writes or decisions. Nobody may go on without them.
 
-    def _return_old_before_the_intact(self, old, intact):
-        """With the managers down meanwhile, they have heard nothing that gives the images away."""
-        blind = self.cluster.managers * (self.random.random() < 0.5)
+    def _return_old_before_the_intact(self, old, intact, reboot):
+        """The managers are down meanwhile, so that they hear nothing that gives the images away."""
         with self._window("outage"):
-            self.cluster.send(signal.SIGSTOP, blind)
+            self.cluster.send(signal.SIGSTOP, self.cluster.managers)
             for name in old:
                 if not self.cluster.has_image(name):
                     self.cluster.photograph(name)
             time.sleep(self.random.choice([0.15, 1, 3]))
             self.cluster.send(signal.SIGSTOP, self.cluster.nodes)
-            self._kill(self.cluster.nodes + blind)
-            if self.random.random() < 0.6:
+            self._kill(self.cluster.everyone)
+            if reboot:
                 self._note("reboot", "all nodes")
                 self.cluster.lose_proofs(self.cluster.nodes)
             self.cluster.impose(intact, loss=1)
             self._bring_back(self.cluster.nodes, old=old)
             self._outlast_limit(intact)
 
-    def old_images_return_first(self):
+    def _return_old_holders(self, reboot):
         holders = self._holders()
         count = self.random.choice([1, 1, 2])
-        self._return_old_before_the_intact(holders[:count], holders[count:])
+        self._return_old_before_the_intact(holders[:count], holders[count:], reboot)
+
+    def old_images_after_a_reboot(self):
+        self._return_old_holders(reboot=True)
+
+    def old_images_without_a_reboot(self):
+        self._return_old_holders(reboot=False)
 
     def old_image_of_a_clean_stop(self):
         old, *intact = self._holders()
@@ -145,7 +150,7 @@ class Absences(Changes):
         self.cluster.start()
         time.sleep(1)
         self.cluster.await_whole()
-        self._return_old_before_the_intact([old], intact)
+        self._return_old_before_the_intact([old], intact, reboot=True)
 
     def old_image_of_a_manager(self):
         """Two managers drop a node. One of them forgets that, and then meets the third and that node."""
