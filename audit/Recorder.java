@@ -88,6 +88,7 @@ public final class Recorder {
   private long serial;
   private volatile boolean stopped;
   private volatile boolean readerRests;
+  private volatile boolean onlyPatientClients;
 
   /** No request is tried again, so that none is open when the operator accepts a loss. */
   private volatile boolean givingUp;
@@ -287,7 +288,7 @@ public final class Recorder {
         hopeless |= role == Role.FINAL;
         finish(doubtful ? "unknown" : "refused", reason);
       } else {
-        int next = reads() && client < CLIENTS ? client : anyWriter();
+        int next = reads() && client < CLIENTS && !onlyPatientClients ? client : anyWriter();
         timer.schedule(() -> attempt(next), 20, TimeUnit.MILLISECONDS);
       }
     }
@@ -342,7 +343,8 @@ public final class Recorder {
   }
 
   private int anyWriter() {
-    return ThreadLocalRandom.current().nextInt(READER + 1, CLIENTS + gateways.size());
+    int end = onlyPatientClients ? FIRST_IMPATIENT : CLIENTS + gateways.size();
+    return ThreadLocalRandom.current().nextInt(READER + 1, end);
   }
 
   private User drawUser() {
@@ -384,14 +386,17 @@ public final class Recorder {
     awaitOpenAtMost(0);
   }
 
-  /** It goes to the hottest user, so that whatever it leaves behind is read. */
+  /**
+   * It goes to the hottest user, so that whatever it leaves behind is read. Its client is patient,
+   * since one that gave up on a slow read would send an endless stream of them.
+   */
   private void misbehave(String method, String misdeed) {
     serial++;
     Request request =
         method.equals("append")
             ? new Request(serial, byRank[0], method, "!" + misdeed + " " + serial, Role.PERSISTENT)
             : new Request(serial, byRank[0], method, -1 - Moody.MISDEEDS.indexOf(misdeed), Role.READ);
-    request.begin(anyWriter());
+    request.begin(READER + 1);
   }
 
   private static boolean wasDropped(Throwable failure) {
@@ -471,7 +476,7 @@ public final class Recorder {
     awaitOpenAtMost(0);
     for (User user : everyone) {
       new Request(++serial, user, "list", WHOLE_INBOX, Role.FINAL).begin(FIRST_IMPATIENT);
-      awaitOpenAtMost(255);
+      awaitOpenAtMost(15); // More full inboxes at once would outlast that client's patience.
     }
     awaitOpenAtMost(0);
     record.println(Json.of(List.of("end", serial)));
@@ -502,6 +507,7 @@ public final class Recorder {
         case "name the hottest user" -> {}
         case "toggle reader" -> readerRests = !readerRests;
         case "toggle keeping for repeats" -> keepsForRepeats = !keepsForRepeats;
+        case "toggle patience" -> onlyPatientClients = !onlyPatientClients;
         case "add ballast" -> addBallast();
         case "give up" -> giveUp();
         default -> throw new IllegalArgumentException(order);

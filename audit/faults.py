@@ -302,8 +302,12 @@ class Faults(Injector):
             set_back = self.random.random() < 0.5
             if set_back:
                 self._jump(node, -2500)
-            self._pause(node, 2.5)
+            self._note("pause", node)
+            self.cluster.send(signal.SIGSTOP, node)
+            time.sleep(2.4)
             self.tell_recorder("toggle reader")
+            time.sleep(0.15)  # So that reads are in its sockets before any of its timers can fire.
+            self.cluster.send(signal.SIGCONT, node)
             time.sleep(1)
         if set_back:
             self._jump(node, 0)
