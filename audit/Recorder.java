@@ -88,6 +88,7 @@ public final class Recorder {
   private long serial;
   private volatile boolean stopped;
   private volatile boolean readerRests;
+  private volatile boolean onlyReads;
   private volatile boolean onlyPatientClients;
 
   /** No request is tried again, so that none is open when the operator accepts a loss. */
@@ -408,7 +409,7 @@ public final class Recorder {
 
   private void sendOne() {
     User user = drawUser();
-    int kind = random.nextInt(100);
+    int kind = random.nextInt(onlyReads ? 60 : 0, 100);
     boolean reads = kind >= 60;
     if (reads
         ? user.openReads.get() >= OPEN_READS_PER_USER
@@ -508,6 +509,7 @@ public final class Recorder {
         case "toggle reader" -> readerRests = !readerRests;
         case "toggle keeping for repeats" -> keepsForRepeats = !keepsForRepeats;
         case "toggle patience" -> onlyPatientClients = !onlyPatientClients;
+        case "toggle writes" -> onlyReads = !onlyReads;
         case "add ballast" -> addBallast();
         case "give up" -> giveUp();
         default -> throw new IllegalArgumentException(order);

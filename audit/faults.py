@@ -294,17 +294,24 @@ class Faults(Injector):
         self._jump(self.cluster.managers, 0)
 
     def sleeping_primary(self):
-        """It wakes deposed and hears no news, and a client that has heard none either reads from it."""
+        """It wakes deposed and hears no news, and a client that has heard none either reads from it.
+
+        The writers find its successor by reading, since a write that it cannot commit would hold up those reads.
+        """
         node = [self.busiest]
         self.tell_recorder("toggle reader")
+        self.tell_recorder("toggle writes")
+        time.sleep(0.2)
         with self._cut(node, self._all_but(node)):
-            time.sleep(0.1)
+            time.sleep(0.05)
             set_back = self.random.random() < 0.5
             if set_back:
-                self._jump(node, -2500)
+                self._jump(node, -3000)
             self._note("pause", node)
             self.cluster.send(signal.SIGSTOP, node)
-            time.sleep(2.4)
+            time.sleep(2)
+            self.tell_recorder("toggle writes")
+            time.sleep(1)
             self.tell_recorder("toggle reader")
             time.sleep(0.15)  # So that reads are in its sockets before any of its timers can fire.
             self.cluster.send(signal.SIGCONT, node)
