@@ -13,8 +13,6 @@ final class Outbox {
   /** A lane may run this many serials ahead of the next, since a node works faster on runs. */
   private static final int RUN_SERIALS = 512;
 
-  private static final int MOST_TIMES_THE_ROOM = 8;
-
   /** The calls at the node, less those of stalled lanes, which must not hold up the others. */
   int movingCalls;
 
@@ -87,9 +85,9 @@ final class Outbox {
     hasBacklog = !turns.isEmpty();
   }
 
-  /** A lane never takes the last of the window, so a hot key leaves room for the others. */
+  /** A lane never takes the whole window, so a hot key leaves room for the others. */
   private boolean hasRoomFor(Lane lane) {
-    return lane.inFlight() < MOST_TIMES_THE_ROOM * (window.calls() - movingCalls);
+    return movingCalls < window.calls() && lane.inFlight() < window.calls() - window.calls() / 8;
   }
 
   /** Forgets the queue. Its lanes must be taken back. */

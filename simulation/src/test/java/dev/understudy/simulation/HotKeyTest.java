@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A call does not wait for the backlog of another partition on the same node. */
 class HotKeyTest {
   @ParameterizedTest
-  @ValueSource(ints = {900})
+  @ValueSource(ints = {900, 5000})
   void aCallOvertakesMostOfAHotKeysBacklog(int backlog) {
     try (Story story = new Story(1, "fleet.partitions", 6, "settings.store", "disk")) {
       String neighbour =

@@ -9,12 +9,19 @@ public final class Track {
   /** About a millisecond of work, which is what another partition's call may find ahead. */
   private static final int SHARE_COST = 128;
 
+  /**
+   * When many partitions have calls waiting, as after a failover, the worker's rounds are long. A
+   * busy partition would then fall ever further behind, so its share grows with their number.
+   */
+  private static final int COST_FOR_EACH_BUSY_TRACK = 24;
+
   /** The tasks behind a call that runs aside, or null if none does. It belongs to the worker. */
   @Nullable List<WorkQueue.Task> parked;
 
   // The rest belongs to the loop.
   private @Nullable ArrayDeque<WorkQueue.Task> surplus;
   @Nullable List<WorkQueue.Task> gathered;
+  int calls;
   private int callsOut;
   private int usualCost = 1;
 
@@ -26,9 +33,9 @@ public final class Track {
   }
 
   /** Returns whether the task may go to the worker now. If not, it is kept for {@link #next}. */
-  boolean admit(WorkQueue.Task task) {
+  boolean admit(WorkQueue.Task task, int busyTracks) {
     if (surplus == null) {
-      if (tryTakeShare(task)) {
+      if (tryTakeShare(task, busyTracks)) {
         return true;
       }
       surplus = new ArrayDeque<>();
@@ -44,8 +51,8 @@ public final class Track {
   }
 
   /** The oldest task that was kept, if there is now room for it. */
-  WorkQueue.@Nullable Task next() {
-    if (surplus == null || !tryTakeShare(surplus.element())) {
+  WorkQueue.@Nullable Task next(int busyTracks) {
+    if (surplus == null || !tryTakeShare(surplus.element(), busyTracks)) {
       return null;
     }
     WorkQueue.Task task = surplus.remove();
@@ -53,10 +60,11 @@ public final class Track {
     return task;
   }
 
-  private boolean tryTakeShare(WorkQueue.Task task) {
+  private boolean tryTakeShare(WorkQueue.Task task, int busyTracks) {
     if (!task.isCall()) {
       return true;
-    } else if (callsOut * usualCost >= SHARE_COST) {
+    } else if (callsOut * usualCost
+        >= Math.max(SHARE_COST, COST_FOR_EACH_BUSY_TRACK * busyTracks)) {
       return false;
     }
     callsOut++;

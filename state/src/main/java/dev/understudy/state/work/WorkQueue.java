@@ -40,7 +40,10 @@ public final class WorkQueue {
   private final ArrayDeque<Track> gathering = new ArrayDeque<>(0);
   private final long fullBytes;
   private int batchesOut;
-  private int calls;
+
+  /** How many tracks have calls that have not ended. */
+  private int busyTracks;
+
   private long bytes;
   private long progressNanos;
   private long unripeBytes;
@@ -106,7 +109,7 @@ public final class WorkQueue {
     enqueue(task);
     bytes += task.weightBytes();
     if (task.isCall()) {
-      calls++;
+      busyTracks += Objects.requireNonNull(track).calls++ == 0 ? 1 : 0;
       watchdog.start();
     }
     sendSoon();
@@ -156,7 +159,7 @@ public final class WorkQueue {
 
   private void enqueue(Task task) {
     Track track = task.track();
-    if (track == null || track.admit(task)) {
+    if (track == null || track.admit(task, busyTracks)) {
       waiting.add(task);
     }
   }
@@ -230,7 +233,7 @@ public final class WorkQueue {
   }
 
   boolean hasCalls() {
-    return calls > 0;
+    return busyTracks > 0;
   }
 
   /** The thread that had a batch has left it, so another batch must follow. */
@@ -292,15 +295,15 @@ public final class WorkQueue {
     if (batchesOut++ == 0) {
       progressNanos = now;
     }
-    boolean delaying = calls > 0 && env.rarely("a call is set aside as slow");
+    boolean delaying = hasCalls() && env.rarely("a call is set aside as slow");
     env.offload(() -> agenda.run(Arrays.asList(batch), now, delaying), then);
   }
 
   private void onCallEnded(Task call) {
-    calls--;
     Track track = Objects.requireNonNull(call.track());
+    busyTracks -= --track.calls == 0 ? 1 : 0;
     track.onCallEnded(call.cost());
-    for (Task next = track.next(); next != null; next = track.next()) {
+    for (Task next = track.next(busyTracks); next != null; next = track.next(busyTracks)) {
       waiting.add(next);
     }
   }
