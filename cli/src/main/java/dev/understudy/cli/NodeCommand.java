@@ -92,7 +92,8 @@ final class NodeCommand implements Callable<Integer> {
     int wanted = onDisk ? (int) settings.number("workers", usualWorkers()) : 1;
     int workers = StoreDirectories.in(server.directory().resolve("loop-0"), wanted).size();
     StateSettings state = withRoomToWriteBack(Tuning.state(settings), workers);
-    CallLimits limits = state.calls().within(Runtime.getRuntime().maxMemory() / loops / workers);
+    long heapBytes = Runtime.getRuntime().maxMemory() / loops;
+    CallLimits limits = state.calls().within(heapBytes / workers);
     List<NodeOptions> options =
         IntStream.range(0, loops)
             .mapToObj(
@@ -104,7 +105,7 @@ final class NodeCommand implements Callable<Integer> {
                         server.managers(),
                         Tuning.timing(settings),
                         Tuning.log(settings),
-                        state.withCalls(limits)))
+                        state.withCalls(limits).withIdBytes(heapBytes / 8)))
             .toList();
     String name = NodeIds.processName(id);
     long turnGapNanos = settings.number("turn_gap", Pacing.DEFAULT_LONGEST_GAP_NANOS);

@@ -25,6 +25,9 @@ public interface NodeState {
   /** For how long request ids are to be remembered in the terms that this node leads. */
   int idWindowMillis();
 
+  /** Whether the request ids of all partitions together take more than they may. */
+  boolean hasTooManyIds();
+
   /** Whether applying has fallen so far behind that new writes should be refused. */
   boolean isSaturated();
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ public final class NodeStates implements NodeState {
   final Environment env;
   final boolean usesStore;
   private final int idWindowMillis;
+  private final long mostIdBytes;
+  private final AtomicLong idBytes = new AtomicLong();
   private final Map<Integer, PartitionHandle> partitions = new HashMap<>();
   private final List<Listener> listeners = new ArrayList<>(1);
 
@@ -72,6 +75,7 @@ public final class NodeStates implements NodeState {
     this.log = log;
     usesStore = service.usesStore();
     idWindowMillis = settings.idWindowMillis();
+    mostIdBytes = settings.idBytes();
     Host host = new Host(env, service, settings, observer, new EngineEvents());
     engine = diskStores == null ? new MemoryEngine(host) : new SpreadEngine(host, diskStores);
 
@@ -121,6 +125,11 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
+  public boolean hasTooManyIds() {
+    return idBytes.get() > mostIdBytes;
+  }
+
+  @Override
   public boolean isSaturated() {
     return engine.isSaturated();
   }
@@ -165,6 +174,11 @@ public final class NodeStates implements NodeState {
   }
 
   private final class EngineEvents implements Host.Events {
+    @Override
+    public void onIdsChanged(long bytes) {
+      idBytes.addAndGet(bytes);
+    }
+
     @Override
     public void onReady(int partition) {
       NodeStates.this.onReady(partition);

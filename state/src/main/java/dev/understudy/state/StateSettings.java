@@ -10,17 +10,19 @@ import dev.understudy.state.copy.CopySettings;
  *     state on disk, it is neither rewritten by a checkpoint nor read at start-up.
  * @param idWindowMillis for how long request ids are remembered in the terms that this node leads.
  *     It decides what a write does, so replicas take it from the log.
+ * @param idBytes beyond this weight of request ids in all partitions, the window is shortened
  * @param writeBackBytes how much of the heap the disk store's changed rows may take. Rows that were
  *     read take up to half as much again.
  */
 public record StateSettings(
     long ballastBytes,
     int idWindowMillis,
+    long idBytes,
     long writeBackBytes,
     CopySettings copy,
     CallLimits calls) {
   public static final StateSettings DEFAULTS =
-      new StateSettings(0, 300_000, 48 << 20, CopySettings.DEFAULTS, CallLimits.DEFAULTS);
+      new StateSettings(0, 300_000, 64 << 20, 48 << 20, CopySettings.DEFAULTS, CallLimits.DEFAULTS);
 
   private static final int LONGEST_WINDOW_MILLIS = 86_400_000;
 
@@ -34,22 +36,27 @@ public record StateSettings(
   }
 
   public StateSettings withBallastBytes(long bytes) {
-    return new StateSettings(bytes, idWindowMillis, writeBackBytes, copy, calls);
+    return new StateSettings(bytes, idWindowMillis, idBytes, writeBackBytes, copy, calls);
   }
 
   public StateSettings withIdWindowMillis(int millis) {
-    return new StateSettings(ballastBytes, millis, writeBackBytes, copy, calls);
+    return new StateSettings(ballastBytes, millis, idBytes, writeBackBytes, copy, calls);
+  }
+
+  public StateSettings withIdBytes(long bytes) {
+    return new StateSettings(ballastBytes, idWindowMillis, bytes, writeBackBytes, copy, calls);
   }
 
   public StateSettings withWriteBackBytes(long bytes) {
-    return new StateSettings(ballastBytes, idWindowMillis, bytes, copy, calls);
+    return new StateSettings(ballastBytes, idWindowMillis, idBytes, bytes, copy, calls);
   }
 
   public StateSettings withCopy(CopySettings settings) {
-    return new StateSettings(ballastBytes, idWindowMillis, writeBackBytes, settings, calls);
+    return new StateSettings(
+        ballastBytes, idWindowMillis, idBytes, writeBackBytes, settings, calls);
   }
 
   public StateSettings withCalls(CallLimits limits) {
-    return new StateSettings(ballastBytes, idWindowMillis, writeBackBytes, copy, limits);
+    return new StateSettings(ballastBytes, idWindowMillis, idBytes, writeBackBytes, copy, limits);
   }
 }

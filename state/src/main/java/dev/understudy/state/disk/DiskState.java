@@ -92,7 +92,7 @@ final class DiskState implements LiveState {
   @Override
   public void close() {
     calls.close();
-    engine.queue.add(stored.track, () -> engine.writeBack.forget(stored));
+    engine.queue.add(stored.track, stored::close);
   }
 
   /** Any thread may ask. */

@@ -123,6 +123,13 @@ final class StoredPartition implements StoreCalls.Backing {
     state.onDamaged(reason);
   }
 
+  void close() {
+    engine.writeBack.forget(this);
+    if (machine != null) {
+      machine.close();
+    }
+  }
+
   long hotBytes() {
     return rows == null ? 0 : rows.hot.memoryBytes();
   }

@@ -5,6 +5,7 @@ import dev.understudy.protocol.Observer;
 import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
 import dev.understudy.state.StateSettings;
+import dev.understudy.state.ids.IdAccount;
 import dev.understudy.state.machine.Machine;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Groups;
@@ -31,6 +32,9 @@ public record Host(
     void onDurable(int partition, Position position, long costBytes);
 
     void onDamaged(int partition, String reason);
+
+    /** Request ids take so much more, or less. It is called on any thread. */
+    default void onIdsChanged(long bytes) {}
   }
 
   public Identity identity(int partition, Position position) {
@@ -38,6 +42,12 @@ public record Host(
   }
 
   public Machine machine(Supplier<? extends Groups> groups, Position position, byte[] encodedIds) {
-    return new Machine(service, settings.idWindowMillis(), groups, position, encodedIds);
+    return new Machine(
+        service,
+        settings.idWindowMillis(),
+        groups,
+        position,
+        encodedIds,
+        new IdAccount(events::onIdsChanged));
   }
 }

@@ -6,6 +6,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
+import dev.understudy.state.ids.IdAccount;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.Groups;
@@ -24,6 +25,7 @@ public final class Machine {
   private static final byte[] NOTHING = {};
 
   private final Service service;
+  private final IdAccount account;
   private final Supplier<? extends Groups> groups;
 
   /** The window that the ids start with. */
@@ -46,7 +48,9 @@ public final class Machine {
       int idWindowMillis,
       Supplier<? extends Groups> groups,
       Position position,
-      byte[] encodedIds) {
+      byte[] encodedIds,
+      IdAccount account) {
+    this.account = account;
     this.service = service;
     this.idWindowMillis = idWindowMillis;
     this.groups = groups;
@@ -66,6 +70,11 @@ public final class Machine {
   private static long mix(long value) {
     long mixed = (value ^ (value >>> 32)) * 0x9E3779B97F4A7C15L;
     return (mixed ^ (mixed >>> 29)) * 0xBF58476D1CE4E5B9L;
+  }
+
+  /** The node no longer counts its request ids. Any thread may call it. */
+  public void close() {
+    account.close();
   }
 
   public Position position() {
@@ -97,6 +106,7 @@ public final class Machine {
       ids = new RequestIds(idWindowMillis);
     }
     ids.advance(entry);
+    account.set(ids.weightBytes());
     if (write == null) {
       return NOTHING;
     }

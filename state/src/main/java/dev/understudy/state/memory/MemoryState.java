@@ -257,8 +257,15 @@ final class MemoryState implements LiveState {
       heap.close();
     }
     calls = null;
-    contents = null;
+    dropContents();
     resume();
+  }
+
+  private void dropContents() {
+    if (contents != null) {
+      contents.machine.close();
+      contents = null;
+    }
   }
 
   /** Freezes the state after the work given so far. */
@@ -317,7 +324,7 @@ final class MemoryState implements LiveState {
     reloadDue = checkpointing;
     if (!reloadDue && !closed) {
       appliedIndex = durable.index();
-      contents = null;
+      dropContents();
       startFromCheckpoint();
       onReady();
     }
