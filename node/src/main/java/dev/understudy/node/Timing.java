@@ -23,7 +23,7 @@ public record Timing(
   public static final long MAX_GRACE_NANOS = 2_000_000_000L;
 
   public static final Timing DEFAULTS =
-      new Timing(100_000_000L, 300_000_000L, 360_000_000L, 700_000_000L, 1_500_000_000L);
+      new Timing(50_000_000L, 200_000_000L, 240_000_000L, 450_000_000L, 1_500_000_000L);
 
   public Timing {
     require(heartbeatNanos >= 2_000_000, "the heartbeat must be at least 2 ms");
@@ -43,7 +43,7 @@ public record Timing(
 
   /** The silence after which a node complains of a peer whose machine refuses connections. */
   public long refusedNanos() {
-    return suspicionNanos * 3 / 7;
+    return Math.min(suspicionNanos, unreachableNanos());
   }
 
   /**
@@ -52,7 +52,20 @@ public record Timing(
    * however busy its machine is, so this does not grow with a node's patience.
    */
   public long unreachableNanos() {
-    return Math.max(refusedNanos(), heartbeatNanos + Connection.RETRANSMISSION_NANOS);
+    return Math.max(suspicionNanos * 3 / 7, heartbeatNanos + Connection.RETRANSMISSION_NANOS);
+  }
+
+  /** The gap between messages that any busy machine may cause, however often they are sent. */
+  public long hiccupNanos() {
+    return Math.max(heartbeatNanos, 100_000_000L);
+  }
+
+  /**
+   * The suspicion time, but long enough for TCP to repeat a segment twice. The times that must
+   * outlast a lossy network or a cold start are multiples of this.
+   */
+  public long setbackNanos() {
+    return Math.max(suspicionNanos, Connection.RETRANSMISSION_NANOS * 7 / 2);
   }
 
   private static void require(boolean condition, String message) {

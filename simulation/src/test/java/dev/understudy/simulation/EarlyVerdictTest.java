@@ -30,10 +30,11 @@ class EarlyVerdictTest {
       delimiter = '|',
       quoteCharacter = '"',
       value = {
-        "power_loss | 'primary:u0' | 400",
-        "isolate | 'primary:u0' | 400",
-        "power_loss | 'rack:1' | 400",
-        "power_loss | ['rack:1', 'manager:leader'] | 400",
+        "power_loss | 'primary:u0' | 290",
+        "isolate | 'primary:u0' | 290",
+        "power_loss | 'rack:1' | 290",
+        "power_loss | ['rack:1', 'manager:leader'] | 290",
+        "pause | 'primary:u0' | 500",
         "stall_disk | 'primary:u0' | 600"
       })
   void aFailureIsOverBeforeItsTimeOut(String kind, String target, int limitMillis) {
@@ -46,13 +47,19 @@ class EarlyVerdictTest {
   void aRackThatHoldsMostOfEverySurvivorsPeersIsGivenUpEarlyToo(int nodes) {
     String uneven = CLUSTER.replace("nodes = 12\nracks = 4", "nodes = " + nodes + "\nracks = 3");
     Report report = run(uneven, fault(1000, "power_loss", "'rack:0'", 4000));
-    assertTrue(number(report, "longest_write_wait_ms") < 400, report.toText());
+    assertTrue(number(report, "longest_write_wait_ms") < 330, report.toText());
+  }
+
+  @Test
+  void aNodeThatIsHeardButHearsNothingIsGivenUpByItsPeers() {
+    Report report = run(fault(1000, "cut", "'all'", 4000) + "from = 'node:1'\none_way = true");
+    assertTrue(number(report, "longest_write_wait_ms") < 750, report.toText());
   }
 
   @Test
   void aCutIsSettledAsSoonAsTheSuspicionTimeIsUp() {
     Report report = run(fault(1000, "cut", "'primary:u0'", 4000) + "from = 'backup:u0'");
-    assertTrue(number(report, "longest_write_wait_ms") < 750, report.toText());
+    assertTrue(number(report, "longest_write_wait_ms") < 500, report.toText());
   }
 
   @ParameterizedTest
@@ -60,8 +67,8 @@ class EarlyVerdictTest {
       delimiter = '|',
       quoteCharacter = '"',
       value = {
-        "pause | 'primary:u0' | 550",
-        "pause | 'rack:1' | 550",
+        "pause | 'primary:u0' | 380",
+        "pause | 'rack:1' | 380",
         "isolate | 'primary:u0' | 140",
         "isolate | 'all' | 250",
         "isolate | 'all' | 350",

@@ -112,6 +112,8 @@ class KnownFaultsTest {
       List<String> saved = appendMany(story, 5);
       story.start(learner);
       story.awaitEvent("node:" + learner + " p0 is following");
+      // A primary that has not acknowledged its configuration would be replaced during the cut.
+      story.run(ofMillis(300));
       long caughtUpDisk = story.config().learners().get(0).disk();
       Runnable deliver = story.world.cutOneWay(List.of(story.node(primary)), story.managers());
       story.awaitEvent("node:" + primary + " .*send .*MEMBERS");

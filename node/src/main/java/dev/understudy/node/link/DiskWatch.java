@@ -81,12 +81,14 @@ final class DiskWatch {
     timeSyncs(awake, peers);
     logStopped |= waitNanos >= patienceNanos && isLogOutdone(awake, peers);
     logStopped |= waitNanos >= HOPELESS_STALLS * limitNanos;
-    recentLagNanos = logStopped ? 0 : Math.max(news().lagNanos(), recentLagNanos - tickNanos / 2);
+    long fadedNanos = Math.min(recentLagNanos - tickNanos / 2, 2 * limitNanos);
+    recentLagNanos = logStopped ? 0 : Math.max(news().lagNanos(), fadedNanos);
     // A wait that began before this node's own pause says nothing about its store.
     long stalledNanos = clock.justWoke() ? 0 : state.stalledNanos();
     storeNanos = Math.max(stalledNanos, storeNanos - tickNanos);
+    // A store may stall for a compaction, and gets longer than the log while it still takes writes.
     storeStopped =
-        stalledNanos > STORE_STALLS * limitNanos
+        stalledNanos > (state.isSaturated() ? earliestNanos : STORE_STALLS * limitNanos)
             && (storeStopped || isStoreOutdone(stalledNanos, peers));
   }
 

@@ -45,11 +45,20 @@ final class Leases {
       long leaseNanos,
       PeerMessage.Health health,
       PeerMessage.DiskNews disk,
+      int idLimitMillis,
       boolean urgent) {
     Heartbeat echoed = lastReceived;
     long echoNanos = echoed == null ? 0 : echoed.sentNanos();
     long echoWallMillis = echoed == null ? 0 : echoed.sentWallMillis();
     return new Heartbeat(
-        nanos, wallMillis, echoNanos, echoWallMillis, leaseNanos, health, disk, urgent);
+        nanos,
+        wallMillis,
+        echoNanos,
+        echoWallMillis,
+        leaseNanos,
+        health,
+        disk,
+        idLimitMillis,
+        urgent);
   }
 }

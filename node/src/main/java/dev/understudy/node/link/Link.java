@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's tie to one peer, over one connection at a time, for all partitions they share. */
 public final class Link implements Channel.Handler<PeerMessage> {
-  private static final int ECHO_PATIENCE_SUSPICIONS = 3;
-  private static final int SETTLING_HEARTBEATS = 10;
+  private static final int ECHO_PATIENCES = 3;
+  private static final int SETTLING_HICCUPS = 10;
 
-  /** A silence of this many heartbeats makes a link unsteady. */
-  private static final int UNSTEADY_HEARTBEATS = 3;
+  /** A silence of this many hiccups makes a link unsteady. */
+  private static final int UNSTEADY_HICCUPS = 3;
 
   private final Links links;
   private final Environment env;
@@ -86,14 +86,20 @@ public final class Link implements Channel.Handler<PeerMessage> {
    */
   public boolean isSteady() {
     long awake = links.clock.awakeNanos();
-    long heartbeatNanos = links.timing.heartbeatNanos();
+    long hiccupNanos = links.timing.hiccupNanos();
     return up
-        && awake - steadyAt >= SETTLING_HEARTBEATS * heartbeatNanos
-        && awake - heardAt <= UNSTEADY_HEARTBEATS * heartbeatNanos;
+        && awake - steadyAt >= SETTLING_HICCUPS * hiccupNanos
+        && awake - heardAt <= UNSTEADY_HICCUPS * hiccupNanos;
   }
 
   public boolean isSaturated() {
     return health == Health.SATURATED;
+  }
+
+  /** The longest window of request ids that the peer has room for. */
+  public int idLimitMillis() {
+    Heartbeat last = leases.lastReceived();
+    return last == null ? IdPressure.NO_LIMIT : last.idLimitMillis();
   }
 
   public long backlogBytes() {
@@ -245,12 +251,12 @@ public final class Link implements Channel.Handler<PeerMessage> {
       noteGap(spokeAt - heardAt, awake);
       heardAt = Math.max(heardAt, spokeAt);
     }
-    if (users == 0 && awake - usedAt > 8 * timing.suspicionNanos()) {
+    if (users == 0 && awake - usedAt > 8 * timing.setbackNanos()) {
       disconnect();
       return false;
     }
     // TCP backs off on a silent connection, so a fresh one finds a healed network sooner.
-    long patience = up ? 2 * timing.suspicionNanos() : timing.suspicionNanos();
+    long patience = up ? 2 * timing.setbackNanos() : timing.setbackNanos();
     if (channel != null && awake - Math.max(heardAt, connectedAt) > patience) {
       refused = false;
       disconnect();
@@ -266,18 +272,24 @@ public final class Link implements Channel.Handler<PeerMessage> {
   }
 
   private void noteGap(long nanos, long awake) {
-    long suspicionNanos = links.timing.suspicionNanos();
-    if (nanos > UNSTEADY_HEARTBEATS * links.timing.heartbeatNanos()) {
+    long setbackNanos = links.timing.setbackNanos();
+    if (nanos > UNSTEADY_HICCUPS * links.timing.hiccupNanos()) {
       steadyAt = awake;
     }
     boolean noise =
-        heartbeats >= SETTLING_HEARTBEATS
-            && nanos > 2 * links.timing.heartbeatNanos()
-            && nanos <= Patience.NOISE_SUSPICIONS * suspicionNanos;
+        isSettled()
+            && nanos > 2 * links.timing.hiccupNanos()
+            && nanos <= Patience.NOISE_SETBACKS * setbackNanos;
     if (noise && nanos >= recentGapNanos()) {
       gapNanos = nanos;
-      gapForgottenAt = awake + Patience.MEMORY_SUSPICIONS * suspicionNanos;
+      gapForgottenAt = awake + Patience.MEMORY_SETBACKS * setbackNanos;
     }
+  }
+
+  /** Whether this life of the peer has been heard for about a second. */
+  private boolean isSettled() {
+    return heartbeats * links.timing.heartbeatNanos()
+        >= SETTLING_HICCUPS * links.timing.hiccupNanos();
   }
 
   /** The longest silence that has lately ended by itself, or 0. */
@@ -297,10 +309,9 @@ public final class Link implements Channel.Handler<PeerMessage> {
 
   private long patienceNanos() {
     // Peers that start together are all busy loading code and opening their partitions.
-    boolean starting = heartbeats < SETTLING_HEARTBEATS && links.isStarting();
-    return starting
-        ? Patience.NOISE_SUSPICIONS * links.timing.suspicionNanos()
-        : links.silenceNanos();
+    boolean starting = !isSettled() && links.isStarting();
+    int setbacks = starting ? Patience.NOISE_SETBACKS : links.doubtsItself() ? 1 : 0;
+    return Math.max(links.silenceNanos(), setbacks * links.timing.setbackNanos());
   }
 
   /** What is wrong with the peer at that time on the awake clock, if anything. */
@@ -311,10 +322,22 @@ public final class Link implements Channel.Handler<PeerMessage> {
       return refused ? Suspicion.Reason.DEAD : Suspicion.Reason.SILENT;
     } else if (up && health == Health.DISK_STOPPED) {
       return Suspicion.Reason.DISK_STOPPED;
-    } else if (up && awake - answeredAt >= ECHO_PATIENCE_SUSPICIONS * patienceNanos()) {
+    } else if (up && isUnheard(awake)) {
       return Suspicion.Reason.STALLED;
     }
     return null;
+  }
+
+  /** Whether the peer speaks, but does not hear this node. */
+  private boolean isUnheard(long awake) {
+    return (health == Health.DEAF && !links.doubtsItself())
+        || awake - answeredAt
+            >= ECHO_PATIENCES * Math.max(patienceNanos(), links.timing.setbackNanos());
+  }
+
+  private Health ownHealth() {
+    boolean silent = spokeNanos == 0 && links.clock.awakeNanos() - heardAt >= links.silenceNanos();
+    return silent && isSettled() && links.doubtsItself() ? Health.DEAF : links.health;
   }
 
   /** Whether the link is up and needed, so that the peer should be heard. */
@@ -332,9 +355,9 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return syncedAt >= awake;
   }
 
-  /** Whether the peer has missed a heartbeat. */
+  /** Whether the peer has been silent for longer than a hiccup explains. */
   boolean isQuiet(long awake) {
-    return spokeNanos == 0 && awake - heardAt >= 2 * links.timing.heartbeatNanos();
+    return spokeNanos == 0 && awake - heardAt >= 2 * links.timing.hiccupNanos();
   }
 
   /**
@@ -396,8 +419,9 @@ public final class Link implements Channel.Handler<PeerMessage> {
             heartbeatSentNanos,
             env.wallMillis(),
             links.timing.leaseNanos(),
-            links.health,
+            ownHealth(),
             links.disk.news(),
+            links.idLimitMillis(),
             urgent));
   }
 
@@ -423,7 +447,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
       channel.close();
       channel = null;
     }
-    dialAt = links.clock.awakeNanos() + env.random().nextLong(2 * links.timing.heartbeatNanos());
+    dialAt = links.clock.awakeNanos() + env.random().nextLong(2 * links.timing.hiccupNanos());
     if (up) {
       up = false;
       // Followers read the grace that they owe before the leases are forgotten.

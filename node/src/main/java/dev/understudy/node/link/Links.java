@@ -34,6 +34,7 @@ public final class Links {
   final DiskWatch disk;
   PeerMessage.Health health = PeerMessage.Health.WELL;
 
+  private final IdPressure ids;
   private final Map<Integer, Link> byPeer = new LinkedHashMap<>();
   private List<Suspicion> reported = List.of();
   private long[] wallOffsets = new long[1];
@@ -42,8 +43,8 @@ public final class Links {
   private long lastAloneAt;
 
   /**
-   * A node that loses nearly all its peers is likely to be the one that is cut off. It makes no
-   * early complaint until its connections, which each back off alone, have had time to recover.
+   * A node that loses nearly all its peers is likely to be the one that is cut off. It is slow to
+   * complain until its connections, which each back off alone, have had time to recover.
    */
   private long doubtsItselfUntil;
 
@@ -67,6 +68,7 @@ public final class Links {
     this.clock = parts.clock();
     this.log = parts.log();
     this.disk = new DiskWatch(parts);
+    this.ids = new IdPressure(env, parts.state());
     this.managers = parts.managers();
     this.observer = parts.observer();
     this.listener = listener;
@@ -94,7 +96,7 @@ public final class Links {
    * own disk is slow, doing without a peer would gain nothing.
    */
   public long patienceNanos() {
-    return Math.max(patienceNanos, disk.recentLagNanos());
+    return Math.max(Math.max(patienceNanos, timing.setbackNanos()), disk.recentLagNanos());
   }
 
   /** How long a peer may be silent at present. */
@@ -107,10 +109,24 @@ public final class Links {
     return disk.isStopped();
   }
 
+  /** The longest window of request ids that this node has room for. */
+  public int idLimitMillis() {
+    return ids.limitMillis();
+  }
+
+  /** Whether this node or a peer is short of room for request ids. */
+  public boolean anyLimitsIds() {
+    return ids.limitMillis() != IdPressure.NO_LIMIT
+        || byPeer.values().stream().anyMatch(link -> link.idLimitMillis() != IdPressure.NO_LIMIT);
+  }
+
+  boolean doubtsItself() {
+    return clock.awakeNanos() < doubtsItselfUntil;
+  }
+
   /** Whether this node got its first peers only moments ago. */
   boolean isStarting() {
-    return clock.awakeNanos() - lastAloneAt
-        < 2 * Patience.NOISE_SUSPICIONS * timing.suspicionNanos();
+    return clock.awakeNanos() - lastAloneAt < 2 * Patience.NOISE_SETBACKS * timing.setbackNanos();
   }
 
   /** Whether it has peers, and would complain of them all. */
@@ -127,6 +143,7 @@ public final class Links {
   /** Sends heartbeats, dials, and tells the managers when the complaints change. */
   public void onTick(PeerMessage.Health ownHealth) {
     long awake = clock.awakeNanos();
+    ids.onTick(awake);
     disk.onTick(awake, byPeer.values().stream().filter(Link::isUp).toList());
     setHealth(disk.isStopped() ? PeerMessage.Health.DISK_STOPPED : ownHealth);
     long now = env.nanos();
@@ -148,11 +165,11 @@ public final class Links {
         wallOffsets[clocks++] = link.wallOffsetMillis();
       }
     }
-    patienceNanos = Patience.of(gapsNanos, gaps, timing.suspicionNanos());
+    patienceNanos = Patience.of(gapsNanos, gaps, timing);
     clock.agree(wallOffsets, clocks);
 
     if (shareOfPeers(link -> link.isQuiet(awake)) > CUT_OFF_SHARE) {
-      doubtsItselfUntil = awake + timing.suspicionNanos();
+      doubtsItselfUntil = awake + timing.setbackNanos();
     }
     complain(awake);
   }
@@ -176,7 +193,7 @@ public final class Links {
         long earlyAt = link.earlyComplaintDueAt(awake);
         if (earlyAt > awake) {
           nextAt = Math.min(nextAt, earlyAt);
-        } else if (awake >= doubtsItselfUntil) {
+        } else if (!doubtsItself()) {
           reason = Suspicion.Reason.UNREACHABLE;
         }
       }
@@ -238,7 +255,7 @@ public final class Links {
       }
       greeting = hello;
       env.schedule(
-          Patience.NOISE_SUSPICIONS * timing.suspicionNanos(),
+          Patience.NOISE_SETBACKS * timing.setbackNanos(),
           () -> {
             if (link == null) {
               channel.close();

@@ -1,5 +1,6 @@
 package dev.understudy.node.link;
 
+import dev.understudy.node.Timing;
 import java.util.Arrays;
 
 /**
@@ -8,27 +9,28 @@ import java.util.Arrays;
  * to it. One bad peer, or one bad rack, does not move the median.
  */
 final class Patience {
-  /** In suspicion times. A longer gap is an outage, and not noise or a slow start. */
-  static final int NOISE_SUSPICIONS = 4;
+  /** In setbacks. A longer gap is an outage, and not noise or a slow start. */
+  static final int NOISE_SETBACKS = 4;
 
   /** The most that patience grows to, since a pause or a cut during the noise costs that long. */
-  private static final int MOST_SUSPICIONS = 4;
+  private static final int MOST_SETBACKS = 4;
 
-  /** For how many suspicion times a gap is remembered. */
-  static final int MEMORY_SUSPICIONS = 30;
+  /** For how many setbacks a gap is remembered. */
+  static final int MEMORY_SETBACKS = 30;
 
   private static final int GAPS_TO_WAIT = 3;
 
   private Patience() {}
 
   /** The patience, given the longest recent gap on each of the links, which it sorts. */
-  static long of(long[] gapsNanos, int links, long suspicionNanos) {
+  static long of(long[] gapsNanos, int links, Timing timing) {
+    long suspicionNanos = timing.suspicionNanos();
     if (links < 2) {
       return suspicionNanos;
     }
     Arrays.sort(gapsNanos, 0, links);
     long usualNanos = gapsNanos[(links - 1) / 2];
     return Math.max(
-        suspicionNanos, Math.min(GAPS_TO_WAIT * usualNanos, MOST_SUSPICIONS * suspicionNanos));
+        suspicionNanos, Math.min(GAPS_TO_WAIT * usualNanos, MOST_SETBACKS * timing.setbackNanos()));
   }
 }

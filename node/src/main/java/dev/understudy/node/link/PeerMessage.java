@@ -24,6 +24,7 @@ public sealed interface PeerMessage {
    * Asks for a lease, and grants one by echoing the times of the last heartbeat received.
    *
    * @param leaseNanos the length of the grant, counted from the echoed time
+   * @param idLimitMillis the longest window of request ids that the sender has room for
    * @param urgent whether to answer at once
    */
   record Heartbeat(
@@ -34,6 +35,7 @@ public sealed interface PeerMessage {
       long leaseNanos,
       Health health,
       DiskNews disk,
+      int idLimitMillis,
       boolean urgent)
       implements PeerMessage {}
 
@@ -54,12 +56,14 @@ public sealed interface PeerMessage {
     }
   }
 
-  /** What a node says of its own storage. */
+  /** What a node says of itself. */
   enum Health {
     WELL,
     /** It is behind with applying, so primaries should refuse new writes for a moment. */
     SATURATED,
-    DISK_STOPPED;
+    DISK_STOPPED,
+    /** It hears neither the receiver nor most others, and so leaves the complaining to them. */
+    DEAF;
 
     private static final Health[] ALL = values();
   }
@@ -187,7 +191,7 @@ public sealed interface PeerMessage {
     out.putByte(beat.health.ordinal());
     out.putVar(beat.disk.waitNanos).putVar(beat.disk.tookNanos);
     out.putVar(beat.disk.timings).putVar(beat.disk.storeNanos);
-    out.putBoolean(beat.urgent);
+    out.putVar(beat.idLimitMillis).putBoolean(beat.urgent);
   }
 
   private static Heartbeat decodeHeartbeat(Decoder in) {
@@ -199,6 +203,7 @@ public sealed interface PeerMessage {
         in.getVar(),
         Records.choose(Health.ALL, in.getByte()),
         new DiskNews(in.getVar(), in.getVar(), in.getVar(), in.getVar()),
+        in.getVarInt(),
         in.getBoolean());
   }
 }

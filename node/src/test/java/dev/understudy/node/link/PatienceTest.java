@@ -2,11 +2,17 @@ package dev.understudy.node.link;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.understudy.node.Timing;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class PatienceTest {
-  private static long patience(long... gaps) {
-    return Patience.of(gaps, gaps.length, 700);
+  private static final long MS = 1_000_000;
+
+  private static long patience(long... gapsMillis) {
+    Timing timing = new Timing(100 * MS, 0, 0, 700 * MS, 1500 * MS);
+    long[] gaps = Arrays.stream(gapsMillis).map(gap -> gap * MS).toArray();
+    return Patience.of(gaps, gaps.length, timing) / MS;
   }
 
   @Test
