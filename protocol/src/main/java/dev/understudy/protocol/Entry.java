@@ -41,7 +41,7 @@ public record Entry(
     return new Entry(term, index, wallMillis, elapsedMillis, write, effect, added);
   }
 
-  /** A term's first entry, which tells every replica for how long to remember request ids. */
+  /** Tells every replica for how long to remember request ids, as a term's first entry does. */
   public static Entry opening(long term, long index, long wallMillis, int idWindowMillis) {
     return new Entry(term, index, wallMillis, -idWindowMillis, null);
   }

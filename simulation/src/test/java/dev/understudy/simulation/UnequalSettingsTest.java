@@ -7,6 +7,7 @@ import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
 import dev.understudy.state.StateSettings;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,8 +43,39 @@ class UnequalSettingsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk"})
+  void aBackupWithNoRoomForIdsHasThemExpireEverywhereUntilTheCrowdIsGone(String store) {
+    try (Story story = new Story(1, "settings.store", store, "settings.id_window", "30s")) {
+      restartWith(
+          story,
+          story.backups().get(0),
+          StateSettings.DEFAULTS.withIdWindowMillis(30_000).withIdBytes(10_000));
+      List<RequestId> crowd = new ArrayList<>();
+      for (int client = 1; client <= 200; client++) {
+        crowd.add(new RequestId(client, 1, story.client.client.newId().issuedMillis()));
+        story.client.sendAppend(crowd.get(client - 1), "once").result();
+      }
+      story.run(ofSeconds(8));
+      assertEquals(1, story.count("WARN request ids take too much"));
+      assertEquals(Outcome.UNKNOWN, story.client.sendAppend(crowd.get(0), "once").await());
+      assertEquals(200, story.client.bodies().size());
+
+      story.run(ofSeconds(125));
+      RequestId kept = story.client.client.newId();
+      assertEquals(201L, story.client.sendAppend(kept, "kept").result());
+      story.run(ofSeconds(25));
+      story.client.sendAppend(new RequestId(1, 2, kept.issuedMillis() + 25_000), "later").result();
+      assertEquals(201L, story.client.sendAppend(kept, "kept").result());
+    }
+  }
+
   private static void restartWithWindow(Story story, int node, int millis) {
-    story.cluster.ownStateSettings.put(node, StateSettings.DEFAULTS.withIdWindowMillis(millis));
+    restartWith(story, node, StateSettings.DEFAULTS.withIdWindowMillis(millis));
+  }
+
+  private static void restartWith(Story story, int node, StateSettings settings) {
+    story.cluster.ownStateSettings.put(node, settings);
     story.stop(node, Machine::kill);
     story.start(node);
     story.run(ofSeconds(3));

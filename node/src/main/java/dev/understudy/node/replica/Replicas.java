@@ -73,6 +73,7 @@ public final class Replicas implements Links.Listener {
   private final Set<Integer> diverged = new TreeSet<>();
   private final List<Primary> recentlyCalled = new ArrayList<>();
   private final Map<Replica, Long> damagedSinceNanos = new LinkedHashMap<>();
+  private final IdWindows idWindows = new IdWindows(this);
   private final long registeredVersion;
   private final IntConsumer onRouteChanged;
   private List<Primary> watched = new ArrayList<>();
@@ -355,6 +356,7 @@ public final class Replicas implements Links.Listener {
     saturated = health == PeerMessage.Health.SATURATED;
     links.onTick(isSilenced() ? PeerMessage.Health.DISK_STOPPED : health);
     long now = parts.env().nanos();
+    idWindows.onTick(now, byPartition.values());
     if (now - probedNanos >= IDLE_PROBE_INTERVAL_NANOS) {
       probeDisk(now);
     }

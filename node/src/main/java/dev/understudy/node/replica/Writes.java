@@ -27,6 +27,8 @@ final class Writes {
   private final Replica replica;
   private final Runnable logRan = this::logRan;
   private long lastNumberedMillis;
+  private int idWindowMillis;
+  private boolean mayHoldIds = true;
 
   /**
    * The index of the last entry that was given to the state, or 0 until it can take this term's.
@@ -47,6 +49,7 @@ final class Writes {
   Writes(Primary primary) {
     this.primary = primary;
     this.replica = primary.replica;
+    idWindowMillis = replica.node.parts.state().idWindowMillis();
   }
 
   void take(Caller caller, WriteRequest request) {
@@ -84,14 +87,8 @@ final class Writes {
 
   /** Runs the writes that came while the term was starting, once earlier terms' are applied. */
   void runWaiting() {
-    if (firstUnnumbered == null || !primary.isLeading()) {
+    if (firstUnnumbered == null || !canRun()) {
       return;
-    }
-    if (lastNumberedIndex == 0) {
-      if (!replica.state.canRunAfter(primary.firstIndex() - 1)) {
-        return;
-      }
-      lastNumberedIndex = replica.log.lastIndex();
     }
     while (firstUnnumbered != null) {
       Taken taken = firstUnnumbered;
@@ -100,11 +97,38 @@ final class Writes {
     }
   }
 
-  private void run(Write write) {
+  private boolean canRun() {
+    if (!primary.isLeading()) {
+      return false;
+    }
+    if (lastNumberedIndex == 0 && replica.state.canRunAfter(primary.firstIndex() - 1)) {
+      lastNumberedIndex = replica.log.lastIndex();
+    }
+    return lastNumberedIndex != 0;
+  }
+
+  /** Changes for how long request ids are remembered, if it can. Returns the window in force. */
+  int trySetIdWindow(int millis) {
+    NodeClock clock = replica.node.parts.clock();
+    boolean allAreOld = clock.turnNanos() / 1_000_000 - lastNumberedMillis > millis;
+    if ((millis != idWindowMillis || (mayHoldIds && allAreOld)) && canRun()) {
+      idWindowMillis = millis;
+      replica.state.run(
+          Entry.opening(primary.term, ++lastNumberedIndex, clock.wallMillis(), millis), onRan);
+      // Ids age only by logged time, and an idle partition would keep them all.
+      run(null);
+      mayHoldIds = !allAreOld;
+      replica.node.watch(primary);
+    }
+    return idWindowMillis;
+  }
+
+  private void run(@Nullable Write write) {
     NodeClock clock = replica.node.parts.clock();
     long nowMillis = clock.turnNanos() / 1_000_000;
     long elapsedMillis = nowMillis - lastNumberedMillis;
     lastNumberedMillis = nowMillis;
+    mayHoldIds = true;
     replica.state.run(
         new Entry(primary.term, ++lastNumberedIndex, clock.wallMillis(), elapsedMillis, write),
         onRan);
