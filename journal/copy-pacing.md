@@ -120,8 +120,14 @@ So the windows do most of the work: they take the unpaced ratio from 1.88 to 1.2
   probe for more bandwidth built.
 - Collector pauses were a suspect, and were too small to matter.
 
+## Small partitions
+
+A wiped node with 30,000 small partitions got 15 a second, whatever their size: 893 in the emulator's minute. A small copy is nearly all waiting, for the managers to name it, for a flush of the store
+and for its admission, and four waited at a time. With the memory store, which has no flush to wait for, it was 260 a second.
+
+The managers do not know a partition's size. So each of their limits grows to the number of copies that passed it in the last second, which leaves large copies at four. On the node a copy gives up its place once its bytes are in,
+and a small one is charged its size and not four pieces of 32 KB. The three went in together. All 30,000 then took 32 s in the emulator with the disk store and 36 s with the memory store, and 27 s on real processes, counted from the wipe.
+
 ## Limits
 
 - Only a primary measures latency. A node that leads nothing, such as one that was just wiped, is paced by its senders and its windows.
-- A copy waits for up to two flushes of the store, which are 250 ms apart. So a node takes in about eight copies a second, and
-  partitions under 15 MB cannot fill 1 Gbit/s.

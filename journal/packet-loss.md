@@ -60,3 +60,35 @@ Emulator, 6 nodes, 120 partitions, 8 clients, `loss = 0.2` on the clients for 28
 
 The first version failed the test of a paused primary: a node that wakes greets the new connection just before it answers the old one, so
 every open call was sent twice. Hence the 20 ms. The waits are still far over a second, and none of this was run on a real lossy network.
+
+## The product under real loss
+
+`bench/unplug every-link-20%` loses a fifth of all packets each way, on every link, for 40 s: Linux with cubic, six nodes, 600 requests/s, on a busy machine.
+
+| | Longest write wait, s | Verdicts |
+|---|---|---|
+| Before | 7.1, 15.4, 8.8 | 22, 27, 19 |
+| Linear time-outs | 5.3, 6.3 | 7, 4 |
+| Also patience up to 2.8 s, and the rule for accepted connections | 3.4, 4.4, 3.2 | 3, 0, 1 |
+
+We had set out to escape the back-off with new connections, and the kernel had a switch for it. With `TCP_THIN_LINEAR_TIMEOUTS` it repeats a segment six times before it doubles the time-out,
+if fewer than four are in flight. Under such loss the congestion window sees to that. The emulator keeps the doubling, which is the harsher model.
+
+At 2,000 requests/s the waits were 39 s before and 29 s with linear time-outs. We take that for overload, since cubic carries little at this loss, but did not measure its capacity.
+
+In the emulator, with 12 nodes and the same loss, seeds 1 to 5:
+
+| A silent connection is replaced after | A dial after | Most patience | Longest write wait, s | Reconfigurations |
+|---|---|---|---|---|
+| 1.4 s | 0.7 s | 1.4 s | 5.7 to 8.3 | 3,370 to 4,627 |
+| 1.4 s | 0.7 s | 4.2 s | 6.2 to 8.4 | 966 to 1,776 |
+| 0.7 s | 0.7 s | 4.2 s | 5.8 to 9.5 | 443 to 1,484 |
+| 3 s | 0.7 s | 4.2 s | 7.3 to 10.9 | 1,570 to 3,299 |
+| 1.4 s | 0.4 s | 4.2 s | 6.6 to 8.6 | 886 to 1,252 |
+| **1.4 s** | **0.7 s** | **2.8 s** | 5.6 to 6.6 | 709 to 1,311 |
+
+So quicker redialling does not shorten the longest wait, and patience saves three quarters of the churn. The last row also has the rule below. It undoes the cap of [suspicion-time.md](suspicion-time.md), and brings back its price:
+while most links have gaps of a second, a pause or a cut takes 2.8 s to notice. A dead machine no longer does, since early verdicts need no patience. More than 2.8 s would put a primary's last resort, at four times that, beyond P4.
+
+**Connections that came late.** After a cut healed, the dials that a peer had given up arrived one after another, and each displaced the live link and then closed. A counter in the greeting would have ordered them, but not shown
+that the peer still wanted one. An accepted connection now counts only once a heartbeat comes on it, and only if that is later than the last on the live one. This also keeps a node that dials the wrong address from disturbing whoever answers.

@@ -44,5 +44,13 @@ restore every 37 writes, and compares every answer and the final bytes.
   retry is answered "expired". Refusing new writes instead would have capped such a partition at about 750 writes a
   second.
 
-The bound is for each partition, since only a partition's own log may decide its answers. A node whose 225 partitions
-are all flooded needs more than a 1 GB heap.
+## A bound for the node
+
+That bound is for each partition, since only a partition's own log may decide its answers. So 28,000 short-lived clients, each leaving its last ids in most of 225 partitions, killed nodes with a heap of 512 MB.
+
+We considered logging a share of the node's room with each term. That needs a new entry format, is wrong once the node has more replicas, and would expire a busy partition's ids while the node had plenty of room.
+Instead a node weighs all its ids. Above an eighth of its heap it halves the window that it has room for, twice a second down to 2 s, and says so in its heartbeats. Each primary logs the shortest window among its replicas,
+with the kind of entry that opens a term. After 30 calm seconds the window doubles again.
+
+Ids age only by logged time, so an idle partition would keep them all, and hold its node at 2 s for good. A primary therefore adds an empty entry with each change. The first test showed that this is not enough: ids that were
+younger than the window at its last change stayed. One more entry now follows when a partition has been idle for a whole shortened window.
