@@ -60,6 +60,9 @@ public final class Main {
     commands.put("resume", ResumeCommand.class);
     commands.put("rebuild-managers", RebuildCommand.class);
     commands.put("recover", RecoverCommand.class);
+    commands.put("backup", BackupCommands.Backup.class);
+    commands.put("restore", BackupCommands.Restore.class);
+    commands.put("export", BackupCommands.Export.class);
     commands.put("incident", IncidentCommand.class);
     commands.put("replay", ReplayCommand.class);
     commands.put("sim", SimCommand.class);

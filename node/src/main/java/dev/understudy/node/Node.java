@@ -5,6 +5,7 @@ import dev.understudy.log.NodeLog;
 import dev.understudy.log.SharedLog;
 import dev.understudy.node.calls.CallMeter;
 import dev.understudy.node.calls.Calls;
+import dev.understudy.node.calls.RestoreCalls;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage.Health;
@@ -204,6 +205,9 @@ public final class Node {
       parts.clock().onTick(options.timing().tickNanos());
       replicas = new Replicas(parts, bootNanos, version, provenBoots, this::onRouteChanged);
       calls = new Calls(parts, replicas, service.gate(schema, partitions));
+      if (service.usesStore()) {
+        RestoreCalls.accept(parts.switchboard(), replicas);
+      }
       if (service instanceof Versions versions) {
         versions.onAdmitted();
       }

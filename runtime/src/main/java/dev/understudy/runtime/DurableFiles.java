@@ -34,7 +34,8 @@ public final class DurableFiles {
     sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
   }
 
-  static void sync(Path path) throws IOException {
+  /** Syncs a file, or the names in a directory. */
+  public static void sync(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, READ)) {
       channel.force(true);
     }

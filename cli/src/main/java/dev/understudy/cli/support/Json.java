@@ -31,6 +31,11 @@ public final class Json {
     }
   }
 
+  /** As {@link #line}, with surrogates escaped, since a lone one has no UTF-8. */
+  public static byte[] utf8(Object value) throws IOException {
+    return MAPPER.writeValueAsBytes(value);
+  }
+
   public static <T> T read(Path file, Class<T> type) throws IOException {
     try {
       T value = MAPPER.readValue(Files.readAllBytes(file), type);

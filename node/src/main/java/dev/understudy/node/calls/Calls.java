@@ -85,7 +85,7 @@ public final class Calls {
         : gate.objection(command, request instanceof CallMessage.WriteRequest, request.partition());
   }
 
-  private static byte[] commandOf(Request request) {
+  static byte[] commandOf(Request request) {
     return request instanceof CallMessage.WriteRequest write
         ? write.write().command()
         : ((CallMessage.ReadRequest) request).command();

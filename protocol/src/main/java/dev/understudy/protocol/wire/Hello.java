@@ -66,19 +66,22 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
     OPERATIONS,
     /** Between nodes. */
     REPLICATION,
-    /** Between nodes, for state. */
+    /** From a node or an operator to a node, for state. */
     COPY,
     /** From a node to a manager. */
     REPORTS,
     /** Between managers. */
-    RAFT;
+    RAFT,
+    /** From an operator to a node, to back a partition up or restore it. */
+    BACKUPS;
 
     boolean isOpenTo(Rights rights) {
       return rights == Rights.ALL
           || switch (this) {
             case CALLS, ROUTES -> true;
-            case OPERATIONS -> rights == Rights.OPERATOR;
-            case REPLICATION, COPY, REPORTS, RAFT -> rights == Rights.SERVER;
+            case OPERATIONS, BACKUPS -> rights == Rights.OPERATOR;
+            case COPY -> rights == Rights.SERVER || rights == Rights.OPERATOR;
+            case REPLICATION, REPORTS, RAFT -> rights == Rights.SERVER;
           };
     }
   }

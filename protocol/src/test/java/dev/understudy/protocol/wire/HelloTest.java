@@ -1,8 +1,12 @@
 package dev.understudy.protocol.wire;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.env.Rights;
 import dev.understudy.protocol.Member;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HelloTest {
@@ -12,6 +16,14 @@ class HelloTest {
       assertEquals(
           purpose != Hello.Purpose.CALLS && purpose != Hello.Purpose.ROUTES,
           new Hello(1, purpose, Member.NOBODY, "", 3).isOutdated());
+    }
+  }
+
+  @Test
+  void anOperatorMayBackUpAndRestoreButAClientMayNot() {
+    for (Hello.Purpose purpose : List.of(Hello.Purpose.COPY, Hello.Purpose.BACKUPS)) {
+      assertTrue(purpose.isOpenTo(Rights.OPERATOR));
+      assertFalse(purpose.isOpenTo(Rights.CLIENT));
     }
   }
 

@@ -5,6 +5,8 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Dropped;
 import dev.understudy.state.machine.Machine;
+import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.Restoring;
 import dev.understudy.state.work.Invocation;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -31,6 +33,9 @@ final class Runner {
   private @Nullable Instance instance;
   private volatile boolean abandoned;
 
+  /** Whether the one pending write is a step of a restore. */
+  private boolean stepIsPending;
+
   private record Id(long client, long sequence) {
     Id(Write write) {
       this(write.client(), write.sequence());
@@ -53,6 +58,12 @@ final class Runner {
 
   /** The outcome of a request that must not run, or null if it may. */
   @Nullable Effect screen(Machine machine, Request request) {
+    if (RestoreStep.isIn(request.bytes(), request.offset(), request.length())) {
+      return runStep(machine, request);
+    }
+    if (stepIsPending || machine.isRestoring()) {
+      return NO_ROOM;
+    }
     if (request.isWrite()) {
       byte[] first = pending.isEmpty() ? null : pendingResults.get(new Id(request.write()));
       Effect known =
@@ -71,6 +82,20 @@ final class Runner {
       }
     }
     return shared.hasRoom(openBytes.get()) ? null : NO_ROOM;
+  }
+
+  private Effect runStep(Machine machine, Request request) {
+    if (!request.isWrite()) {
+      return Restoring.report(machine);
+    }
+    if (!pending.isEmpty()) {
+      return NO_ROOM;
+    }
+    Effect effect = Restoring.run(machine, request.write());
+    stepIsPending = effect.kind() == Effect.Kind.RAN;
+    // An instance may remember that the store was empty.
+    instance = stepIsPending ? null : instance;
+    return effect;
   }
 
   StoreCall prepare(Machine machine, Request request) {
@@ -120,6 +145,7 @@ final class Runner {
   /** An entry whose write ran here has been applied. */
   void onApplied(long index) {
     Entry oldest = pending.remove();
+    stepIsPending = false;
     if (oldest.index() != index) {
       throw new IllegalStateException("entry " + index + " was applied before " + oldest.index());
     }

@@ -58,6 +58,23 @@ public final class Copies {
       CopySettings settings,
       long ballastBytes,
       Observer observer) {
+    this(env, switchboard, snapshots, settings, observer, ballastBytes);
+    switchboard.accept(Hello.Purpose.COPY, CopyMessage.CODEC, () -> new Sender(this));
+  }
+
+  /** For a process that fetches copies and serves none. */
+  public static Copies receiving(
+      Environment env, Switchboard switchboard, Snapshots snapshots, CopySettings settings) {
+    return new Copies(env, switchboard, snapshots, settings, Observer.NONE, 0);
+  }
+
+  private Copies(
+      Environment env,
+      Switchboard switchboard,
+      Snapshots snapshots,
+      CopySettings settings,
+      Observer observer,
+      long ballastBytes) {
     this.env = env;
     this.switchboard = switchboard;
     this.snapshots = snapshots;
@@ -67,7 +84,6 @@ public final class Copies {
     pace = new Pace(env, settings);
     outbound = new Turnstile(env, pace, true);
     inbound = new Turnstile(env, pace, false);
-    switchboard.accept(Hello.Purpose.COPY, CopyMessage.CODEC, () -> new Sender(this));
     env.disk().filesAtStart().keySet().stream()
         .filter(name -> name.startsWith(Spool.PREFIX))
         .forEach(this::deleteLater);

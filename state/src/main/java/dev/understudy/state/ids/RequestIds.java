@@ -44,6 +44,9 @@ public final class RequestIds {
   /** The slot of the client that was judged last. */
   private int slot;
 
+  /** Null unless a restore has begun here. */
+  private @Nullable Restoration restoration;
+
   /** What to do with a write. */
   public enum Verdict {
     /** Apply it, and then call {@link #remember}. */
@@ -63,6 +66,22 @@ public final class RequestIds {
   /** Changes the window. Either way is safe, since the horizon covers whatever has been evicted. */
   public void setWindowMillis(int millis) {
     windowMillis = millis;
+  }
+
+  public Restoration restoration() {
+    if (restoration != null) {
+      return restoration;
+    }
+    boolean isEmpty = clients == 0 && horizonMillis == Long.MIN_VALUE;
+    return Restoration.none(isEmpty ? Restoration.Stage.EMPTY : Restoration.Stage.USED);
+  }
+
+  public void setRestoration(Restoration latest) {
+    restoration = latest;
+  }
+
+  public boolean isRestoring() {
+    return restoration != null && restoration.stage() == Restoration.Stage.LOADING;
   }
 
   /** Takes the times of the next entry, and evicts what is old enough. */
@@ -123,6 +142,9 @@ public final class RequestIds {
 
   /** Keeps the result of the write that was just found new. */
   public void remember(Write write, byte[] result) {
+    if (restoration != null) {
+      restoration = restoration.used();
+    }
     byte[] old = table[slot];
     byte[] record = old;
     if (record == null) {
@@ -171,7 +193,11 @@ public final class RequestIds {
         .filter(Objects::nonNull)
         .sorted(Comparator.comparingLong(ClientRecord::client))
         .forEach(record -> ClientRecord.encode(record, out));
-    return out.putVar(windowMillis).toBytes();
+    out.putVar(windowMillis);
+    if (restoration != null) {
+      Restoration.CODEC.encode(restoration, out);
+    }
+    return out.toBytes();
   }
 
   /** The window given counts only for ids that were stored without theirs. */
@@ -190,6 +216,9 @@ public final class RequestIds {
     }
     if (in.remaining() > 0) {
       ids.windowMillis = in.getVarInt();
+    }
+    if (in.remaining() > 0) {
+      ids.restoration = Restoration.CODEC.decode(in);
     }
     ids.rehash();
     return ids;

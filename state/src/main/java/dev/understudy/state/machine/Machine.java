@@ -8,6 +8,7 @@ import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.state.ids.IdAccount;
 import dev.understudy.state.ids.RequestIds;
+import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.GuardedStore;
@@ -118,7 +119,11 @@ public final class Machine {
           throw new IllegalStateException("the write of entry " + index + " ran twice: " + write);
         }
         Changes.apply(entry, groups.get());
-        ids.remember(write, effect.result());
+        if (RestoreStep.isIn(write.bytes(), write.offset(), write.length())) {
+          ids = Restoring.apply(RestoreStep.decode(write.command()), restoration(), idWindowMillis);
+        } else {
+          ids.remember(write, effect.result());
+        }
       } else {
         status = effect.status();
       }
@@ -156,6 +161,15 @@ public final class Machine {
 
   private static byte[] horizonOf(RequestIds ids) {
     return ByteBuffer.allocate(Long.BYTES).putLong(ids.horizonMillis()).array();
+  }
+
+  Restoration restoration() {
+    return ids == null ? Restoration.none(Restoration.Stage.EMPTY) : ids.restoration();
+  }
+
+  /** Whether the state is a part of a backup, which no call may see. */
+  public boolean isRestoring() {
+    return ids != null && ids.isRestoring();
   }
 
   /** The rows as of the entry applied last. */

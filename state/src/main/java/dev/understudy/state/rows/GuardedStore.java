@@ -3,6 +3,7 @@ package dev.understudy.state.rows;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.api.Text;
+import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Misuse;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,15 @@ public final class GuardedStore implements Store {
     }
     requireAtMost(name.length, MAX_KEY_BYTES, "a group's name");
     return name;
+  }
+
+  /** The group that has an encoded name. */
+  public static String groupOf(byte[] name) {
+    StringBuilder group = new StringBuilder(name.length);
+    for (Decoder in = new Decoder(name); in.remaining() > 0; ) {
+      group.append((char) in.getVarInt());
+    }
+    return group.toString();
   }
 
   private static void requireAtMost(int bytes, int limit, String what) {

@@ -1,0 +1,157 @@
+package dev.understudy.cli;
+
+import dev.understudy.cli.backup.Exporter;
+import dev.understudy.cli.backup.Partitions;
+import dev.understudy.cli.backup.Restorer;
+import dev.understudy.cli.backup.Saver;
+import dev.understudy.cli.options.ClusterOptions;
+import dev.understudy.cli.support.Json;
+import dev.understudy.cli.support.Ranges;
+import java.io.BufferedOutputStream;
+import java.io.File;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The commands that get data out of a cluster and into one. */
+final class BackupCommands {
+  private BackupCommands() {}
+
+  private abstract static class Transfer implements Callable<Integer> {
+    @Mixin private ClusterOptions options = new ClusterOptions();
+
+    @Option(
+        names = "--parallel",
+        paramLabel = "N",
+        description = "How many partitions to move at once. Default: 3, and 16 for a restore.")
+    private @Nullable Integer parallel;
+
+    @Option(
+        names = "--timeout",
+        paramLabel = "SECONDS",
+        description = "Give up on a partition that stands still this long. Default: 60.")
+    private int timeoutSeconds = 60;
+
+    Partitions connect() {
+      return new Partitions(
+          options, Duration.ofSeconds(Ranges.require("--timeout", timeoutSeconds, 1, 86_400)));
+    }
+
+    int atOnce(int byDefault) {
+      return Ranges.require("--parallel", Objects.requireNonNullElse(parallel, byDefault), 1, 256);
+    }
+
+    /** A node sends four copies at once, so this leaves room for a repair on every node. */
+    int copiesAtOnce() {
+      return atOnce(3);
+    }
+  }
+
+  @Command(
+      name = "backup",
+      description = {
+        "Saves a serving cluster's data, with every write acknowledged before it began.",
+        "Partitions that DIR already has unchanged are not fetched again."
+      })
+  static final class Backup extends Transfer {
+    @Option(
+        names = "--to",
+        required = true,
+        paramLabel = "DIR",
+        description =
+            "An earlier backup of this cluster in it is replaced once the new one is whole.")
+    private Path directory = Path.of("");
+
+    @Option(
+        names = "--resume",
+        description =
+            "Finish an interrupted backup as of its own beginning, and keep all it saved.")
+    private boolean resume;
+
+    @Option(names = "--json", description = "Print the outcome as JSON.")
+    private boolean json;
+
+    @Override
+    public Integer call() throws IOException {
+      try (Partitions partitions = connect()) {
+        Saver.Report saved = new Saver(partitions, directory, copiesAtOnce()).save(resume);
+        System.out.println(
+            json
+                ? Json.line(saved)
+                : "Saved %d partitions (%d were there already), %,d bytes, with every write from before %s."
+                    .formatted(saved.partitions(), saved.kept(), saved.bytes(), saved.began()));
+        return 0;
+      }
+    }
+  }
+
+  @Command(
+      name = "restore",
+      description = {
+        "Loads a backup into a new, empty cluster with as many partitions.",
+        "The cluster refuses calls meanwhile. After an interruption, run it again."
+      })
+  static final class Restore extends Transfer {
+    @Option(names = "--from", required = true, paramLabel = "DIR", description = "The backup.")
+    private Path directory = Path.of("");
+
+    @Option(names = "--at", paramLabel = "TIME", hidden = true)
+    private @Nullable String time;
+
+    @Option(names = "--json", description = "Print the outcome as JSON.")
+    private boolean json;
+
+    @Override
+    public Integer call() throws IOException {
+      if (time != null) {
+        throw new IllegalArgumentException(
+            "--at is not supported: a backup holds one state of each partition, and no log");
+      }
+      try (Partitions partitions = connect()) {
+        Restorer.Report restored = new Restorer(partitions, directory, atOnce(16)).restore();
+        System.out.println(
+            json
+                ? Json.line(restored)
+                : "Restored %d partitions, %,d bytes, with every write from before %s."
+                    .formatted(restored.partitions(), restored.bytes(), restored.began()));
+        return 0;
+      }
+    }
+  }
+
+  @Command(
+      name = "export",
+      description = "Writes every row as a line of JSON, with its key and value in Base64.")
+  static final class Export extends Transfer {
+    @Override
+    public Integer call() throws IOException {
+      Path scratch = Files.createTempDirectory("understudy-export-");
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> delete(scratch.toFile())));
+      // System.out would hide a full disk or a closed pipe.
+      OutputStream out =
+          new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
+      try (Partitions partitions = connect()) {
+        long rows = new Exporter(partitions, out).export(scratch, copiesAtOnce());
+        System.err.printf("Exported %,d rows.%n", rows);
+        return 0;
+      }
+    }
+
+    private static void delete(File directory) {
+      for (File file : Objects.requireNonNullElse(directory.listFiles(), new File[0])) {
+        file.delete();
+      }
+      directory.delete();
+    }
+  }
+}

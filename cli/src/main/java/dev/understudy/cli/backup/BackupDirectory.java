@@ -1,0 +1,54 @@
+package dev.understudy.cli.backup;
+
+import dev.understudy.state.machine.Position;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The names in a directory of backups. */
+record BackupDirectory(Path path) {
+  private static final Pattern SNAPSHOT =
+      Pattern.compile("partition-([0-9]{1,9})-([0-9]{1,18})-([0-9a-f]{1,16})\\.snapshot");
+
+  /** The manifest of the last backup that was finished. */
+  Path finished() {
+    return path.resolve("backup.json");
+  }
+
+  /** The manifest of a later one that is not. */
+  Path unfinished() {
+    return path.resolve("unfinished.json");
+  }
+
+  Path incoming() {
+    return path.resolve("incoming");
+  }
+
+  SnapshotFile file(int partition, Position position) {
+    String name =
+        "partition-%s-%s-%x.snapshot".formatted(partition, position.index(), position.term());
+    return new SnapshotFile(path.resolve(name), partition, position);
+  }
+
+  /** Those of every backup, finished or not. */
+  List<SnapshotFile> files() throws IOException {
+    List<SnapshotFile> files = new ArrayList<>();
+    try (Stream<Path> all = Files.list(path)) {
+      for (Path each : all.toList()) {
+        Matcher name = SNAPSHOT.matcher(each.getFileName().toString());
+        if (name.matches()) {
+          Position position =
+              new Position(
+                  Long.parseLong(name.group(2)), Long.parseUnsignedLong(name.group(3), 16));
+          files.add(new SnapshotFile(each, Integer.parseInt(name.group(1)), position));
+        }
+      }
+    }
+    return files;
+  }
+}

@@ -1,0 +1,157 @@
+package dev.understudy.cli.backup;
+
+import dev.understudy.cli.support.Failure;
+import dev.understudy.service.Schemas;
+import dev.understudy.state.ids.Restoration.Stage;
+import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.RestoreStep.Standing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Loads a backup into a new cluster. The partitions remember how far they have come, so it keeps
+ * nothing of its own, and can be run again from anywhere.
+ */
+public final class Restorer {
+  private final BackupDirectory directory;
+  private final Manifest backup;
+  private final long id;
+  private final Partitions partitions;
+  private final int atOnce;
+  private final Sweep sweep;
+
+  /** What the cluster now holds: the backup of that cluster, which began at that time. */
+  public record Report(String cluster, String began, int partitions, long bytes) {}
+
+  public Restorer(Partitions partitions, Path from, int atOnce) throws IOException {
+    this.partitions = partitions;
+    this.atOnce = atOnce;
+    directory = new BackupDirectory(from);
+    if (!Files.exists(directory.finished())) {
+      throw new IllegalArgumentException(
+          Files.exists(directory.unfinished())
+              ? "the backup in " + from + " is incomplete: it was interrupted, or is still running"
+              : "there is no complete backup in "
+                  + from
+                  + ": "
+                  + directory.finished()
+                  + " is missing");
+    }
+    backup = Manifest.read(directory.finished());
+    id = backup.id();
+    sweep = new Sweep(backup.parts().size());
+  }
+
+  public Report restore() {
+    requireSameShape();
+    if (Files.exists(directory.unfinished())) {
+      System.err.println(
+          "A later backup here is unfinished. Using that of " + backup.began() + ".");
+    }
+    List<Standing> found =
+        sweep.run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::standing);
+    requireEmpty(found);
+    sweep.run("checking the backup", atOnce, this::check);
+    // No partition serves until all are loaded, so that no caller builds on a restore that fails.
+    List<Standing> closed =
+        sweep.run("closing the partitions", atOnce, at -> take(at, RestoreStep.bare(id, 0, false)));
+    List<Long> lastSteps = sweep.run("loading", atOnce, at -> load(at, closed.get(at)));
+    sweep.run(
+        "opening the partitions",
+        atOnce,
+        at -> take(at, RestoreStep.bare(id, lastSteps.get(at), true)));
+    return new Report(backup.cluster(), backup.began(), partitions.count, backup.bytes());
+  }
+
+  private void requireSameShape() {
+    if (partitions.count != backup.parts().size()) {
+      throw new IllegalArgumentException(
+          ("the backup has %d partitions and this cluster has %d. Rows cannot move between"
+                  + " partitions, so create the cluster with --partitions %1$d")
+              .formatted(backup.parts().size(), partitions.count));
+    }
+    String objection = Schemas.objection(partitions.schema.encode(), backup.schema());
+    if (objection != null) {
+      throw new IllegalArgumentException(
+          "this cluster's nodes could not have joined the one that was saved: " + objection);
+    }
+  }
+
+  /** Callers may have written to the partitions that an interrupted restore had opened. */
+  private void requireEmpty(List<Standing> found) {
+    boolean isResumed = found.stream().anyMatch(each -> each.stage() == Stage.LOADING);
+    for (int partition = 0; partition < found.size(); partition++) {
+      Standing standing = found.get(partition);
+      boolean isOurs = standing.backup() == id && (isResumed || standing.stage() != Stage.USED);
+      if (standing.stage() != Stage.EMPTY && !isOurs) {
+        throw notEmpty(partition, standing, "Nothing was changed.");
+      }
+    }
+  }
+
+  private static Failure notEmpty(int partition, Standing standing, String consequence) {
+    String what = standing.stage() == Stage.USED ? "has taken writes" : "holds another backup";
+    return new Failure(
+        "the cluster is not empty: partition %d %s. %s Restore into a new cluster."
+            .formatted(partition, what, consequence));
+  }
+
+  private SnapshotFile fileOf(int partition) {
+    return directory.file(partition, backup.parts().get(partition).position());
+  }
+
+  private Manifest.Part check(int partition) throws IOException {
+    SnapshotFile file = fileOf(partition);
+    if (!Files.exists(file.path())) {
+      throw new IllegalArgumentException(
+          "the backup is incomplete: " + file.path() + " is missing");
+    }
+    Manifest.Part part = requireListed(file, file.check());
+    sweep.moved(part.bytes());
+    return part;
+  }
+
+  private Manifest.Part requireListed(SnapshotFile file, Manifest.Part read) {
+    if (!read.equals(backup.parts().get(file.partition()))) {
+      throw new SnapshotFile.Damaged(file.path(), "it is not the file that the manifest lists");
+    }
+    return read;
+  }
+
+  /**
+   * Sends the steps that the partition lacks, and returns the number of the last, which opens it.
+   */
+  private long load(int partition, Standing standing) throws IOException {
+    if (standing.stage() != Stage.LOADING) {
+      return standing.steps() - 1;
+    }
+    Steps steps =
+        new Steps(
+            id,
+            (step, bytes) -> {
+              if (step.number() >= standing.steps()) {
+                take(partition, step);
+              }
+              sweep.moved(bytes);
+            });
+    SnapshotFile file = fileOf(partition);
+    SnapshotFile.Contents contents = file.read(steps);
+    requireListed(file, contents.part());
+    return steps.end(contents.ids());
+  }
+
+  /** Returns once the step is committed, whether by this call or an earlier one. */
+  private Standing take(int partition, RestoreStep step) {
+    Standing standing = partitions.write(partition, step);
+    if (standing.backup() != id && standing.stage() != Stage.EMPTY) {
+      throw notEmpty(partition, standing, "That began during the restore, which cannot go on.");
+    } else if (standing.steps() <= step.number()) {
+      throw new Failure(
+          "partition %d did not take step %d, and is at step %d. Run the command again."
+              .formatted(partition, step.number(), standing.steps()));
+    }
+    return standing;
+  }
+}

@@ -1,0 +1,88 @@
+package dev.understudy.cli.backup;
+
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.snapshot.Frames;
+import dev.understudy.state.snapshot.Identity;
+import dev.understudy.state.snapshot.SnapshotReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/** One partition's state in a file: the blocks of a snapshot, framed as in a checkpoint. */
+record SnapshotFile(Path path, int partition, Position position) {
+  private static final int HEADER_BYTES = 8;
+
+  /** Takes rows in the order of the file. */
+  @FunctionalInterface
+  interface RowTaker {
+    void accept(byte[] group, byte[] key, byte[] value);
+  }
+
+  /** What a whole reading has found. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Contents(Manifest.Part part, byte[] ids) {}
+
+  /** The file is not what its name or the manifest says. */
+  static final class Damaged extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    Damaged(Path path, String reason) {
+      super(path + " is damaged: " + reason);
+    }
+  }
+
+  /** Reads it all, only to find any damage. */
+  Manifest.Part check() throws IOException {
+    return read((group, key, value) -> {}).part();
+  }
+
+  /** A block's rows are given only once it has passed its checksum. */
+  Contents read(RowTaker taker) throws IOException {
+    SnapshotReader reader = new SnapshotReader(new Identity(partition, position, true));
+    SnapshotReader.RowSink sink =
+        (group, count, bytes) -> (key, value) -> taker.accept(group, key, value);
+    MessageDigest digest = sha256();
+    long offset = 0;
+    try (InputStream in = Files.newInputStream(path)) {
+      for (byte[] frame = nextFrame(in); frame.length > 0; frame = nextFrame(in)) {
+        digest.update(frame);
+        offset +=
+            Frames.read(frame, offset, (bytes, at, length) -> reader.add(bytes, at, length, sink));
+      }
+      String sum = HexFormat.of().formatHex(digest.digest());
+      return new Contents(new Manifest.Part(position, offset, sum), reader.ids());
+    } catch (MalformedException bad) {
+      throw new Damaged(path, String.valueOf(bad.getMessage()));
+    } catch (SnapshotReader.Unsupported other) {
+      throw new IllegalArgumentException(path + " cannot be read: " + other.getMessage(), other);
+    }
+  }
+
+  /** Empty at the end of the file. */
+  private static byte[] nextFrame(InputStream in) throws IOException {
+    byte[] header = in.readNBytes(HEADER_BYTES);
+    if (header.length == 0) {
+      return header;
+    }
+    byte[] frame = Arrays.copyOf(header, Frames.frameLength(header, 0));
+    int rest = frame.length - header.length;
+    if (in.readNBytes(frame, header.length, rest) < rest) {
+      throw new MalformedException("it ends within a block");
+    }
+    return frame;
+  }
+
+  static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+}

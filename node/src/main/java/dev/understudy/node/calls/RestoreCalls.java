@@ -1,0 +1,72 @@
+package dev.understudy.node.calls;
+
+import dev.understudy.node.replica.Caller;
+import dev.understudy.node.replica.Replicas;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Write;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.machine.RestoreStep;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's connection, whose requests are each a {@link RestoreStep}. */
+public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller {
+  private final Replicas replicas;
+  private @Nullable Channel<CallMessage> channel;
+
+  private RestoreCalls(Replicas replicas) {
+    this.replicas = replicas;
+  }
+
+  /** Only for a service on a store. */
+  public static void accept(Switchboard switchboard, Replicas replicas) {
+    switchboard.accept(Hello.Purpose.BACKUPS, CallMessage.CODEC, () -> new RestoreCalls(replicas));
+  }
+
+  @Override
+  public void onOpen(Channel<CallMessage> opened, Hello hello) {
+    channel = opened;
+  }
+
+  @Override
+  public void onMessage(Channel<CallMessage> from, CallMessage message) {
+    if (!(message instanceof CallMessage.Request request)) {
+      from.close();
+      return;
+    }
+    String objection = objectionTo(Calls.commandOf(request));
+    if (objection != null) {
+      answer(request.tag(), Status.INVALID, objection.getBytes(StandardCharsets.UTF_8));
+    } else if (!replicas.offer(this, request)) {
+      redirect(request.tag(), request.partition(), Status.NOT_PRIMARY);
+    }
+  }
+
+  private static @Nullable String objectionTo(byte[] command) {
+    try {
+      RestoreStep.decode(command);
+      return command.length > Write.MAX_COMMAND_BYTES ? "the step is too long" : null;
+    } catch (MalformedException bad) {
+      return String.valueOf(bad.getMessage());
+    }
+  }
+
+  @Override
+  public void onClosed(Channel<CallMessage> closed, Channel.Ending ending, String reason) {}
+
+  @Override
+  public void answer(long tag, Status status, byte[] body) {
+    Objects.requireNonNull(channel).send(new CallMessage.Response(tag, status, body));
+  }
+
+  /** The operator's command asks the managers for the way. */
+  @Override
+  public void redirect(long tag, int partition, Status status) {
+    answer(tag, status, new byte[0]);
+  }
+}

@@ -1,0 +1,63 @@
+package dev.understudy.state.machine;
+
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.protocol.wire.Records;
+import dev.understudy.state.ids.Restoration;
+import java.util.List;
+
+/**
+ * An operator's command to a store service's partition, which the framework runs in place of the
+ * service. As a write it takes effect only if it is the next of its backup. As a read it does
+ * nothing. Either way the result is a {@link Standing}.
+ *
+ * @param number counts from 0, and step 0 takes an empty partition out of service
+ * @param last whether it puts the partition back into service, with the backup's request ids
+ * @param ids the next bytes of those ids
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record RestoreStep(long backup, long number, boolean last, byte[] ids, List<Run> runs) {
+  /** Stands where a call has its method's id, so clients' requests that begin so are refused. */
+  private static final long MARK = 0x31545352_00000000L;
+
+  private static final Codec<RestoreStep> CODEC = Records.codec(RestoreStep.class);
+
+  /** Rows of one group. */
+  public record Run(byte[] group, List<Row> rows) {}
+
+  /** A value that is too long for one step comes in parts, each the first row of its step. */
+  public record Row(byte[] key, byte[] value, boolean continues) {}
+
+  /** How far a partition has come, as of the position. The backup is 0 if there was none. */
+  public record Standing(Restoration.Stage stage, long backup, long steps, Position position) {
+    public static final Codec<Standing> CODEC = Records.codec(Standing.class);
+  }
+
+  /** A step that carries no data. */
+  public static RestoreStep bare(long backup, long number, boolean last) {
+    return new RestoreStep(backup, number, last, new byte[0], List.of());
+  }
+
+  public static boolean isIn(byte[] bytes, int offset, int length) {
+    return length >= Long.BYTES
+        && bytes[offset] == 0
+        && new Decoder(bytes, offset, length).getLong() == MARK;
+  }
+
+  public byte[] encode() {
+    Encoder out = new Encoder(256).putLong(MARK);
+    CODEC.encode(this, out);
+    return out.toBytes();
+  }
+
+  /** Throws {@link MalformedException} on bad input. */
+  public static RestoreStep decode(byte[] command) {
+    Decoder in = new Decoder(command);
+    if (in.getLong() != MARK) {
+      throw new MalformedException("this is not a step of a restore");
+    }
+    return CODEC.decode(in);
+  }
+}
