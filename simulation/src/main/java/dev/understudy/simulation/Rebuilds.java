@@ -52,6 +52,7 @@ final class Rebuilds {
   private void look() {
     if (!harms.managers.haveLostHalf()) {
       unhinderedSince = Long.MAX_VALUE;
+      refusals = 0;
       lookLater();
       return;
     }
@@ -71,13 +72,14 @@ final class Rebuilds {
   private void onReply(Reply reply, long askedAt) {
     boolean rebuilt = reply instanceof Progress progress && progress.done();
     boolean led = reply instanceof Refused refused && refused.reason().contains("have a leader");
-    refusals = led ? refusals + 1 : 0;
+    refusals += led ? 1 : 0;
     if (rebuilt || refusals >= CONVINCING_REFUSALS) {
       if (rebuilt) {
         env.reached("an operator rebuilds the managers");
       }
       watch.note(machine.name(), "is told " + reply);
       harms.managers.onRebuilt(askedAt);
+      refusals = 0;
     } else if (++repeats % REPEATS_PER_WRITE_OFF == 0) {
       Optional<Host> absent =
           cluster.nodes.stream()

@@ -121,6 +121,7 @@ final class Copies {
       }
     }
     byPartition[partition] = Arrays.copyOf(copies, copies.length + 1);
-    return byPartition[partition][copies.length] = new Copy(node);
+    byPartition[partition][copies.length] = new Copy(node);
+    return byPartition[partition][copies.length];
   }
 }

@@ -34,9 +34,10 @@ final class SavedEverywhere {
   /** Nobody becomes a member without this entry. */
   void requireOfMembers(Config config, EntryId entry) {
     for (Member member : config.members()) {
-      if (!copies
-          .of(config.partition(), member.node())
-          .hasEverSynced(entry.index(), entry.term())) {
+      if (isTrusted(member)
+          && !copies
+              .of(config.partition(), member.node())
+              .hasEverSynced(entry.index(), entry.term())) {
         verdicts.broken(
             "admission",
             config.partition(),
@@ -46,9 +47,15 @@ final class SavedEverywhere {
     }
   }
 
+  /** A rebuild may name a member that had just been dropped, so it names none as sure. */
+  private static boolean isTrusted(Member member) {
+    return member.boot() != Member.DOUBTED;
+  }
+
   private void requireOf(Config config, Config used, long index, long term) {
     for (Member member : config.members()) {
-      if (!copies.of(used.partition(), member.node()).hasEverSynced(index, term)) {
+      if ((isTrusted(member) || config.version() == used.version())
+          && !copies.of(used.partition(), member.node()).hasEverSynced(index, term)) {
         verdicts.broken(
             "P1",
             used.partition(),

@@ -135,7 +135,7 @@ final class Ambushes {
   private void imageFromACleanStop() {
     String target = dice.pick(oneNode(), oneNode(), "manager:" + dice.below(fleet.managers()));
     faults.add(fault(0, Kind.RESTART, target, 400).withReboot(dice.oneIn(2)));
-    long at = 500 + dice.below(dice.pick(200, 1500));
+    long at = 500L + dice.below(dice.pick(200, 1500));
     faults.add(rollback(at, target, 390, 1 + dice.below(300)));
     faults.add(
         fault(
@@ -147,7 +147,7 @@ final class Ambushes {
 
   /** The old disk is back first, and its peers only after any wait for them would have ended. */
   private void oldDiskBesideAbsentPeers() {
-    long at = 1 + dice.below(2000);
+    long at = 1L + dice.below(2000);
     boolean isPrimary = dice.oneIn(2);
     faults.add(rollback(at, isPrimary ? "primary:u0" : "backups:u0", 0, 100));
     faults.add(
@@ -164,7 +164,7 @@ final class Ambushes {
   /** The only disk that is left with some write may be one that has just been dropped. */
   private void oldDisksAfterADrop() {
     faults.add(fault(300, dice.pick(Kind.KILL, Kind.ISOLATE), "backup:u0", 2500));
-    long at = 550 + dice.below(dice.pick(100, 1000));
+    long at = 550L + dice.below(dice.pick(100, 1000));
     long to = dice.below((int) at);
     faults.add(rollback(at, "backups:u0", to, 100));
     faults.add(rollback(at, "primary:u0", to, 100));
@@ -174,7 +174,7 @@ final class Ambushes {
   private void managersForgetADrop() {
     faults.add(fault(0, Kind.ISOLATE, "manager:" + dice.below(fleet.managers()), 1600));
     faults.add(fault(600, Kind.KILL, "backup:u0", 1000));
-    long at = 900 + dice.below(600);
+    long at = 900L + dice.below(600);
     faults.add(rollback(at, "manager:leader", dice.below(900), 100));
     faults.add(fault(1500, Kind.KILL, "primary:u0", dice.pick(1400, 7000)));
     faults.add(
