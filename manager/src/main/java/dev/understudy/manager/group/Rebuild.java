@@ -181,6 +181,8 @@ final class Rebuild {
           done(
               "would leave the cluster that these managers have created, which has no nodes,"
                   + " and rebuild the one whose nodes call them"));
+    } else if (led != null && joined.isEmpty()) {
+      reply = progress("waiting for the managers to finish creating a cluster");
     } else if (led != null || joined.stream().anyMatch(each -> each.cluster() == emptyCluster)) {
       coordinates = true;
       emptyCluster = joined.get(0).cluster();
