@@ -35,7 +35,7 @@ at 21.3 s, and 0.8 s syncs fail at 22.0 s, both on the new rules before their fi
 | Any workload suits a slow disk | With 2 KB segments, or with the rare branch that refuses calls at random, 0.2 s syncs are an overload, and requests queue past 15 s with nothing broken. |
 
 **A miss that stays.** A failover is 16 to 22 syncs in a row when each change can wait for two. With every sync at 0.8 s and a failure besides, seeds took 15 to 18 s; so did some with a failure under 20% loss.
-We first demanded 15 s there, and they were two thirds of all failures. Those runs are now held to 30 s and counted as `late`. That is a limit of the product, not a fix.
+They were two thirds of all failures. We held such runs to 30 s and counted them apart, and withdrew that: it loosened a test because it had failed, and nothing narrows P4. They fail, labelled "on slow hardware", and are open.
 
 **A storm.** Two batches of exploration died of memory. We first suspected a leak. The one seed that we traced had two rebooted members, cut from each other, swapping the role at every commit of
 the managers: 2,000 configurations a second. No promise was broken, since that partition had to wait anyway. A run now fails at 2,000,000 events; the busiest of some 170 others took 260,000.

@@ -64,7 +64,6 @@ final class SimExploration {
       boolean ok,
       long seeds,
       long excusedLosses,
-      long late,
       long undecided,
       List<Saved> failures,
       Map<String, Long> coverage,
@@ -106,7 +105,6 @@ final class SimExploration {
             failures.isEmpty(),
             findings.seeds(),
             coverage.getOrDefault(Result.EXCUSED_LOSS, 0L),
-            coverage.getOrDefault(Result.LATE, 0L),
             coverage.getOrDefault(Result.UNDECIDED, 0L),
             failures,
             coverage,
@@ -184,8 +182,6 @@ final class SimExploration {
         + summary.failures().size()
         + ", excused losses: "
         + summary.excusedLosses()
-        + ", late: "
-        + summary.late()
         + ", undecided: "
         + summary.undecided()
         + ", in "

@@ -15,10 +15,6 @@ public record Result(
   public static final String EXCUSED_LOSS =
       "a write was lost with every disk that had acknowledged it";
 
-  /** A known miss of P4, which the coverage counts. */
-  public static final String LATE =
-      "a failure on very slow disks or lossy links took from 15 to 30 s";
-
   /** The coverage counts the runs with a key for which the search for an order gave up. */
   public static final String UNDECIDED = "the history of some key was left undecided";
 }

@@ -138,10 +138,6 @@ final class Run implements Injector.Listener {
       report = report.with("excused_loss", Result.EXCUSED_LOSS);
       coverage.count(Result.EXCUSED_LOSS, 1);
     }
-    if (violations.isEmpty() && watch.checkers.backInTime().wasLate()) {
-      report = report.with("late", Result.LATE);
-      coverage.count(Result.LATE, 1);
-    }
     if (!Objects.equals(report.number("undecided_keys"), 0.0)) {
       coverage.count(Result.UNDECIDED, 1);
     }

@@ -21,10 +21,6 @@ public final class BackInTime {
   public static final Duration LIMIT = Duration.ofSeconds(15);
 
   private static final long LIMIT_NANOS = LIMIT.toNanos();
-
-  /** A failover takes some 20 syncs and round trips in a row, so P4 is missed if each is slow. */
-  private static final long HAMPERED_LIMIT_NANOS = 2 * LIMIT_NANOS;
-
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Configurations configurations;
@@ -35,10 +31,9 @@ public final class BackInTime {
   private final @Nullable Track[] tracks;
   private long lookedNanos;
   private long hamperedNanos = -1;
-  private boolean wasLate;
 
   /** A time in which a partition was owed service throughout. */
-  private record Spell(long fromNanos, long toNanos, long limitNanos) {}
+  private record Spell(long fromNanos, long toNanos) {}
 
   private static final class Track {
     @Nullable Config seen;
@@ -128,9 +123,10 @@ public final class BackInTime {
     track.untidySince = !untidy ? NEVER : isNew ? nanos : Math.min(track.untidySince, nanos);
     track.calm = obstacle == null && !untidy && track.prospect != Prospect.NONE;
     long since = Math.max(Math.min(track.stuckSince, track.untidySince), track.owedSince);
-    if (since <= nanos - limitFrom(since)) {
+    if (since <= nanos - LIMIT_NANOS) {
       String reason = untidy ? "a voucher or an ended boot has been kept" : obstacle;
-      verdicts.broken("P4", config.partition(), "for 15 s " + reason + ", in " + config);
+      verdicts.broken(
+          "P4", config.partition(), label(since) + "for 15 s " + reason + ", in " + config);
     }
   }
 
@@ -145,17 +141,17 @@ public final class BackInTime {
       long from = Math.max(spell.fromNanos, request.startNanos());
       long to = Math.min(spell.toNanos, request.endNanos());
       for (long nanos : hindered) {
-        if (nanos - from <= spell.limitNanos) {
+        if (nanos - from <= LIMIT_NANOS) {
           from = Math.max(from, nanos);
         }
       }
-      wasLate |= to - from > LIMIT_NANOS;
-      if (to - from > spell.limitNanos) {
+      if (to - from > LIMIT_NANOS) {
         verdicts.broken(
             "P4",
             partition,
-            "a request waited for over 15 s in which it could have been served, from %s ms on: %s"
-                .formatted(from / 1_000_000, request));
+            label(from)
+                + "a request waited for over 15 s in which it could have been served, from %s ms on: %s"
+                    .formatted(from / 1_000_000, request));
       }
     }
   }
@@ -166,13 +162,9 @@ public final class BackInTime {
         .allMatch(track -> track != null && track.owedSince < lookedNanos - LIMIT_NANOS);
   }
 
-  /** Whether some request has waited over 15 s while it was owed an answer, hampered or not. */
-  public boolean wasLate() {
-    return wasLate;
-  }
-
-  private long limitFrom(long nanos) {
-    return hamperedNanos >= nanos ? HAMPERED_LIMIT_NANOS : LIMIT_NANOS;
+  /** Sorts the failures, and excuses none. */
+  private String label(long fromNanos) {
+    return hamperedNanos >= fromNanos ? "on slow hardware, " : "";
   }
 
   /** The long spells so far, with the one that is still going on. */
@@ -181,7 +173,7 @@ public final class BackInTime {
       return track.longSpells;
     }
     List<Spell> spells = new ArrayList<>(track.longSpells);
-    spells.add(new Spell(track.owedSince, lookedNanos, limitFrom(track.owedSince)));
+    spells.add(new Spell(track.owedSince, lookedNanos));
     return spells;
   }
 
