@@ -61,8 +61,19 @@ class ReplayRulesTest {
               .that()
               .resideOutsideOfPackage("dev.understudy.workload.load")
               .should()
-              .dependOnClassesThat(nameMatching("java\\.util\\.concurrent\\.(atomic|Concurrent).*"))
+              .dependOnClassesThat(nameMatching("java\\.util\\.concurrent\\.Concurrent.*"))
               .because("only the load driver shares its tallies between loops")
+              .allowEmptyShould(true),
+          noClasses()
+              .that()
+              .resideOutsideOfPackages(
+                  "dev.understudy.workload.load",
+                  "dev.understudy.state.calls",
+                  "dev.understudy.state.work")
+              .should()
+              .dependOnClassesThat(nameMatching("java\\.util\\.concurrent\\.atomic.*"))
+              .because(
+                  "only a loop that watches a running call shares more with its worker, and the emulator runs both on one thread")
               .allowEmptyShould(true),
           fields()
               .that()
