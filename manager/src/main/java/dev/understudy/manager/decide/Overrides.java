@@ -51,7 +51,9 @@ final class Overrides {
     if (draft.base.version() != version
         || draft.isChanged()
         || view == null
-        || !view.life().equals(source)) {
+        || !view.life().equals(source)
+        // A learner that was let go since it answered has deleted its copy.
+        || (kept.index() > 0 && !draft.names(source.node()))) {
       return;
     }
     draft.restartFrom(source, kept);

@@ -54,7 +54,7 @@ public final class Checkers {
     copies = new Copies(partitions);
     acknowledgements = new Acknowledgements(configurations, copies, disks);
     saved = new SavedEverywhere(configurations, copies, verdicts);
-    machines = new TwoMachines(rules, verdicts);
+    machines = new TwoMachines(rules, configurations, verdicts);
     retention = new Retention(configurations, copies, disks, rules.replicas(), verdicts);
     losses = new ExcusedLosses(partitions, acknowledgements);
     primaries = new OnePrimary(partitions, losses, verdicts);

@@ -17,9 +17,11 @@ final class TwoMachines {
   private final long[] waitedAtVersion;
 
   private final Rules rules;
+  private final Configurations configurations;
   private final Verdicts verdicts;
 
-  TwoMachines(Rules rules, Verdicts verdicts) {
+  TwoMachines(Rules rules, Configurations configurations, Verdicts verdicts) {
+    this.configurations = configurations;
     committedNanos = new long[rules.partitions()];
     waitedAtVersion = new long[rules.partitions()];
     this.rules = rules;
@@ -27,10 +29,15 @@ final class TwoMachines {
   }
 
   void onCommitted(Config used, long index, long nanos) {
-    if (hasWaited(used.partition(), nanos)) {
-      waitedAtVersion[used.partition()] = used.version();
+    int partition = used.partition();
+    Config newest = configurations.of(partition);
+    // A deposed primary's late commit ends no wait at its successor.
+    if (newest == null || newest.term() == used.term()) {
+      if (hasWaited(partition, nanos)) {
+        waitedAtVersion[partition] = used.version();
+      }
+      committedNanos[partition] = nanos;
     }
-    committedNanos[used.partition()] = nanos;
     if (rules.replicas() > 1 && used.solo() != Config.Solo.TAKEN && !spans(used.members())) {
       broken(used, "entry " + index + " was committed on one machine");
     }
