@@ -83,7 +83,9 @@ final class Tuning implements AutoCloseable {
     int stores = Math.max(1, openStores);
     Env.getDefault()
         .setBackgroundThreads(stores, Priority.HIGH)
-        .setBackgroundThreads(COMPACTIONS * stores, Priority.LOW);
+        .setBackgroundThreads(COMPACTIONS * stores, Priority.LOW)
+        // A compaction takes a whole core, which calls need more on a machine that has none spare.
+        .lowerThreadPoolCPUPriority(Priority.LOW);
   }
 
   /** Indexes and filters are cut into blocks and cached, so memory does not grow with the data. */
