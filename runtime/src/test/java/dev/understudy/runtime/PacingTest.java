@@ -40,9 +40,9 @@ class PacingTest {
 
   @Test
   void theGapFollowsHowBusyTheMachineIs() {
-    assertEquals(LONGEST, gapAfter(16, 5, 300), 0.01 * LONGEST);
+    assertEquals((double) LONGEST, (double) gapAfter(16, 5, 300), 0.01 * LONGEST);
     busyShare = 0.55;
-    assertEquals(0.5 * LONGEST, gapAfter(16, 5, 300), 0.01 * LONGEST);
+    assertEquals(0.5 * LONGEST, (double) gapAfter(16, 5, 300), 0.01 * LONGEST);
     busyShare = 0.3;
     assertEquals(0, gapAfter(16, 5, 300));
   }

@@ -99,10 +99,8 @@ final class Dismissals {
   private boolean haveOutlived(List<Member> unwanted, Draft draft) {
     boolean oneHas = false;
     boolean pending = false;
-    for (Member member : draft.members()) {
-      if (unwanted.contains(member)) {
-        continue;
-      } else if (facts.confirm(member, draft)) {
+    for (Member member : Facts.those(draft.members(), each -> !unwanted.contains(each))) {
+      if (facts.confirm(member, draft)) {
         oneHas = true;
       } else {
         // One that only the managers cannot hear is not complained of.

@@ -236,7 +236,7 @@ final class Proposer {
     }
     fruitlessDrops = isShortOfAMachine() ? fruitlessDrops : 0;
     long patienceNanos =
-        PATIENCE_SUSPICIONS * replica.node.links.patienceNanos()
+        (PATIENCE_SUSPICIONS * replica.node.links.patienceNanos())
             << Math.min(fruitlessDrops, MAX_DOUBLINGS);
     List<Member> dropped = new ArrayList<>();
     for (Follower follower : primary.followers) {
