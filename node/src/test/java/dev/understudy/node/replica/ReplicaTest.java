@@ -18,6 +18,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Standing;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.Service;
@@ -54,6 +55,14 @@ class ReplicaTest {
     assertTrue(replica.graceEndNanos() > 0, "an entry of unknown term ended the grace");
     replica.commit(200);
     assertEquals(0, replica.graceEndNanos());
+  }
+
+  @Test
+  void theAnswerOfADamagedLogCountsInNoTakeover() {
+    Replica replica = learner();
+    assertEquals(Standing.DOUBTED, replica.standing());
+    replica.log.setDamaged(true);
+    assertEquals(Standing.LOST, replica.standing());
   }
 
   private Replica learner() {
