@@ -32,6 +32,7 @@ at 21.3 s, and 0.8 s syncs fail at 22.0 s, both on the new rules before their fi
 | A log that was reset past all that its node has applied lacks the state | A node may restart and find a state that no observer saw arrive. This gave 15 to 28 false alarms in 30,000 seeds, until a copy that is let go was blamed only when a later full copy proves it. |
 | An operator may believe the first "the managers have a leader" | A leader outlasts its followers' disks for a moment. |
 | A wipe is always noticed | Not if every manager is wiped too: then a long-dropped node passes for a member. A seed now loses one or the other. |
+| A filling member is owed nothing until it has shown a state | We added that excuse for seeds whose cause was another error of the checker. It was judged too wide, and without it they pass. |
 | Any workload suits a slow disk | With 2 KB segments, or with the rare branch that refuses calls at random, 0.2 s syncs are an overload, and requests queue past 15 s with nothing broken. |
 
 **A miss that stays.** A failover is 16 to 22 syncs in a row when each change can wait for two. With every sync at 0.8 s and a failure besides, seeds took 15 to 18 s; so did some with a failure under 20% loss.

@@ -69,6 +69,10 @@ final class ManagerDisks {
       if (managers.get(id).healthySince() < askedNanos) {
         rebooted |= harmed & 1 << id;
         harmed &= ~(1 << id);
+      } else {
+        // The new group may have been founded without it.
+        harmed |= 1 << id;
+        withMajoritySince[id] = NEVER;
       }
     }
   }

@@ -96,11 +96,6 @@ final class Copies {
       return gapEnd == null;
     }
 
-    /** Whether it has applied an entry or taken a full copy since it last lost its state. */
-    boolean hasShownState() {
-      return hasState() && stateIndex > 0;
-    }
-
     /** Whether this copy holds all that the other lacks before its log. */
     boolean completes(Copy other) {
       EntryId end = other.gapEnd;

@@ -75,9 +75,7 @@ public final class Prospects {
 
   private boolean canTakeOver(Member leader, Config config, IntPredicate reached) {
     Copies.Copy own = copies.of(config.partition(), leader.node());
-    boolean hasState =
-        config.filling().contains(leader.node()) ? own.hasShownState() : own.hasState();
-    if (!reached.test(leader.node()) || !disks.isIntact(leader) || !hasState) {
+    if (!reached.test(leader.node()) || !disks.isIntact(leader) || !own.hasState()) {
       return false;
     }
     boolean hasLog = false;
