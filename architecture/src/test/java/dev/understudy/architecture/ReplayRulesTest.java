@@ -70,10 +70,12 @@ class ReplayRulesTest {
                   "dev.understudy.workload.load",
                   "dev.understudy.state.calls",
                   "dev.understudy.state.work")
+              .and()
+              .haveNameNotMatching("dev\\.understudy\\.state\\.NodeStates.*")
               .should()
               .dependOnClassesThat(nameMatching("java\\.util\\.concurrent\\.atomic.*"))
               .because(
-                  "only a loop that watches a running call shares more with its worker, and the emulator runs both on one thread")
+                  "only running calls and their tallies are shared between a loop and its workers, and the emulator runs both on one thread")
               .allowEmptyShould(true),
           fields()
               .that()
