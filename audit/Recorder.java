@@ -344,8 +344,8 @@ public final class Recorder {
   }
 
   private int anyWriter() {
-    int end = onlyPatientClients ? FIRST_IMPATIENT : CLIENTS + gateways.size();
-    return ThreadLocalRandom.current().nextInt(READER + 1, end);
+    int client = ThreadLocalRandom.current().nextInt(READER + 1, CLIENTS + gateways.size());
+    return onlyPatientClients && client < CLIENTS ? READER + 1 : client;
   }
 
   private User drawUser() {

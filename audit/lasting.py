@@ -88,7 +88,7 @@ class Lasting(Absences):
         self._bring_back([self.busiest])
 
     def lasting_slow_disks(self):
-        """A client that gives up within one sync gets nothing, nor can a gateway keep up with a hot key."""
+        """A client that gives up within one sync can get nothing, so those rest."""
         self.tell_recorder("toggle patience")
         self._lose_a_node_under("slow disk", sync_nanos=800_000_000)
         self.tell_recorder("toggle patience")

@@ -45,7 +45,7 @@ class Services(Lasting):
         for misdeed in ("overflow", "error", "hoard"):
             for method in ("append", "list"):
                 self._misbehave(misdeed, method)
-                time.sleep(CALL_TIME_SECONDS + 3 if misdeed == "hoard" else 1)
+                time.sleep(2)
         self.blackout()
 
     def slow_calls(self):
