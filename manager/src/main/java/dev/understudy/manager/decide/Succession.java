@@ -30,13 +30,10 @@ final class Succession {
       return;
     } else if (isBlamedForCuts(draft)) {
       replaceForCuts(draft);
-    } else if (!draft.isMember(draft.primary().node())) {
-      replace(
-          draft,
-          member -> facts.isSure(member),
-          "manager: a member that is back replaces a former");
     } else if (facts.silence.hasMissed(facts.view(draft.primary()), draft.base)) {
       replace(draft, each -> true, "manager: a primary that cannot be told is replaced");
+    } else if (!draft.isMember(draft.primary().node())) {
+      replace(draft, facts::isSure, "manager: a member that is back replaces a former");
     }
   }
 
@@ -154,7 +151,8 @@ final class Succession {
    */
   private void replaceForCuts(Draft draft) {
     Member blamed = draft.primary();
-    boolean stuck = isWithoutStandIn(draft) || !draft.isMember(blamed.node());
+    Member named = Member.on(blamed.node(), draft.members());
+    boolean stuck = isWithoutStandIn(draft) || named == null || !facts.isSure(named);
     replace(
         draft,
         each -> canGatherEvidence(each, draft),
@@ -199,9 +197,8 @@ final class Succession {
                     && better.test(each)
                     && facts.mayLead(draft, each.node())
                     && facts.confirm(each, draft));
-    if (able.isEmpty()
-        && !draft.dismissed.isEmpty()
-        && facts.fleet.isMute(facts.view(draft.primary()))) {
+    boolean needsProposal = !draft.dismissed.isEmpty() || !draft.base.allowsCommits();
+    if (able.isEmpty() && needsProposal && facts.fleet.isMute(facts.view(draft.primary()))) {
       // Writes wait for a proposal that this primary cannot make.
       able = Facts.those(otherHolders(draft), each -> draft.isIntactFormer(each.node()));
     }
