@@ -23,7 +23,7 @@ import org.HdrHistogram.Histogram;
 /** The load process: starts the servers, runs the phases, prints one JSON line and cleans up. */
 public final class Driver {
   private static final String DEFAULTS =
-      "peer=jraft;groups=225;cores=2;first-core=0;load-cores=4;port=17100;"
+      "peer=jraft;store=memory;groups=225;cores=2;first-core=0;load-cores=4;port=17100;"
           + "dir=target;warmup=15;seconds=20;batch=false;light-rate=200;start-timeout=120;keep=false;jvm=;"
           + "memory=-Xms4g -Xmx4g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages;"
           + "gc=-XX:+UseG1GC -XX:MaxGCPauseMillis=10;phases=disk,warm,closed,idle,open,failover";
@@ -40,6 +40,8 @@ public final class Driver {
 
   /** A replica takes about seven threads, so many more would use up the machine's process ids. */
   private static final int MAX_GROUPS = 225;
+
+  private static final int FILLING_IN_FLIGHT = 8192;
 
   private final Map<String, String> flags = new LinkedHashMap<>();
   private final Map<String, Object> result = new LinkedHashMap<>();
@@ -74,8 +76,19 @@ public final class Driver {
     if (number("groups") < 1 || number("groups") > MAX_GROUPS) {
       throw new IllegalArgumentException("--groups must be from 1 to " + MAX_GROUPS);
     }
-    for (String name : List.of("peer", "groups", "cores", "batch", "memory", "gc", "jvm"))
+    boolean plain = flags.get("peer").equals("jraft") && flags.get("batch").equals("false");
+    if (isStored()
+        ? !plain || flags.get("phases").contains("failover")
+        : !flags.get("store").equals("memory")) {
+      throw new IllegalArgumentException(
+          "--store is memory, or disk for JRaft without --batch and failover");
+    }
+    for (String name : List.of("peer", "store", "groups", "cores", "batch", "memory", "gc", "jvm"))
       result.put(name, flags.get(name));
+  }
+
+  private boolean isStored() {
+    return flags.get("store").equals("disk");
   }
 
   private int number(String flag) {
@@ -152,7 +165,8 @@ public final class Driver {
               "" + s,
               flags.get("groups"),
               flags.get("port"),
-              dir.resolve("s" + s).toString()));
+              dir.resolve("s" + s).toString(),
+              flags.get("store")));
       servers.add(new ServerProcess(command, dir.resolve("s" + s + ".log"), probedGroups::add));
     }
     long deadline = start + TimeUnit.SECONDS.toNanos(number("start-timeout"));
@@ -167,8 +181,22 @@ public final class Driver {
     System.err.println("all groups led after " + json(allLed) + " s");
     balance(deadline);
     double balanced = secondsSince(start);
-    load = new Load(number("groups"), number("port"), Boolean.parseBoolean(flags.get("batch")));
+    Traffic traffic = isStored() ? new Traffic.Chat() : new Traffic.Appends(number("groups"));
+    load =
+        new Load(
+            traffic, number("groups"), number("port"), Boolean.parseBoolean(flags.get("batch")));
+    if (isStored()) fill();
     return figures("allLedS", allLed, "balancedS", balanced);
+  }
+
+  private void fill() throws InterruptedException {
+    load.startClosedLoop(FILLING_IN_FLIGHT);
+    for (long acked = -1; acked < Traffic.Chat.FILLING_WRITES; ) {
+      if (acked == load.acked.get()) throw new IllegalStateException("the filling has stalled");
+      acked = load.acked.get();
+      Thread.sleep(5000);
+    }
+    load.drain();
   }
 
   private void balance(long deadline) throws InterruptedException {
@@ -331,6 +359,7 @@ public final class Driver {
     private final long cpu = cpuMicros();
     private final long ownCpu = ownCpuMicros();
     private final long acked = load.acked.get();
+    private final long reads = load.reads.get();
     private final long retries = load.retries.get();
     private final long start = System.nanoTime();
 
@@ -348,6 +377,8 @@ public final class Driver {
           seconds,
           "writesPerS",
           writes / seconds,
+          "readsPerS",
+          (load.reads.get() - reads) / seconds,
           "p50Ms",
           latency.getValueAtPercentile(50) / 1e3,
           "p99Ms",

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * One group's state. A command is one or more (user, body) records; its reply is one id for each.
  */
-final class Inboxes {
+final class Inboxes implements GroupState {
   static final int BODY = 200;
   static final int RECORD = Integer.BYTES + BODY;
   static final int KEPT = 100;
@@ -23,7 +23,8 @@ final class Inboxes {
 
   private final Map<Integer, Inbox> byUser = new HashMap<>();
 
-  byte[] apply(ByteBuffer command) {
+  @Override
+  public byte[] apply(ByteBuffer command) {
     int count = command.remaining() / RECORD;
     ByteBuffer ids = ByteBuffer.allocate(count * Integer.BYTES);
     for (int i = 0; i < count; i++) {

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.RaftGroupService;
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
@@ -12,6 +13,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import com.alipay.sofa.jraft.rpc.ProtobufMsgFactory;
 import com.alipay.sofa.jraft.rpc.RaftRpcServerFactory;
 import com.alipay.sofa.jraft.rpc.RpcServer;
@@ -35,15 +37,21 @@ import java.util.function.Consumer;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 final class JRaftReplicas implements Replicas {
   private final List<PeerId> peers = new ArrayList<>();
   private final Node[] nodes;
   private final Machine[] machines;
 
-  JRaftReplicas(int self, int groups, int basePort, Path dir) throws IOException {
+  /** Null if the inboxes are on the heap. */
+  private final RocksDB store;
+
+  JRaftReplicas(int self, int groups, int basePort, Path dir, boolean stored)
+      throws IOException, RocksDBException {
     for (int s = 0; s < SERVERS; s++) peers.add(new PeerId(HOST, basePort + s));
     tuneRocksDb(groups);
+    store = stored ? StoredInboxes.open(Files.createDirectories(dir.resolve("store"))) : null;
     ProtobufMsgFactory.load();
     RpcFactoryHelper.rpcFactory().ensurePipeline();
     RpcServer rpc =
@@ -58,7 +66,7 @@ final class JRaftReplicas implements Replicas {
     machines = new Machine[groups];
     for (int g = 0; g < groups; g++) {
       ThreadPoolsFactory.registerThreadPool("g" + g, closures);
-      machines[g] = new Machine();
+      machines[g] = new Machine(stored ? new StoredInboxes(store) : new Inboxes());
       NodeOptions options = options(groups, Files.createDirectories(dir.resolve("g" + g)));
       options.setFsm(machines[g]);
       nodes[g] = new RaftGroupService("g" + g, peers.get(self), options, rpc, true).start(false);
@@ -93,6 +101,7 @@ final class JRaftReplicas implements Replicas {
     raft.setSync(true);
     raft.setSyncMeta(true);
     raft.setOpenStatistics(false);
+    raft.setReadOnlyOptions(ReadOnlyOption.ReadOnlyLeaseBased);
     raft.setReplicatorPipeline(true);
     raft.setMaxReplicatorInflightMsgs(
         Integer.getInteger("peers.pipelineDepth", groups <= 10 ? 256 : 1));
@@ -138,7 +147,24 @@ final class JRaftReplicas implements Replicas {
 
   @Override
   public void submit(int group, byte[] command, Consumer<byte[]> reply) {
-    nodes[group].apply(new Task(ByteBuffer.wrap(command), new Pending(reply)));
+    if (store != null && StoredInboxes.isRead(command)) read(group, command, reply);
+    else nodes[group].apply(new Task(ByteBuffer.wrap(command), new Pending(reply)));
+  }
+
+  private void read(int group, byte[] command, Consumer<byte[]> reply) {
+    nodes[group].readIndex(
+        null,
+        // Without a time-out, which would cost each read a timer.
+        new ReadIndexClosure(-1) {
+          @Override
+          public void run(Status status, long index, byte[] context) {
+            try {
+              reply.accept(status.isOk() ? StoredInboxes.read(store, command) : null);
+            } catch (RocksDBException e) {
+              throw new IllegalStateException(e);
+            }
+          }
+        });
   }
 
   private record Pending(Consumer<byte[]> reply) implements Closure {
@@ -149,8 +175,12 @@ final class JRaftReplicas implements Replicas {
   }
 
   private static final class Machine extends StateMachineAdapter {
-    private final Inboxes inboxes = new Inboxes();
+    private final GroupState inboxes;
     volatile boolean leader;
+
+    Machine(GroupState inboxes) {
+      this.inboxes = inboxes;
+    }
 
     @Override
     public void onApply(Iterator entries) {
@@ -158,6 +188,7 @@ final class JRaftReplicas implements Replicas {
         byte[] ids = inboxes.apply(entries.getData().duplicate());
         if (entries.done() instanceof Pending pending) pending.reply.accept(ids);
       }
+      inboxes.endRun();
     }
 
     @Override

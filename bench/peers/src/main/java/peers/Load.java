@@ -9,16 +9,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -27,10 +23,9 @@ import org.HdrHistogram.Recorder;
  */
 final class Load {
   static final long LIMIT_MICROS = 20_000;
-  private static final int USERS_PER_GROUP = 200;
   private static final int MAX_BATCH = 512;
 
-  private record Write(int user, long intendedNanos) {}
+  private record Write(Traffic.Request request, long intendedNanos) {}
 
   private record Call(List<Write> writes, int server) {}
 
@@ -42,6 +37,7 @@ final class Load {
   }
 
   final AtomicLong acked = new AtomicLong();
+  final AtomicLong reads = new AtomicLong();
   final AtomicLong retries = new AtomicLong();
   final AtomicLong duplicateIds = new AtomicLong();
   private final AtomicLong issued = new AtomicLong();
@@ -50,29 +46,20 @@ final class Load {
   private final Map<Long, Call> calls = new ConcurrentHashMap<>();
   private final Recorder latency = new Recorder(3);
   private final Channel[] servers = new Channel[Replicas.SERVERS];
-  private final byte[] noise = new byte[1 << 20];
   private final Lane[] lanes;
-  private final double[] cumulative;
-  private final int[] userOfRank;
+  private final Traffic traffic;
   private final BitSet[] seenIds;
   private final boolean batching;
   private volatile boolean closedLoop;
 
-  Load(int groups, int basePort, boolean batching) throws InterruptedException {
+  Load(Traffic traffic, int groups, int basePort, boolean batching) throws InterruptedException {
     this.batching = batching;
-    int users = groups * USERS_PER_GROUP;
-    cumulative = new double[users];
-    double sum = 0;
-    for (int rank = 0; rank < users; rank++) cumulative[rank] = sum += Math.pow(rank + 1, -0.99);
-    List<Integer> scrambled = new ArrayList<>(IntStream.range(0, users).boxed().toList());
-    Collections.shuffle(scrambled, new Random(1));
-    userOfRank = scrambled.stream().mapToInt(Integer::intValue).toArray();
-    seenIds = new BitSet[users];
+    this.traffic = traffic;
+    seenIds = new BitSet[traffic.users];
     Arrays.setAll(seenIds, user -> new BitSet());
     lanes = new Lane[groups];
     Arrays.setAll(lanes, group -> new Lane());
     for (int g = 0; g < groups; g++) lanes[g].leader = g % Replicas.SERVERS;
-    new Random(2).nextBytes(noise);
     Bootstrap bootstrap =
         new Bootstrap()
             .group(new NioEventLoopGroup(Replicas.SERVERS))
@@ -130,15 +117,12 @@ final class Load {
   }
 
   private long unanswered() {
-    return issued.get() - acked.get();
+    return issued.get() - acked.get() - reads.get();
   }
 
   private void issue(long intendedNanos) {
-    int at =
-        Arrays.binarySearch(
-            cumulative, ThreadLocalRandom.current().nextDouble(cumulative[cumulative.length - 1]));
-    Write write = new Write(userOfRank[at < 0 ? -at - 1 : at], intendedNanos);
-    int group = (int) ((write.user * 0x9E3779B97F4A7C15L >>> 33) % lanes.length);
+    Write write = new Write(traffic.next(), intendedNanos);
+    int group = (int) ((write.request.user() * 0x9E3779B97F4A7C15L >>> 33) % lanes.length);
     issued.incrementAndGet();
     if (batching) {
       Lane lane = lanes[group];
@@ -154,15 +138,9 @@ final class Load {
   }
 
   private void send(int group, List<Write> writes) {
-    ByteBuffer command = ByteBuffer.allocate(writes.size() * Inboxes.RECORD);
-    for (Write write : writes) {
-      command
-          .putInt(write.user)
-          .put(
-              noise,
-              ThreadLocalRandom.current().nextInt(noise.length - Inboxes.BODY),
-              Inboxes.BODY);
-    }
+    ByteBuffer command =
+        ByteBuffer.allocate(writes.size() * writes.get(0).request.command().length);
+    for (Write write : writes) command.put(write.request.command());
     long id = nextCall.incrementAndGet();
     int server = lanes[group].leader;
     calls.put(id, new Call(writes, server));
@@ -181,12 +159,13 @@ final class Load {
     long now = System.nanoTime();
     ByteBuffer ids = ByteBuffer.wrap(payload);
     for (Write write : call.writes) {
-      int messageId = ids.getInt();
-      BitSet seen = seenIds[write.user];
-      synchronized (seen) {
-        if (seen.get(messageId)) duplicateIds.incrementAndGet();
-        seen.set(messageId);
+      Traffic.Request request = write.request;
+      if (request.method().isRead()) {
+        if (closedLoop) issue(now);
+        reads.incrementAndGet();
+        continue;
       }
+      if (request.method() == Traffic.Method.APPEND) onAppended(request.user(), ids.getInt());
       long micros = (now - write.intendedNanos) / 1000;
       latency.recordValue(micros);
       if (micros > LIMIT_MICROS) late.incrementAndGet();
@@ -194,6 +173,15 @@ final class Load {
       acked.incrementAndGet();
     }
     if (batching) sendWaiting(group);
+  }
+
+  private void onAppended(int user, int id) {
+    BitSet seen = seenIds[user];
+    synchronized (seen) {
+      if (seen.get(id)) duplicateIds.incrementAndGet();
+      seen.set(id);
+    }
+    traffic.onAppended(user, id);
   }
 
   private void sendWaiting(int group) {
