@@ -67,10 +67,19 @@ final class Instance {
 
     /** Only for a call that has entered the state. */
     Rows latest() {
+      return rows.latest(name, bit, applied());
+    }
+
+    /** The same for one row. */
+    byte @Nullable [] latest(byte[] key) {
+      return rows.get(name, bit, applied(), key);
+    }
+
+    private Rows applied() {
       if (applied == null) {
         applied = rows.appliedRows(name);
       }
-      return rows.latest(name, bit, applied);
+      return applied;
     }
 
     @Override

@@ -2,15 +2,12 @@ package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.Write;
 import dev.understudy.service.Dropped;
 import dev.understudy.state.machine.Machine;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.Restoring;
 import dev.understudy.state.work.Invocation;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +22,7 @@ final class Runner {
   final CallHost shared;
   private final int partition;
   private final ArrayDeque<Entry> pending = new ArrayDeque<>(0);
-  private final Map<Id, byte[]> pendingResults = new HashMap<>();
+  private final PendingResults pendingResults = new PendingResults(pending);
 
   /** This partition's part of the host's. The loop takes off the results that it sends. */
   private final AtomicLong openBytes = new AtomicLong();
@@ -35,12 +32,6 @@ final class Runner {
 
   /** Whether the one pending write is a step of a restore. */
   private boolean stepIsPending;
-
-  private record Id(long client, long sequence) {
-    Id(Write write) {
-      this(write.client(), write.sequence());
-    }
-  }
 
   Runner(CallHost shared, int partition) {
     this.shared = shared;
@@ -65,7 +56,7 @@ final class Runner {
       return NO_ROOM;
     }
     if (request.isWrite()) {
-      byte[] first = pending.isEmpty() ? null : pendingResults.get(new Id(request.write()));
+      byte[] first = pendingResults.of(request.write());
       Effect known =
           first != null
               ? new Effect(Effect.Kind.REPEATED, first)
@@ -128,7 +119,7 @@ final class Runner {
     Entry entry = request.entry().withEffect(effect);
     if (effect.kind() == Effect.Kind.RAN) {
       pending.add(entry);
-      pendingResults.put(new Id(request.write()), effect.result());
+      pendingResults.onAdded(entry);
       open(sizeOf(entry));
       if (instance != null) {
         instance.rows.onRan(entry);
@@ -149,7 +140,7 @@ final class Runner {
     if (oldest.index() != index) {
       throw new IllegalStateException("entry " + index + " was applied before " + oldest.index());
     }
-    pendingResults.remove(new Id(Objects.requireNonNull(oldest.write())));
+    pendingResults.onRemoved(oldest);
     close(sizeOf(oldest));
     if (instance != null) {
       instance.rows.onApplied();

@@ -103,7 +103,7 @@ final class StoreCall extends Invocation {
   byte @Nullable [] get(CallRows group, byte[] key) {
     try {
       enter();
-      byte[] value = group.latest().get(key);
+      byte[] value = group.latest(key);
       countRead(key.length + (value == null ? 0 : value.length));
       return value;
     } catch (Error error) {

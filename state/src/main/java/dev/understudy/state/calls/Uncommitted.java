@@ -9,6 +9,7 @@ import dev.understudy.state.rows.LayeredRows;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +23,13 @@ final class Uncommitted {
   private static final long ALL_GROUPS = -1;
   private static final int KEPT_APPLIED_BYTES = 64 << 10;
 
+  /** What a get may spend on searching, in bytes of changes. Beyond it the layer is cheaper. */
+  private static final int SEARCHED_BYTES = 1024;
+
   private final Groups applied;
   private final long tableSeed;
-  private final ArrayDeque<Entry> layered = new ArrayDeque<>(0);
-  private final ArrayDeque<Entry> unlayered;
+  private final ArrayDeque<Ran> layered = new ArrayDeque<>(0);
+  private final ArrayDeque<Ran> unlayered = new ArrayDeque<>(0);
   private long layeredGroups;
   private long unlayeredGroups;
   private long layeredBytes;
@@ -35,12 +39,16 @@ final class Uncommitted {
 
   private @Nullable Layer layer;
   private @Nullable Changes running;
+  private long runningGroups;
   private boolean runningIsLayered;
+
+  /** A write, with the bits of the groups that it changed. */
+  private record Ran(Entry entry, long groups) {}
 
   Uncommitted(Groups applied, Collection<Entry> pending, long tableSeed) {
     this.applied = applied;
     this.tableSeed = tableSeed;
-    unlayered = new ArrayDeque<>(pending);
+    pending.forEach(entry -> unlayered.add(new Ran(entry, ALL_GROUPS)));
     unlayeredGroups = pending.isEmpty() ? 0 : ALL_GROUPS;
   }
 
@@ -57,25 +65,54 @@ final class Uncommitted {
     if ((unlayeredGroups & bit) != 0) {
       catchUp();
     }
+    return throughLayer(name, bit, below);
+  }
+
+  private Rows throughLayer(byte[] name, long bit, Rows below) {
     return (layeredGroups & bit) == 0 ? below : new Over(name, below);
+  }
+
+  /** One row. A busy group's summary is in its newest write, and is read there without a layer. */
+  byte @Nullable [] get(byte[] name, long bit, Rows below, byte[] key) {
+    if ((unlayeredGroups & bit) == 0 || (runningGroups & bit) != 0) {
+      return latest(name, bit, below).get(key);
+    }
+    int bytesLeft = SEARCHED_BYTES;
+    for (Iterator<Ran> newest = unlayered.descendingIterator(); newest.hasNext(); ) {
+      Ran ran = newest.next();
+      boolean mayHaveIt = (ran.groups & bit) != 0;
+      bytesLeft -= mayHaveIt ? Objects.requireNonNull(ran.entry.effect()).length() + 1 : 4;
+      if (bytesLeft < 0) {
+        return latest(name, bit, below).get(key);
+      } else if (mayHaveIt) {
+        LastChange change = new LastChange(name, key);
+        if (change.isIn(ran.entry)) {
+          return change.value();
+        }
+      }
+    }
+    return throughLayer(name, bit, below).get(key);
   }
 
   /** The running write has added to its changes, in the group with that bit. */
   void onChanged(Changes changes, long bit) {
     running = changes;
+    runningGroups |= bit;
     unlayeredGroups |= bit;
   }
 
   /** The running write has ended, and its changes stay. */
   void onRan(Entry entry) {
+    Ran ran = new Ran(entry, runningGroups);
     if (runningIsLayered) {
       catchUp();
-      layered.add(entry);
+      layered.add(ran);
       layeredBytes += entry.weightBytes();
     } else {
-      unlayered.add(entry);
+      unlayered.add(ran);
     }
     running = null;
+    runningGroups = 0;
     runningIsLayered = false;
   }
 
@@ -86,7 +123,7 @@ final class Uncommitted {
       unlayeredGroups = unlayered.isEmpty() ? 0 : unlayeredGroups;
       return;
     }
-    int bytes = layered.remove().weightBytes();
+    int bytes = layered.remove().entry.weightBytes();
     layeredBytes -= bytes;
     appliedBytes += bytes;
     // The next write to be applied must be in the layer, or the layer would hide it.
@@ -104,10 +141,10 @@ final class Uncommitted {
 
   private void catchUp() {
     Groups target = name -> new Over(name, null);
-    for (Entry entry = unlayered.poll(); entry != null; entry = unlayered.poll()) {
-      Changes.apply(entry, target);
-      layered.add(entry);
-      layeredBytes += entry.weightBytes();
+    for (Ran ran = unlayered.poll(); ran != null; ran = unlayered.poll()) {
+      Changes.apply(ran.entry, target);
+      layered.add(ran);
+      layeredBytes += ran.entry.weightBytes();
     }
     if (running != null) {
       running.giveNewTo(target);

@@ -6,6 +6,7 @@ import dev.understudy.state.machine.Machine;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.work.WorkQueue;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what the next few dozen jobs will use into the processor's cache, on the worker.
@@ -26,6 +27,20 @@ final class Prefetch {
     if (next % JOBS == 0 && tasks.size() - next >= WORTHWHILE_JOBS) {
       warm(tasks.subList(next, Math.min(tasks.size(), next + JOBS)));
     }
+  }
+
+  /** The loop has just written them on another core. In an entry, the changes follow. */
+  private static int warmBytes(@Nullable Write write) {
+    if (write == null) {
+      return 0;
+    }
+    byte[] bytes = write.bytes();
+    int end = Math.min(bytes.length, write.offset() + Math.min(write.length(), 512) + 128);
+    int sum = 0;
+    for (int at = write.offset(); at < end; at += 64) {
+      sum += bytes[at];
+    }
+    return sum;
   }
 
   private void warm(List<WorkQueue.Task> tasks) {
@@ -50,6 +65,9 @@ final class Prefetch {
     }
     for (int i = 0; i < count; i++) {
       sum += machines[i].warmResults(clients[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      sum += warmBytes(jobs[i].write());
     }
     byte[][] names = new byte[count][];
     for (int i = 0; i < count; i++) {
