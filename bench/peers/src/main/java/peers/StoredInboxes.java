@@ -71,7 +71,7 @@ final class StoredInboxes implements GroupState {
         new Options()
             .setCreateIfMissing(true)
             .setTableFormatConfig(tables)
-            .setWriteBufferSize(Long.getLong("peers.memtableMb", 64) << 20)
+            .setWriteBufferSize(Long.getLong("peers.memtableMb", 16) << 20)
             .setMaxWriteBufferNumber(3)
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setMemtableWholeKeyFiltering(true)
