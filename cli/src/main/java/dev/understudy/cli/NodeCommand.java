@@ -128,11 +128,14 @@ final class NodeCommand implements Callable<Integer> {
                     onDisk ? openStores(env, directory, wanted) : null));
   }
 
-  /** The other cores are for the loop, the kernel, compactions and the collector. */
+  /**
+   * Half of the cores are for the loop, the kernel and compactions, but two cores gain from two.
+   */
   private long usualWorkers() {
     Runtime machine = Runtime.getRuntime();
+    int cores = machine.availableProcessors();
     long fitting =
-        Math.min(machine.availableProcessors() / 2, machine.maxMemory() / WORKER_HEAP_BYTES);
+        Math.min(Math.max(Math.min(2, cores), cores / 2), machine.maxMemory() / WORKER_HEAP_BYTES);
     return Math.max(1, Math.min(MOST_USUAL_WORKERS, fitting / loops / sharers));
   }
 
