@@ -18,7 +18,7 @@ The rate did not fall evenly: the last real loss was found only two builds befor
 100,000 bounds the rate at about 3 in 100,000, and no more. One of the failures was caused by an earlier fix.
 
 A saved seed stops meeting its bug as soon as timings move. Several late fixes were therefore also applied to the very build that had
-failed, and the seed run there. Step-by-step stories (`HeirTest`, `WitnessTest`) guard better than the saved seeds do.
+failed, and the seed run there. Step-by-step stories guard better than the saved seeds do.
 
 ## With recoveries, early verdicts and direct writes
 
@@ -48,34 +48,28 @@ They are not drawn: the check of P4 would need a rule for calls that give up.
 
 ## Which test guards which bug
 
-Of 13 saved seeds that we [tried](changed-tests.md#many-regression-seeds-no-longer-reach-their-bugs), 8 no longer reached their bugs. The seeds stay, and every fixed bug that could
-lose data, give a wrong answer or crash a process now also has a story or a unit test. `planted/guards` takes each fix out again; each test below then fails, and passes with it.
+Of 13 saved seeds that we [tried](changed-tests.md#many-regression-seeds-no-longer-reach-their-bugs), 8 no longer reached their bugs. The seeds stay, and these fixed bugs
+also have a story or a unit test. `planted/guards` takes each fix out again; each test below then fails, and passes with it.
 
 | Bug | Guard | In `planted/undone/` |
 |---|---|---|
-| [sick-primary-drops-its-backup](bugs/sick-primary-drops-its-backup.md) | `DropTest`, for each half of the fix | `sick-primary-drops`, `old-image-inherits` |
+| [sick-primary-drops-its-backup](bugs/sick-primary-drops-its-backup.md) | `DropTest`; the drop itself is now only advice | `old-image-keeps-its-vote` |
 | [commit-below-the-base](bugs/commit-below-the-base.md) | `ReplicaTest`, which sets up the log as a copy would | `commit-below-the-base` |
-| [late-report-of-damage](bugs/late-report-of-damage.md) | `RepairTest` | `admitted-ahead-of-report` |
 | [hung-disk-during-a-fetch](bugs/hung-disk-during-a-fetch.md) | `HungDiskTest` | `fetch-unprobed` |
 | [hung-disk-during-replay](bugs/hung-disk-during-replay.md) | `HungDiskTest` | `replay-unprobed` |
 | [hung-disk-under-an-idle-loop](bugs/hung-disk-under-an-idle-loop.md) | `HungDiskTest` | `idle-disk-unprobed` |
 | [fetch-lost-in-a-reconnection](bugs/fetch-lost-in-a-reconnection.md) | `TakeoverTest` | `fetch-outlives-connection` |
-| [heirs-that-could-not-inherit](bugs/heirs-that-could-not-inherit.md) | `RepairTest` and `HeirTest`, for its first and fourth rows | `heirs-reset-too-early`, `stand-in-cannot-inherit` |
-| [witnesses-never-asked](bugs/witnesses-never-asked.md) | `WitnessTest`; `TakeoverTest` and `OldDamageTest` for the third case | `witnesses-not-asked`, `deaf-time-counts`, `learners-not-consulted`, `shown-commit-forgotten`, `bad-first-batch-unseen` |
-| [strayed-log-preferred](bugs/strayed-log-preferred.md) | `WitnessTest`; a saved seed for the fault in its first fix | `strayed-log-preferred`, `admitted-heir-trusted` |
+| [heirs-that-could-not-inherit](bugs/heirs-that-could-not-inherit.md) | `RepairTest`, for its first row | `former-reset-too-early` |
+| [witnesses-never-asked](bugs/witnesses-never-asked.md) | `OldDamageTest`, for the third case | `bad-first-batch-unseen` |
 | [recover-unexplored](bugs/recover-unexplored.md) | `RecoverTest`, for its first four rows | `another-copy-accepted`, `given-up-log-preferred`, `given-up-state-returns`, `deleted-state-returns` |
 | [old-damage-counted-again](bugs/old-damage-counted-again.md) | `OldDamageTest` | `known-damage-forgotten`, `end-not-marked`, `spare-taken-for-a-tail` |
 | [damaged-tail-taken-for-torn](bugs/damaged-tail-taken-for-torn.md) | `RecoveryTest` | `bad-tail-beside-damage`, `flipped-bit-not-mended` |
-| [idle-stand-in-rolled-back](bugs/idle-stand-in-rolled-back.md) | `StandInTest` | `empty-stand-in-trusted` |
-| [rolling-power-loss](bugs/rolling-power-loss.md) | `StandInTest`, `HeirTest` | `commit-beside-fresh-stand-in`, `heirs-not-fallen-back-on` |
-| [heir-trusts-damaged-stand-in](bugs/heir-trusts-damaged-stand-in.md) | `HeirTest` | `damaged-stand-in-trusted` |
-| [heirs-appointed-without-end](bugs/heirs-appointed-without-end.md) | A saved seed, for the retry after each copy | `any-copy-prompts-an-heir` |
-| [stand-in-on-the-same-machine](bugs/stand-in-on-the-same-machine.md) | A saved seed | `stand-in-shares-a-machine` |
-| [committed-tail-truncated](bugs/committed-tail-truncated.md) | `WitnessTest` | `commit-point-forgotten` |
+| [rolling-power-loss](bugs/rolling-power-loss.md) | `StandInTest` | `commit-beside-fresh-stand-in` |
+| [heir-trusts-damaged-stand-in](bugs/heir-trusts-damaged-stand-in.md) | `ReplicaTest` | `damaged-stand-in-trusted` |
+| [committed-tail-truncated](bugs/committed-tail-truncated.md) | `OldDiskTest` | `commit-point-forgotten` |
 | [unequal-id-windows](bugs/unequal-id-windows.md) | `UnequalSettingsTest` | `own-id-window` |
 | [first-id-dated-by-one-clock](bugs/first-id-dated-by-one-clock.md) | `WrongClockTest` | `first-id-by-one-clock` |
 | [horizon-in-the-future](bugs/horizon-in-the-future.md) | `OutdatedKnowledgeTest` | `horizon-locks-out` |
-| [nodes-miss-a-new-manager](bugs/nodes-miss-a-new-manager.md) | `OutdatedKnowledgeTest` | `only-the-leader-lists-managers` |
 | [late-operator-command](bugs/late-operator-command.md) | `OperationsTest` | `late-command-obeyed` |
 | [log-trusts-a-lost-checkpoint](bugs/log-trusts-a-lost-checkpoint.md) | `NodeStatesTest` | `lost-checkpoint-trusted` |
 | [torn-head-of-a-pack](bugs/torn-head-of-a-pack.md) | `ManyCheckpointsTest`, which now compares the bytes of the head | `slots-move-up` |
@@ -84,24 +78,26 @@ lose data, give a wrong answer or crash a process now also has a story or a unit
 | [client-overflows-its-stack](bugs/client-overflows-its-stack.md) | `SilentFleetTest` | `seek-reenters` |
 | [unread-answers-exhaust-memory](bugs/unread-answers-exhaust-memory.md) | `NetworkTest` in `runtime` | `unsent-answers-unbounded` |
 
-To see whether the new stories depend on luck, we ran each of those in `DropTest`, `RepairTest`, `TakeoverTest`, `HungDiskTest` and `OutdatedKnowledgeTest` on seeds 1 to 30.
+To see whether the stories depended on luck, before recovery by evidence, we ran each of those in `DropTest`, `RepairTest`, `TakeoverTest`, `HungDiskTest` and `OutdatedKnowledgeTest` on seeds 1 to 30.
 All passed with their fixes. Without, nine of the eleven failed on all 30. `fetch-outlives-connection` failed on 25 and `fetch-unprobed` on 18, since another timer can come to
 the rescue, so those two run on six and four seeds.
 
 **Guards decay too.** On `4694f0f`, two stories passed with their fixes out. The new wait before going on alone saved `deaf-time-counts`, and `fetch-unprobed` counted an early
-verdict from before its hang. Each now asserts more, and fails again.
+verdict from before its hang. Each was made to assert more, and failed again.
+Under recovery by evidence three more did, and so did the 110 stories nearest to them. Three variants of the story for `damaged-stand-in-trusted` passed too, so a unit test took its place.
+The other two undone fixes were removed, and are listed as unguarded below.
 
 **Less than it seems.**
 
-- `witnesses-not-asked` takes out two things, because either the managers' question or the peer's own offer is enough in that story.
 - `DurableFilesTest` shows that `DurableFiles` syncs, but not that every command writes through it.
-- `ReplicaTest` shows that a replica survives the state, but not how a cluster gets there.
+- `ReplicaTest` shows what one replica does in a state, but not how a cluster gets there.
 
-**Not guarded in this way.** None of these loses data or gives a wrong answer, except the [undetectable losses](bugs/undetectable-losses.md), which have no fix.
+**Not guarded in this way.**
 
 | Bug | What it has |
 |---|---|
-| The other nine rows of `heirs-that-could-not-inherit`, and the rule of `late-report-of-damage` on who reports having no state | Exploration, and one saved seed |
+| `late-report-of-damage`, `nodes-miss-a-new-manager` | Stories in `RepairTest` and `OutdatedKnowledgeTest`, which **pass with the fix out** |
+| `strayed-log-preferred`, `idle-stand-in-rolled-back`, `heirs-appointed-without-end`, `stand-in-on-the-same-machine`, `undetectable-losses`, and the rest of `witnesses-never-asked` and `heirs-that-could-not-inherit` | Their mechanisms are gone. The rules that replaced them have [planted bugs](../docs/planted-bugs.md) of their own. |
 | `deposed-leader-raises-an-alarm`, `late-planned-stop`, `restart-buries-the-manager` | Saved seeds |
 | `a-cut-that-spreads`, `client-retry-storm`, `one-accept-a-turn`, `raft-outdated-membership`, `removing-the-leading-manager`, `replacement-manager-never-ready` | Tests that we did not run again with the fix out |
 | `halting-process-stays-silent`, `watchers-depose-the-leader` | Benchmarks |
