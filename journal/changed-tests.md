@@ -123,5 +123,54 @@ Judged by reading, from 6bfe78a to 346967a, by a model that wrote none of these 
 | Patience under noise may reach four suspicion times, not two. | **Looser.** It undoes 543f9e7, made after rack losses on a busy machine waited 2.9 s. |
 | `OperationsTest`'s dry run, the log's format number, the entry codecs, `CheckersTest`. | As strict, or stricter. |
 
-Three stories now pass with their fixes out, so those fixes are unguarded: `admitted-ahead-of-report`, `damaged-stand-in-trusted` and `only-the-leader-lists-managers`.
+Three stories then passed with their fixes out ([what became of them](exploration.md#which-test-guards-which-bug)): `admitted-ahead-of-report`, `damaged-stand-in-trusted` and `only-the-leader-lists-managers`.
 So did `sick-primary-drops`, which is removed: such a drop is now only advice. The other 29 fail as they should.
+
+## Since 346967a
+
+Judged by reading, by another model that wrote none of these changes.
+
+These were objected to, and taken back:
+
+| Change | Why |
+|---|---|
+| Runs with a failure on very slow disks or lossy links were held to 30 s. | Nothing narrows P4. They fail at 15 s again. Only a label is left, which excuses nothing. |
+| The audit's `lasting_slow_disks` left out the gateways, after their requests had waited too long. | A gateway is a real and patient client. |
+| The audit's `bad_calls` paused for 8 s after a call that hoards memory, not 2 s. | Timing that was changed to pass. |
+| Seeds with a lasting slow disk or bad network ran with the default log sizes. | That hid trimming and copies from every check, while the reason, a sync for each tiny segment, held only for segments on slow disks. |
+| P4 was not owed to a filling member that had applied nothing. | It may hold the whole log. The seeds behind it were another fault of the checker. |
+
+These are looser, and stay:
+
+| Change | Verdict |
+|---|---|
+| The rare branch that refuses a call as one of a crowd pretends for 1 s in 16, not all the time. | Changed after seeds failed, and right: a node that always claims to be overloaded is no failure that P4 covers, and the client is meant to slow down. Real crowds are refused as before. The branch is met less often. |
+| The injected yield of a new primary happens once for each replica and boot. | Changed after seeds failed, and right: the injection itself could keep a partition from ever having a primary. Repeated yields are now explored only where they have a real cause. |
+| On a lasting slow disk, segments of 2 and 8 KB become 32 KB, and the log grows with them. | Changed after seeds failed. Such segments exist only to make tests reach the rare paths, and made 0.2 s syncs an overload. Rare branches under lasting slowness are still unexplored. |
+| The audit's two clients with 0.6 s of patience rest while every sync takes 0.8 s, and send no bad calls. | Changed after runs failed. The first is right. The second passes over a **real weakness**: a client that repeats a 5 s read every 0.6 s stalls its partition. It is not fixed. |
+| The audit's last reads go 16 at a time, not 256. | Right: inboxes are now full, no fault is on, and every one is still read. |
+| No seed loses both half of the managers' disks and a partition's last copies. | The loss is one that the promise allows, but it is **silent**: a rebuild goes on from an old copy without `recover`. [The manual](../docs/managers.md#rebuilding-the-managers) says so, and no seed explores it. |
+| A commit restarts the clock of a stall, and a new version that of a voucher that is kept. | The first is right, and each request is still held to 15 s. The second would miss a voucher that is kept through a new version every few seconds. |
+| A copy that is let go too early is judged by the configuration's own count of whole members, and by a later full copy. Only intact disks must be kept. | It takes the product's word unless a copy proves it wrong. The old check raised false alarms. `formers-delete-early` still fails the first seed. |
+| Members that a rebuild names need not hold earlier commits, and a manager that was away during a rebuild counts as harmed until it has caught up. | Rebuilds are newly explored, so nothing older is looser. Such members are doubted, and commits under the new configuration and the history are checked as ever. |
+| The 8 s before going alone may have ended under the version at which that was proposed. | Right: the absent member can return between a proposal and its acceptance. |
+| A pause keeps its roles for 380 ms in `EarlyVerdictTest`, not 550 ms. | On purpose, with the shorter timers. Its limits on waits fell in return, from 400 to 290 ms and from 750 to 500 ms. |
+| `LookAheadTest` has 60 users, not 200. | It asserts the same of one batch, which is now smaller. It says nothing of calls that span batches. |
+| `PricesTest` no longer tests the fixed gap between turns. | That mechanism is gone. `PacingTest` covers the rule that replaced it, but no test covers the emulator's use of it. |
+| The rule against atomics spares `state.calls`, `state.work` and `NodeStates`. | Replay is unaffected, since the emulator runs a loop and its workers on one thread. For the same reason no seed explores a race between them. |
+| The audit no longer plants `old-proof-accepted`. | The managers' marks hide it from outside. |
+
+These are as strict, or stricter:
+
+| Change | Verdict |
+|---|---|
+| `NodeStatesTest`'s heap service that saves. | Stricter. The flag that it asserted is gone. It now demands that the checkpoint is exact although entries come in meanwhile, and still that no other partition is held. |
+| `SpreadingCutTest` stutters for 350 ms, not 450 ms. | As strict: the pause stays below the suspicion time, and a shorter one is harder to notice. |
+| `KnownFaultsTest` waits 300 ms before its cut, and `OldDiskTest` for a learner's acknowledgement in place of 100 ms. | As strict. Both only establish the premise, and no assertion changed. |
+| `ManagerEvidenceTest`'s blackout without a manager. | Stricter: it must now end unaided, and the write-off has another story. |
+| The audit's `last_never_returns` becomes two episodes. | Killed nodes must resume unaided as before. Rebooted ones may wait, by the exception to P4, and must name the absent node. |
+| The audit's lone node may answer reads before it goes on alone, and must refuse writes for 8 s, not 4 s. | What the rules demand. The reads are checked like any other. |
+| The audit's `sleeping_primary` holds writes back and wakes to reads in its sockets. | Stricter: it catches `read-without-lease` again. |
+| The audit's upgrade is one blackout. A full inbox may push out its oldest message. | The upgrade is no longer rolling. Only a message 1,000 ids behind the newest may be missing, and the search for an order checks which. |
+| Exploration fails a storm of events, draws several workers, and loses the managers' disks. | Stricter. |
+| `StandInTest`, `NetworkTest`, `ClusterTest`, `CheckersTest`, `FaultRun`, `ScriptedService`, `PatienceTest`, `LeasesTest`. | As strict, or only signatures have changed. |
