@@ -165,7 +165,8 @@ final class Succession {
                       && !facts.cuts.isDoubted(each.node(), draft.members()))
           .forEach(former -> draft.appoint(former, false));
     }
-    if (draft.hasNewTerm() && stuck) {
+    // Whoever follows may be blamed in turn, and the role must not come straight back.
+    if (draft.hasNewTerm()) {
       facts.yields.pause(draft, blamed.node(), true);
     }
   }
