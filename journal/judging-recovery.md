@@ -39,7 +39,8 @@ at 21.3 s, and 0.8 s syncs fail at 22.0 s, both on the new rules before their fi
 They were two thirds of all failures. We held such runs to 30 s and counted them apart, and withdrew that: it loosened a test because it had failed, and nothing narrows P4. They fail, labelled "on slow hardware", and are open.
 
 **A storm.** Two batches of exploration died of memory. We first suspected a leak. The one seed that we traced had two rebooted members, cut from each other, swapping the role at every commit of
-the managers: 2,000 configurations a second. No promise was broken, since that partition had to wait anyway. A run now fails at 2,000,000 events; the busiest of some 170 others took 260,000.
+the managers: 2,000 configurations a second. No promise was broken there, since that partition had to wait anyway. A run now fails at 2,000,000 events; the busiest of some 170 others took 260,000.
+Asking whether the successor can gather its evidence mended five such seeds. One of the next 275,000 swapped between sure members, so now every primary that is replaced for a cut must sit out a pause.
 
 **Cost.** 1,200 seeds took 546 s of processor time, against 421 s on `6bfe78a`, run side by side on a busy machine, once. The product differs too, and the scenarios are longer; we did not separate the three.
 

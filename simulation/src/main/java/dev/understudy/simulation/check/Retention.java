@@ -34,6 +34,11 @@ final class Retention {
     }
     int partition = config.partition();
     Map<Integer, Member> keeping = keepers.computeIfAbsent(partition, key -> new HashMap<>());
+    if (isRecovering(before)) {
+      // Nothing has been saved in its history, and a rebuild of the managers may undo it.
+      before.members().forEach(source -> keeping.remove(source.node()));
+      return;
+    }
     before.members().forEach(member -> keeping.put(member.node(), member));
     keeping.values().removeIf(life -> !disks.isIntact(life));
     if (!isRecovering(config)) {
