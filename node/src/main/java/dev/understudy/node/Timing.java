@@ -23,7 +23,7 @@ public record Timing(
   public static final long MAX_GRACE_NANOS = 2_000_000_000L;
 
   public static final Timing DEFAULTS =
-      new Timing(50_000_000L, 200_000_000L, 240_000_000L, 450_000_000L, 1_500_000_000L);
+      new Timing(50_000_000L, 200_000_000L, 240_000_000L, 700_000_000L, 1_500_000_000L);
 
   public Timing {
     require(heartbeatNanos >= 2_000_000, "the heartbeat must be at least 2 ms");
@@ -52,7 +52,7 @@ public record Timing(
    * however busy its machine is, so this does not grow with a node's patience.
    */
   public long unreachableNanos() {
-    return Math.max(suspicionNanos * 3 / 7, heartbeatNanos + Connection.RETRANSMISSION_NANOS);
+    return Math.max(suspicionNanos / 3, heartbeatNanos + Connection.RETRANSMISSION_NANOS);
   }
 
   /** The gap between messages that any busy machine may cause, however often they are sent. */

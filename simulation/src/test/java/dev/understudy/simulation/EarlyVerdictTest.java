@@ -34,7 +34,7 @@ class EarlyVerdictTest {
         "isolate | 'primary:u0' | 290",
         "power_loss | 'rack:1' | 290",
         "power_loss | ['rack:1', 'manager:leader'] | 290",
-        "pause | 'primary:u0' | 500",
+        "pause | 'primary:u0' | 750",
         "stall_disk | 'primary:u0' | 600"
       })
   void aFailureIsOverBeforeItsTimeOut(String kind, String target, int limitMillis) {
@@ -53,13 +53,13 @@ class EarlyVerdictTest {
   @Test
   void aNodeThatIsHeardButHearsNothingIsGivenUpByItsPeers() {
     Report report = run(fault(1000, "cut", "'all'", 4000) + "from = 'node:1'\none_way = true");
-    assertTrue(number(report, "longest_write_wait_ms") < 750, report.toText());
+    assertTrue(number(report, "longest_write_wait_ms") < 1000, report.toText());
   }
 
   @Test
   void aCutIsSettledAsSoonAsTheSuspicionTimeIsUp() {
     Report report = run(fault(1000, "cut", "'primary:u0'", 4000) + "from = 'backup:u0'");
-    assertTrue(number(report, "longest_write_wait_ms") < 500, report.toText());
+    assertTrue(number(report, "longest_write_wait_ms") < 750, report.toText());
   }
 
   @ParameterizedTest
@@ -67,8 +67,8 @@ class EarlyVerdictTest {
       delimiter = '|',
       quoteCharacter = '"',
       value = {
-        "pause | 'primary:u0' | 380",
-        "pause | 'rack:1' | 380",
+        "pause | 'primary:u0' | 550",
+        "pause | 'rack:1' | 550",
         "isolate | 'primary:u0' | 140",
         "isolate | 'all' | 250",
         "isolate | 'all' | 350",

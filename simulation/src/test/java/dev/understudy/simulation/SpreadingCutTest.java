@@ -44,7 +44,7 @@ class SpreadingCutTest {
         backup.resume();
         story.run(ofMillis(400));
         backup.pause();
-        story.run(ofMillis(350));
+        story.run(ofMillis(450));
         assertEquals(2, story.config().members().size());
       }
       assertEquals(1, story.config().learners().size());
