@@ -179,6 +179,8 @@ final class Directory implements Channel.Handler<RouteMessage> {
     failures = 0;
     if (!helpful) {
       // This manager may be cut off from the others. If they have no news either, they are busy.
+      // In strict turns, a partition that is asked for at a steady pace could always meet that one.
+      manager += env.random().nextInt(Math.max(1, managers.size() - 1));
       turnToNext(Math.min(LONGEST_PAUSE_NANOS, PAUSE_NANOS * fruitless++));
     } else if (--unanswered == 0) {
       cancelTimer();
