@@ -3,8 +3,11 @@ package dev.understudy.node.replica;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage.ReadRequest;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.service.Dropped;
 import dev.understudy.state.PartitionState;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A primary's reads. One is let through only if no successor can have answered a write before it
@@ -13,9 +16,15 @@ import java.util.ArrayDeque;
 final class Reads {
   private static final long PATIENCE_NANOS = 3_000_000_000L;
 
+  /** Sooner than a client sends a read again. */
+  private static final long SLOW_NANOS = 100_000_000L;
+
   private final Primary primary;
   private final Replica replica;
   private final ArrayDeque<Taken> waiting = new ArrayDeque<>(0);
+
+  /** Those that the state has, oldest first. */
+  private final ArrayDeque<Taken> running = new ArrayDeque<>(0);
 
   Reads(Primary primary) {
     this.primary = primary;
@@ -35,7 +44,7 @@ final class Reads {
     }
     Environment env = replica.node.parts.env();
     Taken read = new Taken(caller, request, weight, env.nanos(), replica.commitIndex());
-    if (waiting.isEmpty() && tryServe(read, read.takenNanos)) {
+    if (joinsSlowTwin(read) || (waiting.isEmpty() && tryServe(read, read.takenNanos))) {
       return;
     }
     waiting.add(read);
@@ -44,6 +53,21 @@ final class Reads {
         follower.link.requestRound();
       }
     }
+  }
+
+  /**
+   * A read that is slow gets sent again. If it runs out of time, so would each copy in its turn.
+   */
+  private boolean joinsSlowTwin(Taken read) {
+    Taken oldest = running.peek();
+    if (oldest == null
+        || read.takenNanos - oldest.takenNanos < SLOW_NANOS
+        || !Arrays.equals(oldest.request.command(), read.request.command())) {
+      return false;
+    }
+    read.nextTwin = oldest.nextTwin;
+    oldest.nextTwin = read;
+    return true;
   }
 
   /** Lets through the waiting reads that have become safe. */
@@ -70,6 +94,7 @@ final class Reads {
         .parts
         .observer()
         .onRead(replica.partition, primary.term, state.appliedIndex(), leased);
+    running.add(read);
     state.read(read.request.command(), read);
     return true;
   }
@@ -96,6 +121,7 @@ final class Reads {
     private final int weight;
     private final long takenNanos;
     private final long commitIndex;
+    private @Nullable Taken nextTwin;
 
     Taken(Caller caller, ReadRequest request, int weight, long takenNanos, long commitIndex) {
       this.caller = caller;
@@ -107,6 +133,16 @@ final class Reads {
 
     @Override
     public void accept(Status status, byte[] result) {
+      running.remove(this);
+      answer(status, result);
+      boolean dropped = nextTwin != null && status == Status.OK && Dropped.is(result);
+      for (Taken twin = nextTwin; twin != null; twin = twin.nextTwin) {
+        // Any other result is too old for a read that came later, so its caller asks again.
+        twin.answer(dropped ? status : Status.OVERLOADED, dropped ? result : new byte[0]);
+      }
+    }
+
+    private void answer(Status status, byte[] result) {
       primary.share.giveBack(weight);
       if (status == Status.NOT_PRIMARY) {
         caller.redirect(request.tag(), replica.partition, status);
