@@ -33,9 +33,22 @@ Three nodes of two cores and one disk, on an otherwise idle 32-core machine: 6,0
 The last step was two changes, measured only together. With it, plain appends gave 216,822 writes/s, against 175,225 to 236,270 before.
 After 500,000 deletes in a queue, a pop took 6 ms through the gateway and other keys waited 3 ms at the median, on a busy machine.
 
+## Against the release
+
+The whole of `scenarios/full-inboxes.toml`, once each, in one sitting. The host took a little more processor time from the release's run.
+
+| | Writes/s | p99, ms |
+|---|---|---|
+| 6bfe78a, 2,048 in flight | 25,443 | 326 |
+| 48e6568, the same | 85,728 | 62 |
+| 48e6568, offered 100,000 calls a second for 60 s | 75,017 | 80 |
+
+Its closed run is below the table above, and stayed near 40,000 for six seconds. Other changes to the worker's queue came in between, and one run
+cannot tell them from noise.
+
 ## The p99 is missed
 
-Offered 100,000 calls a second, of which 75,000 are writes, the last variant kept up except for a spell of a few seconds at 56,000. The backlog made the p99 3.5 s. The
+In an earlier run at that rate, with less warm-up, the last variant kept up except for a spell of a few seconds at 56,000. The backlog made the p99 3.5 s. The
 closed runs dip likewise. I take the spells for compactions, which all six stores start at about the same time, on one disk and on the cores
 that serve calls; that is not proven.
 
