@@ -136,9 +136,19 @@ final class Reads {
       running.remove(this);
       answer(status, result);
       boolean dropped = nextTwin != null && status == Status.OK && Dropped.is(result);
-      for (Taken twin = nextTwin; twin != null; twin = twin.nextTwin) {
-        // Any other result is too old for a read that came later, so its caller asks again.
-        twin.answer(dropped ? status : Status.OVERLOADED, dropped ? result : new byte[0]);
+      for (Taken twin = nextTwin, next; twin != null; twin = next) {
+        next = twin.nextTwin;
+        twin.nextTwin = null;
+        if (dropped) {
+          twin.answer(status, result);
+        } else if (replica.primary() != primary) {
+          twin.answer(Status.NOT_PRIMARY, result);
+        } else {
+          // The result is too old for a read that came later.
+          waiting.add(twin);
+          replica.node.watch(primary);
+          replica.node.parts.env().atEndOfTurn(Reads.this::serve);
+        }
       }
     }
 
