@@ -37,20 +37,20 @@ final class Retention {
     if (isRecovering(before)) {
       // Nothing has been saved in its history, and a rebuild of the managers may undo it.
       before.members().forEach(source -> keeping.remove(source.node()));
-      return;
+    } else {
+      before.members().forEach(member -> keeping.put(member.node(), member));
+      if (!isRecovering(config)) {
+        requireCause(before, config);
+      }
     }
-    before.members().forEach(member -> keeping.put(member.node(), member));
     keeping.values().removeIf(life -> !disks.isIntact(life));
-    if (!isRecovering(config)) {
-      requireCause(before, config);
-    }
     if (config.completeMembers() >= replicas) {
       if (keeping
           .keySet()
           .removeIf(node -> config.member(node) == null && config.former(node) == null)) {
         config.members().forEach(member -> copies.of(partition, member.node()).onCountedOn());
       }
-    } else if (keeping.keySet().retainAll(config.nodes())) {
+    } else if (!isRecovering(before) && keeping.keySet().retainAll(config.nodes())) {
       verdicts.broken(
           "retention",
           partition,
