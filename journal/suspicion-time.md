@@ -58,3 +58,28 @@ The same benchmark, once silence was timed exactly and the emulator priced CPU a
 The shorter lease is now the default. It takes 240 ms off a kill, and its price is that reads wait more often on a lossy network, since one retransmission can outlast it.
 Suspicion stays at 700 ms. The third row would take 200 ms off the headline, but it fails over for pauses and nearly doubles the wait under heavy loss.
 A pause of 600 ms is at the very limit, as the heartbeat before it may be 100 ms old.
+
+## A third time, for a dead machine in 0.35 s
+
+An early verdict waits for a heartbeat and one retransmission, and the successor for the grace. So the heartbeat had to halve, and the lease with it. Times that must outlast packet loss or a cold start
+had been multiples of the heartbeat and the suspicion time. They now have floors, 100 and 700 ms, so they did not shrink too.
+
+`bench/suspicion`, the worse of two seeds. The last column is the read p99 at 1% loss.
+
+| Heartbeat, lease, grace, suspicion (ms) | Dead machine | Pauses | 1% loss | 5% loss | Frames/s a node | Reads |
+|---|---|---|---|---|---|---|
+| 100, 300, 360, 700 | 361 | 602 (0) | 918 (136) | 3,298 (4,559) | 1,351 | 229 |
+| 50, 200, 240, 450 | 265 | 445 (732) | 806 (381) | 3,132 (2,722) | 1,568 | 264 |
+| **50, 200, 240, 700** | 265 | 602 (0) | 1,254 (100) | 3,289 (3,302) | 1,568 | 253 |
+
+The second row was the default for twenty minutes. It met the aim for a pause, at 581 ms with `bench/unplug`. But a real fleet at peak load then gave up ten live nodes as silent in four minutes, with waits of up to 17 s,
+and none at 700 ms. Nothing in the emulator or on six real nodes had shown that. So a paused process still costs 0.76 s, and the dead machine's 100 ms cost 16% more frames.
+
+At 450 ms a blip of 250 ms on the whole network also moved 750 roles, since the emulated TCP needs 600 ms to recover. A node that has lost nearly all its peers therefore waits at least 700 ms. That would have slowed the verdict on a node that
+is heard but hears nothing, so such a node now says so in its heartbeats. At 450 ms that took its cost from 880 to 680 ms.
+
+## Near peak load, and what was not found
+
+On three nodes at 70% of peak, the waits at the fault were 0.65 to 0.8 s, and 2 to 7 s some seconds after the node's return ([faults](../docs/faults.md#near-peak-load)). At 50% the return cost nothing.
+We guessed that the node is admitted to some partitions while it still catches up on others, and tried holding every admission back while its peer is sent old entries. The emulator showed no difference, the real runs that were
+meant to decide it were overloaded from their start, and it was not kept. The slow runs were also those from which the host took processor time.
