@@ -34,7 +34,7 @@ from a build in which every seed has a recovery. Seven failed.
 | 31311527 | The check of P4 | It asked for service from an heir whose two logs had a gap between them. |
 
 On `ec87bf4`, seeds 41,000,000 to 41,099,999 then all passed, but one of the 100,000 from 42,000,000 [lost a write](bugs/strayed-log-preferred.md).
-On `4a2cd0b`, one of the 100,000 from 45,000,000 failed, and [is open](bugs/open/new-member-rolled-back.md).
+On `4a2cd0b`, one of the 100,000 from 45,000,000 failed, and [was left open at the time](judging-recovery.md#the-failures-of-6bfe78a).
 
 Seed 22216394, on `1dbc112`, was an error in the check of P4 too. A read met a damaged block at 4.2 s, and a compaction met it at 21.56 s and cost the node all its other copies.
 Only the first restarted the clock. The partition was back after 0.16 s, and was blamed during a later handover. Giving a partition that had just committed another 0.5 s

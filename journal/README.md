@@ -1,0 +1,83 @@
+# Journal
+
+One file for each design decision: the problem, the options tried with their numbers, and what failed. Figures here are of the commit that they name, and [docs/](../docs) has today's.
+[bugs/](bugs) has one note for each bug that testing found.
+
+## The job
+
+- [The main job, and where the bottleneck is](main-job.md)
+- [The baseline](baseline.md)
+
+## Recovery
+
+- [Recovery by evidence](recovery-by-evidence.md)
+- [A model before the code](recovery-model.md)
+- [Proving a disk to the next boot](proofs.md)
+- [Trusting, writing off and rebuilding the managers](managers-by-evidence.md)
+- [The managers' Raft core](raft-core.md)
+- [Leases: one epoch for each connection](leases.md)
+- [Reads under a lease, or confirmed by a round](lease-reads.md)
+- [Remembering request ids](request-ids.md)
+
+## Detecting failures, and the waits
+
+- [Suspicion time against false failovers](suspicion-time.md)
+- [Early verdicts](early-verdicts.md)
+- [Weighing complaints](weighing-complaints.md)
+- [A leader that reaches its peers and not the nodes](deaf-leader.md)
+- [How a client finds the new primary](client-failover.md)
+- [How a client finds its cluster, and finds it again](finding-the-cluster.md)
+- [A failover at 70% of peak](failover-under-load.md)
+- [Packet loss: the model was wrong before the system was](packet-loss.md)
+- [Refusing a burst quickly](overload.md)
+- [Restarting a large node](large-restart.md)
+- [Full copies: resuming, and keeping out of the writers' way](copy-pacing.md)
+- [Slow is not stopped](slow-disks.md)
+
+## Services and stores
+
+- [Binding a class to bytes](service-binding.md)
+- [Keeping a heap service's replicas alike](heap-replicas.md)
+- [The cost of applying](applying.md)
+- [The disk store](disk-store.md)
+- [The memory store](memory-store.md)
+- [Checkpoints of state in memory](checkpoints.md)
+- [The shared log](log.md)
+- [What direct writes and borrowed turns assume](direct-io-assumptions.md)
+- [The gateway's order and speed](gateway.md)
+- [Only the primary runs a write](primary-only.md)
+- [Scans on the disk store](scan-cache.md)
+- [After an error in RocksDB's background](rocksdb-background-errors.md)
+- [Backups as copies, and restores as writes](backups.md)
+
+## The cost of a write
+
+- [The cost of a write](write-cost.md)
+- [What a busy turn waits for](busy-turns.md)
+- [A lone write](lone-write.md)
+- [Past the page cache, and fewer wake-ups](past-the-page-cache.md)
+- [The real loop: fair reading, disk lanes, and what a wake-up costs](real-loop.md)
+- [A node on eight cores](many-cores.md)
+- [The garbage collector](garbage-collector.md)
+- [How small a node's process can be](small-nodes.md)
+- [What the client and the load cost](load-generator.md)
+- [Offering and checking 2 million requests a second](large-loads.md)
+
+## Scale
+
+- [Placement](placement.md)
+- [Balancing by load](load-balancing.md)
+- [One Raft group for the whole fleet](manager-at-scale.md)
+- [Following the bottleneck to 40,000 nodes](scale.md)
+- [Pricing the emulator's work](calibration.md)
+- [Climbing to 4,000 real nodes](real-fleet.md)
+- [Reaching a group of nodes through one entry node](entry-nodes.md)
+
+## Testing
+
+- [The emulator](emulator.md)
+- [Getting to 100,000 clean seeds](exploration.md)
+- [Checking every answer](history-check.md)
+- [Injecting faults into real processes](drill-faults.md)
+- [Are the changed tests as strict?](changed-tests.md)
+- [Judging recovery from what really happened](judging-recovery.md)
