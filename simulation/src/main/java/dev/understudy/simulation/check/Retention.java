@@ -34,12 +34,14 @@ final class Retention {
     }
     int partition = config.partition();
     Map<Integer, Member> keeping = keepers.computeIfAbsent(partition, key -> new HashMap<>());
-    // Nothing has been saved in an unfinished recovery, and a rebuild of the managers may undo it.
-    boolean mayBeUndone = isRecovering(before);
-    if (mayBeUndone) {
+    if (isRecovering(before)) {
+      // Nothing has been saved in its history, and a rebuild of the managers may undo it.
       before.members().forEach(source -> keeping.remove(source.node()));
     } else {
       before.members().forEach(member -> keeping.put(member.node(), member));
+      if (!isRecovering(config)) {
+        requireCause(before, config);
+      }
     }
     keeping.values().removeIf(life -> !disks.isIntact(life));
     if (config.completeMembers() >= replicas) {
