@@ -153,8 +153,8 @@ These are looser, and stay:
 | A commit restarts the clock of a stall, and a new version that of a voucher that is kept. | The first is right, and each request is still held to 15 s. The second would miss a voucher that is kept through a new version every few seconds. |
 | A copy that is let go too early is judged by the configuration's own count of whole members, and by a later full copy. Only intact disks must be kept. | It takes the product's word unless a copy proves it wrong. The old check raised false alarms. `formers-delete-early` still fails the first seed. |
 | Members that a rebuild names need not hold earlier commits, and a manager that was away during a rebuild counts as harmed until it has caught up. | Rebuilds are newly explored, so nothing older is looser. Such members are doubted, and commits under the new configuration and the history are checked as ever. |
+| The check of retention skips the step out of a recovery that has saved nothing yet. | Changed after 4 of 275,000 seeds failed, in which a rebuild undid such a recovery. Its source holds no write of the new history. One attempt at this left the check for an intact disk that is called lost uncalled; it is back. |
 | The 8 s before going alone may have ended under the version at which that was proposed. | Right: the absent member can return between a proposal and its acceptance. |
-| A pause keeps its roles for 380 ms in `EarlyVerdictTest`, not 550 ms. | On purpose, with the shorter timers. Its limits on waits fell in return, from 400 to 290 ms and from 750 to 500 ms. |
 | `LookAheadTest` has 60 users, not 200. | It asserts the same of one batch, which is now smaller. It says nothing of calls that span batches. |
 | `PricesTest` no longer tests the fixed gap between turns. | That mechanism is gone. `PacingTest` covers the rule that replaced it, but no test covers the emulator's use of it. |
 | The rule against atomics spares `state.calls`, `state.work` and `NodeStates`. | Replay is unaffected, since the emulator runs a loop and its workers on one thread. For the same reason no seed explores a race between them. |
@@ -165,7 +165,7 @@ These are as strict, or stricter:
 | Change | Verdict |
 |---|---|
 | `NodeStatesTest`'s heap service that saves. | Stricter. The flag that it asserted is gone. It now demands that the checkpoint is exact although entries come in meanwhile, and still that no other partition is held. |
-| `SpreadingCutTest` stutters for 350 ms, not 450 ms. | As strict: the pause stays below the suspicion time, and a shorter one is harder to notice. |
+| `EarlyVerdictTest` and `SpreadingCutTest` were timed for a suspicion of 450 ms, and timed back when that returned to 700 ms. | As strict as before both. A dead machine must now be got over in 290 ms, not 400 ms. Two cases that were added in between rose by the same 250 ms. |
 | `KnownFaultsTest` waits 300 ms before its cut, and `OldDiskTest` for a learner's acknowledgement in place of 100 ms. | As strict. Both only establish the premise, and no assertion changed. |
 | `ManagerEvidenceTest`'s blackout without a manager. | Stricter: it must now end unaided, and the write-off has another story. |
 | The audit's `last_never_returns` becomes two episodes. | Killed nodes must resume unaided as before. Rebooted ones may wait, by the exception to P4, and must name the absent node. |
