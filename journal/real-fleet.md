@@ -85,3 +85,40 @@ would have carried. The waits are discussed in [early-verdicts.md](early-verdict
 ## Spent
 
 About 630 core-hours for the first climb, 33 of them on a start that failed, 215 for the second run with its trial, and 33 for the 408 nodes with theirs.
+
+## 1.5 million writes a second
+
+The aim was the whole load with default settings, the disk store, TLS and full inboxes, on at most 500 cores. We took 4-core machines with one node each, rehearsed on 18 with the full run's
+load, partitions and connections for each, and gave half the machines a different option in one run where we could. [Pacing](pacing.md) came first. What followed was mostly not the network.
+
+| Found | Change | Gain by itself |
+|---|---|---|
+| With 7,200 replicas, 48 MB of changed rows was full after about three writes to each, and every write-back stores all of a partition's request ids. | The room follows the heap. | With 384 MB, the worker went from 59% to 37% of a core and RocksDB's threads from 16% to 2%, at 10,000 writes/s a node. The default stops at 256 MB, for a shorter replay. |
+| G1 paused for 30 to 50 ms every second or two, and refining cards took a third of a core. | Shenandoah. | See below. |
+| Preempted lookups passed for a cold disk, and sixteen read-ahead threads took a quarter of a core more. | It reads ahead only while the machine reads from a disk. | Threads outside the main ones went from 11-62% of a core to 0-28%, between two runs that differed in more. |
+| After a stall, calls waited behind all the backups' entries that had gathered. | Those go in slices. | Not measured alone. |
+| A rack that was cut off for 6 s was still catching up 25 s later, at 150 partitions a second. A second fault then left partitions with one member, and writes waited 4.7 s. | A link carries up to 64 small catch-ups, not 4. | Whole 6 s after the return. In the emulator, 20.5 s became 5.4. |
+| At full size, a compaction took a core from machines that had none spare. Their workers fell behind until they refused calls. | Compactions run at the lowest priority. | Changed in the middle of a run: waits of 3 to 12 s in its first minute, and none over 1 s in the last minute, at one client. Later runs had long waits again, so part of that was luck. |
+
+| Collector, at 10,000 writes/s a node | Pauses | Its own threads |
+|---|---|---|
+| G1, a 4 GB heap | 35 to 54 ms every 1.6 s | 22 to 36% of a core |
+| No concurrent refinement | 27 to 36 ms every 1.4 s | 5% |
+| That, 40 MB young and no ageing | 14 to 23 ms every 0.3 s | 11 to 16% |
+| ZGC | Safepoints of at most 13 ms | Not told apart. With full inboxes the worker took 54 to 69%, against Shenandoah's 38 to 47%: its heap is shared memory, which gets no huge pages. |
+| Shenandoah | Safepoints mostly under 7 ms | 3 to 15% |
+
+A block cache of 1 GB in place of 64 MB took about a tenth off the worker, and was left out.
+
+**Wrong guesses.** From the rehearsal we expected 800,000 writes/s on 500 cores, and planned 200 machines for the target. A second worker had arrived meanwhile, and 124 carried it. We expected a lower
+rate to bring the p99 near 50 ms, but it was 210 ms at 770,000 writes/s and 240 ms at 1.05 million. We tried to screen out slow machines with a five-second benchmark, which told them apart by a third at most. Under load a few
+lost a quarter of their time to the host and were several times slower.
+
+**Shorter timers failed here.** With a suspicion time of 450 ms, ten live nodes were judged silent in four minutes, each with 7,000 partitions, and the cluster never became whole again. Writes waited up to 17 s, though
+the longest waits began before the first verdict. All 860 million requests passed the check. The default went back to 700 ms, and two of those machines were left out of the last run.
+
+**What is left.** The tail belongs to the slowest machine. A node that cannot keep up refuses writes for every partition that it holds, as a backup too, and nothing moves work off it unless its syncs are slow or it falls
+silent. Setting a saturated backup aside, as for a slow disk, is the next thing to try. Clients then stretch their pauses to seconds, as many partitions are in trouble at once, which probably turns a shortfall of a few percent into waits of ten seconds.
+
+**Rolling restart.** Having each machine work out its rack's turn from the status fails for one that starts late, so the leading manager gives turns, and a turn ends by itself when the cluster is whole. At first the next rack
+went as soon as that was so. The cold nodes then led least, got all that was handed over, and writes waited up to 1.6 s. A turn now also waits for the primaries to return.
