@@ -158,6 +158,7 @@ These are looser, and stay:
 | `LookAheadTest` has 60 users, not 200. | It asserts the same of one batch, which is now smaller. It says nothing of calls that span batches. |
 | `PricesTest` no longer tests the fixed gap between turns. | That mechanism is gone. `PacingTest` covers the rule that replaced it, but no test covers the emulator's use of it. |
 | The rule against atomics spares `state.calls`, `state.work` and `NodeStates`. | Replay is unaffected, since the emulator runs a loop and its workers on one thread. For the same reason no seed explores a race between them. |
+| The scenarios `real-fleet` and `real-fleet-408` are deleted. | They modelled earlier real runs with the fixed gap between turns. They held a rack's loss to 3 s, and nothing replaced them in that commit. |
 | The audit no longer plants `old-proof-accepted`. | The managers' marks hide it from outside. |
 
 These are as strict, or stricter:
