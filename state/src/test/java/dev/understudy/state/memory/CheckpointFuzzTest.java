@@ -34,7 +34,11 @@ class CheckpointFuzzTest {
   private final BoundService service = Services.bind(StoredInbox.class);
   private final Host host =
       new Host(
-          new World(1).add("node").start(), service, StateSettings.DEFAULTS, Observer.NONE, null);
+          new World(1).add("node").start(),
+          service,
+          StateSettings.DEFAULTS,
+          Observer.NONE,
+          new Unheard());
   private final List<byte[]> blocks = sample();
 
   @Test
@@ -119,5 +123,16 @@ class CheckpointFuzzTest {
       all.add(frozen.snapshot().next());
     }
     return all;
+  }
+
+  private static final class Unheard implements Host.Events {
+    @Override
+    public void onReady(int partition) {}
+
+    @Override
+    public void onDurable(int partition, Position position, long costBytes) {}
+
+    @Override
+    public void onDamaged(int partition, String reason) {}
   }
 }
