@@ -1,6 +1,6 @@
 # Climbing to 4,000 real nodes
 
-The figures are in [docs/real-fleet.md](../docs/real-fleet.md). This is what each step showed. The emulator had passed the full scenario with a longest wait of
+The latest figures are in [docs/real-fleet.md](../docs/real-fleet.md), and the earlier runs in full in that page as of 01ef912. This is what each step showed. The emulator had passed the full scenario with a longest wait of
 768 ms before the second step, and predicted none of it.
 
 ## The cost of a sparse write
@@ -115,10 +115,15 @@ rate to bring the p99 near 50 ms, but it was 210 ms at 770,000 writes/s and 240 
 lost a quarter of their time to the host and were several times slower.
 
 **Shorter timers failed here.** With a suspicion time of 450 ms, ten live nodes were judged silent in four minutes, each with 7,000 partitions, and the cluster never became whole again. Writes waited up to 17 s, though
-the longest waits began before the first verdict. All 860 million requests passed the check. The default went back to 700 ms, and two of those machines were left out of the last run.
+the longest waits began before the first verdict. All 860 million requests passed the check. The default went back to 700 ms, and two of those machines were left out of the last run. That cut the verdicts to two in five minutes, and left the longest wait where it was.
+
+**The last run** carried the rate with waits of up to 17 s, and 43 s under faults. At two thirds of the rate they were 2 s. Our fault plan started 20 s late, so two racks and the leader were out at once.
+The longest waits began as the first rack returned; we did not find out why. Three earlier rounds at that rate each had waits of 7 to 17 s in their first half minute, also unexplained.
 
 **What is left.** The tail belongs to the slowest machine. A node that cannot keep up refuses writes for every partition that it holds, as a backup too, and nothing moves work off it unless its syncs are slow or it falls
 silent. Setting a saturated backup aside, as for a slow disk, is the next thing to try. Clients then stretch their pauses to seconds, as many partitions are in trouble at once, which probably turns a shortfall of a few percent into waits of ten seconds.
 
 **Rolling restart.** Having each machine work out its rack's turn from the status fails for one that starts late, so the leading manager gives turns, and a turn ends by itself when the cluster is whole. At first the next rack
-went as soon as that was so. The cold nodes then led least, got all that was handed over, and writes waited up to 1.6 s. A turn now also waits for the primaries to return.
+went as soon as that was so. The cold nodes then led least, got all that was handed over, and writes waited up to 1.6 s. A turn now also waits for the primaries to return. The next run had 710 ms, with smaller racks and less load, so it does not say what that gave.
+
+These runs took about 430 core-hours.
