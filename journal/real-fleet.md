@@ -126,4 +126,4 @@ silent. Setting a saturated backup aside, as for a slow disk, is the next thing 
 **Rolling restart.** Having each machine work out its rack's turn from the status fails for one that starts late, so the leading manager gives turns, and a turn ends by itself when the cluster is whole. At first the next rack
 went as soon as that was so. The cold nodes then led least, got all that was handed over, and writes waited up to 1.6 s. A turn now also waits for the primaries to return. The next run had 710 ms, with smaller racks and less load, so it does not say what that gave.
 
-These runs took about 430 core-hours.
+These runs took about 440 core-hours.
