@@ -1,5 +1,7 @@
 # A node on eight cores
 
+The first attempt was with the memory store and a loop for each core. [The second](workers.md) gave one loop several workers.
+
 ## The problem
 
 Eight cores should give three times what two give. They gave 675,000 writes/s against about 560,000, and a node used 4.3 of them.
