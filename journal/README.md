@@ -33,6 +33,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Restarting a large node](large-restart.md)
 - [Full copies: resuming, and keeping out of the writers' way](copy-pacing.md)
 - [Slow is not stopped](slow-disks.md)
+- [A hot key and its neighbours](hot-keys.md)
 
 ## Services and stores
 
@@ -58,13 +59,14 @@ One file for each design decision: the problem, the options tried with their num
 - [Past the page cache, and fewer wake-ups](past-the-page-cache.md)
 - [The real loop: fair reading, disk lanes, and what a wake-up costs](real-loop.md)
 - [A node on eight cores](many-cores.md)
-- [Several workers behind one loop](workers.md)
-- [The memory store is behind the first release](memory-store-behind.md)
-- [The first release's figures](first-release-figures.md)
 - [The garbage collector](garbage-collector.md)
 - [How small a node's process can be](small-nodes.md)
 - [What the client and the load cost](load-generator.md)
+- [Several workers behind one loop](workers.md)
+- [The memory store is behind the first release](memory-store-behind.md)
+- [Pacing that follows the load](pacing.md)
 - [Offering and checking 2 million requests a second](large-loads.md)
+- [The first release's figures](first-release-figures.md)
 
 ## Scale
 

@@ -9,6 +9,11 @@
   <artifactId>understudy-simulation</artifactId>
   <description>Whole clusters in the emulator: faults, checkers, exploration.</description>
 
+  <properties>
+    <!-- These tests run on emulated time, so sharing the machine changes no result. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-emulator</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-node</artifactId></dependency>
