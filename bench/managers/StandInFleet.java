@@ -1,6 +1,9 @@
 import dev.understudy.cli.support.Operations;
 import dev.understudy.cli.support.Waiting;
 import dev.understudy.env.Address;
+import dev.understudy.env.Disk;
+import dev.understudy.env.DiskFile;
+import dev.understudy.env.Environment;
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.log.NodeLog;
 import dev.understudy.node.session.ManagerSession;
@@ -9,7 +12,6 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.PartitionLoad;
-import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.wire.Switchboard;
@@ -31,6 +33,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -39,8 +42,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * A fleet whose nodes talk to the managers as real ones do, but hold no data and have no peers. It
  * silences racks, complains as their peers would, and times the managers' part of the failover:
- * from the first complaint until every affected partition's primary has its new configuration. Or
- * it restarts with the managers, and times them until every partition has a primary again.
+ * from the first complaint until every affected partition's primary has its new configuration.
  */
 public final class StandInFleet {
   private static final int RACKS = 80;
@@ -54,21 +56,17 @@ public final class StandInFleet {
   private static final long SPREAD_NANOS = 50_000_000;
   private static final long SUSPICION_MILLIS = 700;
 
-  private static final long RESTART_GRACE_NANOS = 2_000_000_000;
-
   private final List<RealEnvironment> loops = new ArrayList<>();
   private final List<StandIn> nodes = new CopyOnWriteArrayList<>();
   private final Set<Integer> silentRacks = ConcurrentHashMap.newKeySet();
   private final Set<Integer> stalled = ConcurrentHashMap.newKeySet();
-  private final Set<Integer> unverified = ConcurrentHashMap.newKeySet();
-  private final CompletableFuture<Long> firstRegisteredNanos = new CompletableFuture<>();
   private volatile CompletableFuture<Long> resumedNanos = new CompletableFuture<>();
 
   public static void main(String[] args) throws Exception {
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> Halt.process(failure));
     List<Address> managers = Address.parseAll(args[0]);
     StandInFleet fleet = new StandInFleet();
-    fleet.start(managers, Integer.parseInt(args[1]), List.of());
+    fleet.start(managers, Integer.parseInt(args[1]));
     Operations operations = new Operations(managers, Security.LOOPBACK);
     operations.await("all serve", Operations::isServing, Duration.ofSeconds(120), () -> {});
     for (int watcher = Integer.parseInt(args[2]); watcher > 0; watcher--) {
@@ -76,12 +74,7 @@ public final class StandInFleet {
       Waiting.millis(20);
     }
     Waiting.millis(15_000);
-    List<String> pidFiles = List.of(args).subList(4, args.length);
-    if (args[3].equals("restart")) {
-      fleet.restart(managers, pidFiles);
-      Runtime.getRuntime().halt(0);
-    }
-    List<String> pids = pids(pidFiles);
+    List<String> pids = pids(List.of(args).subList(3, args.length));
     fleet.fail(DOOMED.get(0), "a rack", pids, () -> {});
     Waiting.millis(5_000);
     String leader = pids.get(operations.status().leader());
@@ -97,8 +90,7 @@ public final class StandInFleet {
     return pids;
   }
 
-  /** The earlier lives are those whose disks the nodes take over, if any. */
-  private void start(List<Address> managers, int size, List<StandIn> earlier) {
+  private void start(List<Address> managers, int size) {
     for (int loop = 0; loop < DOOMED.size() + SURVIVOR_LOOPS; loop++) {
       loops.add(RealEnvironment.start(RuntimeOptions.client("nodes", Security.LOOPBACK, Halt::process)));
     }
@@ -107,36 +99,8 @@ public final class StandInFleet {
       int node = id;
       int doomed = DOOMED.indexOf(id % RACKS);
       RealEnvironment loop = loops.get(doomed >= 0 ? doomed : DOOMED.size() + id % SURVIVOR_LOOPS);
-      StandIn before = earlier.isEmpty() ? null : earlier.get(id);
-      nodes.add(loop.call(() -> new StandIn(loop, node, before, schema, managers)).join());
+      nodes.add(loop.call(() -> new StandIn(loop, node, schema, managers)).join());
     }
-  }
-
-  private void restart(List<Address> managers, List<String> pidFiles) throws Exception {
-    signal("KILL", String.join(" ", pids(pidFiles)));
-    long killedNanos = System.nanoTime();
-    loops.forEach(RealEnvironment::close);
-    StandInFleet next = new StandInFleet();
-    nodes.forEach(node -> next.stalled.addAll(node.configs.keySet()));
-    next.unverified.addAll(next.stalled);
-    Waiting.until(killedNanos + 1_000_000_000);
-    next.start(managers, nodes.size(), nodes);
-    long first = next.firstRegisteredNanos.get(60, TimeUnit.SECONDS);
-    List<String> pids = pids(pidFiles);
-    List<Long> before = loopMillis(pids);
-    long led = next.resumedNanos.get(120, TimeUnit.SECONDS);
-    System.out.printf(
-        "a restart: the first node registered after %d ms, and all partitions had a primary %d ms"
-            + " later; the managers' loops ran for %s ms%n",
-        (first - killedNanos) / 1_000_000, (led - first) / 1_000_000, loopMillisSince(before, pids));
-    while (!next.unverified.isEmpty() && System.nanoTime() - led < 60_000_000_000L) {
-      Waiting.millis(10);
-    }
-    System.out.printf(
-        "%d were unverified %d ms after the first registration; the loops ran for %s ms%n",
-        next.unverified.size(),
-        (System.nanoTime() - first) / 1_000_000,
-        loopMillisSince(before, pids));
   }
 
   /** Asks for the status once a second, as each load generator does. */
@@ -212,21 +176,15 @@ public final class StandInFleet {
     final Map<Integer, Config> configs = new HashMap<>();
     final RealEnvironment loop;
     private final Managers managers;
-    private final StandIn before;
-    private final long startNanos;
     private long cluster;
     private boolean complaining;
 
-    StandIn(RealEnvironment loop, int node, StandIn before, byte[] schema, List<Address> addresses) {
+    StandIn(RealEnvironment loop, int node, byte[] schema, List<Address> addresses) {
       this.loop = loop;
-      this.before = before;
-      startNanos = loop.nanos();
-      long disk = before == null ? loop.random().nextLong() : before.self.disk();
-      self = new Member(node, disk, loop.random().nextLong());
-      cluster = before == null ? 0 : before.cluster;
+      self = new Member(node, loop.random().nextLong(), loop.random().nextLong());
       managers =
           ManagerSession.start(
-              loop,
+              withoutDisk(),
               new Switchboard(loop, 0, self),
               empty(NodeLog.class),
               empty(NodeState.class),
@@ -237,7 +195,18 @@ public final class StandInFleet {
               this);
     }
 
-    /** A log or state with nothing in it, but for this life and a position that moves. */
+    private Environment withoutDisk() {
+      return (Environment)
+          Proxy.newProxyInstance(
+              Environment.class.getClassLoader(),
+              new Class<?>[] {Environment.class},
+              (proxy, method, arguments) ->
+                  method.getName().equals("disk")
+                      ? empty(Disk.class)
+                      : method.invoke(loop, arguments));
+    }
+
+    /** A log, state or disk with nothing in it, but for this life and a position that moves. */
     private <T> T empty(Class<T> type) {
       return type.cast(
           Proxy.newProxyInstance(
@@ -248,10 +217,10 @@ public final class StandInFleet {
                     case "self" -> self;
                     case "cluster" -> cluster;
                     case "mark" -> new Mark(self, loop.nanos() >> 20);
-                    case "earlierBoots" ->
-                        before == null ? List.of() : List.of(new Mark(before.self, Integer.MAX_VALUE));
-                    case "lostUnknownPartitions" -> false;
-                    case "join" -> join((Long) arguments[0], (Runnable) arguments[1]);
+                    case "lostUnknownPartitions", "isBehindProof" -> false;
+                    case "filesAtStart" -> new TreeMap<>();
+                    case "open" -> empty(DiskFile.class);
+                    case "join" -> join((Long) arguments[0], (Runnable) arguments[2]);
                     default -> method.getReturnType() == List.class ? List.of() : (Object) 0L;
                   }));
     }
@@ -261,11 +230,17 @@ public final class StandInFleet {
       return loop.schedule(0, done);
     }
 
-    /** Peers last heard the rack at different times. Returns the partitions that wait. */
+    /**
+     * Peers last heard the rack at different times. Returns the partitions that wait, but for those
+     * that an earlier rack left with two members: they need a copy, which no stand-in makes.
+     */
     List<Integer> complainAt(long nanos) {
       List<Integer> affected =
-          configs.values().stream().filter(each -> isStalled(each)).map(Config::partition).toList();
-      if (!affected.isEmpty()) {
+          configs.values().stream()
+              .filter(each -> isStalled(each) && each.members().size() > 2)
+              .map(Config::partition)
+              .toList();
+      if (!suspicions().isEmpty()) {
         loop.schedule(
             nanos - loop.nanos() + loop.random().nextLong(SPREAD_NANOS),
             () -> {
@@ -287,7 +262,7 @@ public final class StandInFleet {
       }
       List<Suspicion> suspicions = new ArrayList<>();
       for (Member member : silent) {
-        suspicions.add(new Suspicion(member.node(), Suspicion.Reason.SILENT, new Mark(member, 0)));
+        suspicions.add(new Suspicion(member.node(), Suspicion.Reason.SILENT, member));
       }
       return suspicions;
     }
@@ -311,28 +286,10 @@ public final class StandInFleet {
       if (stalled.remove(config.partition()) && stalled.isEmpty()) {
         resumedNanos.complete(loop.nanos());
       }
-      if (before != null) {
-        managers.withdraw(config.partition());
-        long graceNanos = startNanos + RESTART_GRACE_NANOS - loop.nanos();
-        loop.schedule(Math.max(0, graceNanos), () -> proposeToVerify(config));
-      }
-    }
-
-    private void proposeToVerify(Config config) {
-      List<Member> restarted = new ArrayList<>();
-      config.members().forEach(member -> restarted.add(nodes.get(member.node()).self));
-      restarted.removeAll(config.members());
-      if (restarted.isEmpty()) {
-        unverified.remove(config.partition());
-      } else if (configs.get(config.partition()) == config) {
-        managers.proposeAtLeisure(
-            new Proposal(config.partition(), config.version(), Proposal.Kind.ADMIT, restarted));
-      }
     }
 
     @Override
-    public void onRegistered(long version, int partitions, List<Config> first) {
-      firstRegisteredNanos.complete(loop.nanos());
+    public void onRegistered(long version, int partitions, List<Long> proven, List<Config> first) {
       onConfigs(first);
     }
 
@@ -348,7 +305,7 @@ public final class StandInFleet {
 
     @Override
     public List<Integer> heldPartitions() {
-      return before == null ? List.of() : before.configs.keySet().stream().sorted().toList();
+      return List.of();
     }
 
     @Override
