@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operator's commands, on emulated clusters. */
 class OperationsTest {
@@ -134,6 +136,24 @@ class OperationsTest {
       assertEquals(5, operator.status().nodes());
       assertEquals(0, operator.status().underReplicated());
       assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  /** In one of these phases the node's routine report meets the commit of its removal. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 150, 300, 450, 600, 750, 900})
+  void aNodeThatCallsDuringItsRemovalDoesNotJoinAgain(int phaseMillis) {
+    try (Story story = sixNodes()) {
+      StoryOperator operator = new StoryOperator(story);
+      int node = story.primary();
+      operator.finish(new OperatorMessage.Drain(node));
+      story.managers().forEach(manager -> manager.drive().slow(Duration.ofMillis(200)));
+      story.run(Duration.ofMillis(2000 + phaseMillis));
+      story.cluster.nodes.get(node).mayHalt = true;
+      assertTrue(operator.ask(new OperatorMessage.RemoveNode(node), Progress.class).done());
+      story.stop(node, Machine::kill);
+      story.run(Duration.ofSeconds(6));
+      assertEquals(5, operator.status().nodes());
     }
   }
 

@@ -76,6 +76,11 @@ final class Registrar {
       round.afterCommit.add(() -> replies.onRegistered(link, form.held()));
       return true;
     }
+    if (fleet.wasRemoved(link.life())) {
+      // It called while its removal was being committed, and was invited like any stranger.
+      round.afterCommit.add(() -> link.send(new ReportMessage.Rejected("an operator removed it")));
+      return true;
+    }
     if (form.replacedBoot() != (view == null ? 0 : view.life().boot())) {
       replies.invite(link);
       return true;

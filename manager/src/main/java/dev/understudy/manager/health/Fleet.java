@@ -17,6 +17,7 @@ import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +44,7 @@ public final class Fleet {
 
   final ClusterState state;
   final Agenda agenda;
+  private final Set<Member> removedLives = new HashSet<>();
   private final Function<Member, @Nullable NodeLink> links;
   private final long raftTerm;
   private final NodeMap<NodeView> views = new NodeMap<>();
@@ -78,9 +80,15 @@ public final class Fleet {
   }
 
   public void remove(NodeView view) {
+    removedLives.add(view.life());
     views.remove(view.node());
     changed.remove(view);
     marked.remove(view);
+  }
+
+  /** Whether an operator has removed that very process, under this leader. */
+  public boolean wasRemoved(Member life) {
+    return removedLives.contains(life);
   }
 
   public @Nullable NodeView find(int node) {
