@@ -25,6 +25,8 @@ Both are from three rounds of one loop, on a virtual machine busy with other wor
 
 - **The JDK called a disk a tmpfs.** With an ext4 directory mounted over `/dev/shm`, `Files.getFileStore` gave the hidden tmpfs, and the proofs went to the disk, where they
   would outlive a reboot. No unit test saw it; it showed when a cluster was run on a full, a read-only and a disk-backed `/dev/shm`. The check now goes by the device number.
+- **One container deleted another's proof.** The sweep for orphans took a directory that it could not see for a deleted one, so a killed neighbour on the same tmpfs counted as
+  having lost power. A file now also names its directory's volume, by device and inode, and goes only if the sweeper sees that same volume. A mount namespace's number would not do, as it is soon reused.
 - **A position was used twice.** A batch whose sync failed may lie on the disk, and its retry, with more changes, had the same position. An image with only the first reached the proof.
   Found by reading. With the old numbering put back, `ProofsTest.aProvenImageHoldsAllThatWasReportedDurable` fails at its fourth seed.
 - **Silence after a stop went too far.** The log at first stopped telling its listener and observer of durability as soon as it was told to stop, although the batch under way still

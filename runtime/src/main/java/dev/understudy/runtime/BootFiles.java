@@ -19,9 +19,9 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Predicate;
 
 /**
  * The files behind {@link dev.understudy.env.BootMemory}: one for each data directory, in a private
@@ -33,6 +33,9 @@ public final class BootFiles {
 
   /** Ends the name of the link, beside each file, to its directory. */
   private static final String LINK = ".directory";
+
+  /** Ends the name of another, which holds the identity of the volume that the directory is on. */
+  private static final String VOLUME = ".volume";
 
   private final Path tmpfs;
 
@@ -55,6 +58,8 @@ public final class BootFiles {
     String name = UUID.nameUUIDFromBytes((loop + " " + owner).getBytes(UTF_8)).toString();
     removeOrphans(folder);
     Path path = folder.resolve(name);
+    Files.deleteIfExists(volumeLinkOf(path));
+    Files.createSymbolicLink(volumeLinkOf(path), volumeOf(owner));
     if (!Files.isSymbolicLink(linkOf(path))) {
       Files.createSymbolicLink(linkOf(path), owner);
     }
@@ -81,7 +86,7 @@ public final class BootFiles {
     try {
       if (Files.exists(directories) && Files.isReadable(folder())) {
         Path top = directories.toRealPath();
-        for (Path file : filesOf(folder(), owner -> owner.startsWith(top))) {
+        for (Path file : filesOf(folder(), (unused, owner) -> owner.startsWith(top))) {
           remove(file);
         }
       }
@@ -121,7 +126,7 @@ public final class BootFiles {
 
   /** Deletes the files whose directory and process are both gone. */
   private static void removeOrphans(Path folder) throws IOException {
-    for (Path file : filesOf(folder, Files::notExists)) {
+    for (Path file : filesOf(folder, BootFiles::wasDeleted)) {
       try (FileChannel orphan = FileChannel.open(file, CREATE, WRITE)) {
         if (tryLock(orphan)) {
           remove(file);
@@ -130,13 +135,39 @@ public final class BootFiles {
     }
   }
 
-  private static List<Path> filesOf(Path folder, Predicate<Path> isOwner) throws IOException {
+  /** Another container's directory is missing here too, but so is the volume that it is on. */
+  private static boolean wasDeleted(Path file, Path owner) throws IOException {
+    return Files.notExists(owner)
+        && Files.readSymbolicLink(volumeLinkOf(file)).equals(volumeOf(owner));
+  }
+
+  /** The device and inode of the folder at which the path, as far as it exists, is mounted. */
+  private static Path volumeOf(Path path) throws IOException {
+    Path top = path;
+    while (!Files.exists(top)) {
+      top = Objects.requireNonNull(top.getParent());
+    }
+    Object device = Files.getAttribute(top, "unix:dev");
+    for (Path above = top.getParent();
+        above != null && Files.getAttribute(above, "unix:dev").equals(device);
+        above = above.getParent()) {
+      top = above;
+    }
+    return Path.of(device + ":" + Files.getAttribute(top, "unix:ino"));
+  }
+
+  private interface Choice {
+    boolean takes(Path file, Path owner) throws IOException;
+  }
+
+  private static List<Path> filesOf(Path folder, Choice choice) throws IOException {
     List<Path> files = new ArrayList<>();
     try (var links = Files.newDirectoryStream(folder, "*" + LINK)) {
       for (Path link : links) {
         try {
-          if (isOwner.test(Files.readSymbolicLink(link))) {
-            files.add(folder.resolve(link.getFileName().toString().replace(LINK, "")));
+          Path file = folder.resolve(link.getFileName().toString().replace(LINK, ""));
+          if (choice.takes(file, Files.readSymbolicLink(link))) {
+            files.add(file);
           }
         } catch (NoSuchFileException removedMeanwhile) {
           // Every process that starts removes orphans.
@@ -157,6 +188,11 @@ public final class BootFiles {
   private static void remove(Path file) throws IOException {
     Files.deleteIfExists(file);
     Files.deleteIfExists(linkOf(file));
+    Files.deleteIfExists(volumeLinkOf(file));
+  }
+
+  private static Path volumeLinkOf(Path file) {
+    return file.resolveSibling(file.getFileName() + VOLUME);
   }
 
   private static Path linkOf(Path file) {

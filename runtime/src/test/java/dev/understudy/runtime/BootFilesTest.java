@@ -102,6 +102,18 @@ class BootFilesTest {
     assertEquals(1, stored().size());
   }
 
+  @Test
+  void aDirectoryOnAVolumeThatIsOutOfSightKeepsItsFile() throws IOException {
+    run(directory, "proof");
+    // As another container sees it: the path leads into a different file system.
+    Path aside = Files.move(disk, tmpfs.resolve("aside"));
+    Files.createSymbolicLink(disk, Path.of("/proc"));
+    run(Files.createDirectory(tmpfs.resolve("neighbour")));
+    Files.delete(disk);
+    Files.move(aside, disk);
+    assertEquals("proof", run(directory));
+  }
+
   /** Lives one process's life, and gives what it found. */
   private String run(Path owner, String... stores) throws IOException {
     try (MappedMemory memory = files.open(owner, "node:0")) {

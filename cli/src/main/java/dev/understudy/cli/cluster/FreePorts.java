@@ -2,13 +2,19 @@ package dev.understudy.cli.cluster;
 
 import dev.understudy.runtime.Ports;
 import dev.understudy.runtime.SetupException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Picks ports for a cluster whose user has named none. */
 public final class FreePorts {
-  /** Well below the range from which Linux gives ports to outgoing connections. */
+  /** Any outgoing connection may take a port in this range while its server is down. */
+  private static final Path OUTGOING_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+
   private static final int LOWEST = 10_000;
 
   private static final int CHOICES = 9_000;
@@ -18,8 +24,9 @@ public final class FreePorts {
 
   /** The first of a run of free ports. It is random, so that clusters started at once differ. */
   public static int firstOf(int count) {
+    int choices = choices(count, firstOutgoing());
     for (int attempt = 1; ; attempt++) {
-      int first = LOWEST + ThreadLocalRandom.current().nextInt(CHOICES);
+      int first = LOWEST + ThreadLocalRandom.current().nextInt(choices);
       try {
         for (int port = first; port < first + Math.min(count, CHOICES); port++) {
           Ports.requireFree(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
@@ -30,6 +37,20 @@ public final class FreePorts {
           throw taken;
         }
       }
+    }
+  }
+
+  /** Keeps the whole run below the outgoing range, where that leaves room for it. */
+  private static int choices(int count, int firstOutgoing) {
+    int below = firstOutgoing - count - LOWEST;
+    return below > 0 ? Math.min(below, CHOICES) : CHOICES;
+  }
+
+  private static int firstOutgoing() {
+    try {
+      return Integer.parseInt(Files.readAllLines(OUTGOING_RANGE).get(0).split("\\s", -1)[0]);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 }
