@@ -69,3 +69,21 @@ The aim was 100 ms. The three calls that exhaust the heap miss it, presumably in
   They now freeze a hundred at a time.
 - `-XX:+ExitOnOutOfMemoryError` would have let one large array end each primary in turn. Servers now stop on that error only outside a call.
 - A frame held 8 MiB, less than a call, its result and one largest value. It now holds 32.
+
+## The first release's logged calls
+
+Its logs hold calls, which each replica runs once more after the upgrade and then saves. A node that came back later, or a new one that was sent an old log,
+would have run them with whatever code it had by then. Only a sentence in the upgrade steps stood against that.
+
+The managers now keep the first version of a store service that any node registers with. A replica with another version stops before such a call, and from there on is treated
+like a heap replica that differs: it logs, does not lead, and takes the primary's state while keeping its own. Rebuilt managers cannot know that version, so after a rebuild nobody runs such a call.
+
+| Not chosen | Why |
+|---|---|
+| Take a copy if the members have saved the calls' results | Until they have, all could restart with new code, each from another checkpoint. A version is needed anyway. |
+| Only the primary runs them, and the others copy | The upgrade would copy every partition twice. |
+| Refuse the node | A new node can be sent an idle partition's old log at any later time. |
+
+With the guard taken out, the later code was opened 1, 4 and 14 times in the three tests. I had also listed the image `shelved` among those where the late node takes a copy.
+It failed, rightly: the late node held the only state, so the partition stopped and `status` said why.
+The first release recorded no version, so a jar that is changed in the upgrade itself still goes unnoticed.

@@ -178,6 +178,7 @@ public final class Node {
     @Override
     public void onSchema(byte[] enabledSchema) {
       schema = enabledSchema;
+      state.onSchema(enabledSchema);
       if (calls != null) {
         setVersion();
         calls.setGate(service.gate(schema, partitions));

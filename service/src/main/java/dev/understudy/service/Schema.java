@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param name the interface's simple name
  * @param methods in the order of their names
  * @param state what the service saves from the heap; void if it uses a store
- * @param versions of a heap service's code: the one to run, then any others that a node keeps. They
- *     are encoded last, where a client need not know of them.
+ * @param versions of a heap service's code: the one to run, then any others that a node keeps. A
+ *     store service has one: a node's own, or in the enabled schema the first that any node had.
+ *     They are encoded last, where a client need not know of them.
  */
 public record Schema(
     String name, List<Signature> methods, Shape state, List<Choice> settings, List<Long> versions) {
@@ -29,6 +30,10 @@ public record Schema(
 
   Schema withVersions(List<Long> kept) {
     return new Schema(name, methods, state, settings, List.copyOf(kept));
+  }
+
+  public boolean usesStore() {
+    return state.equals(Shape.VOID);
   }
 
   /** The version of the code to run. */

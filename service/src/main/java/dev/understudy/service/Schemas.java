@@ -16,6 +16,9 @@ public final class Schemas {
       " A new version may add methods, enum constants, and optional fields or parameters at the"
           + " end; it must keep the rest. Put any other change in a method with a new name.";
 
+  /** A version that no code has. */
+  private static final long FORGOTTEN = -1;
+
   private Schemas() {}
 
   /** Why a node with that schema may not join, or null if it may. An empty one enables nothing. */
@@ -63,7 +66,9 @@ public final class Schemas {
             .formatted(choice.name());
       }
     }
-    if (enabled.version() != Versions.UNNAMED && !node.versions().contains(enabled.version())) {
+    if (!enabled.usesStore()
+        && enabled.version() != Versions.UNNAMED
+        && !node.versions().contains(enabled.version())) {
       return ("the cluster runs version %s of the service's code until every node has another, and this"
               + " node has never had it. Start it once with the jars of that version, which the"
               + " other nodes keep in versions/%<s of their directories.")
@@ -87,14 +92,32 @@ public final class Schemas {
       return nodeSchemas.stream().reduce(Schemas::common).orElse(enabledSchema);
     }
     Schema first = named.get(0);
+    if (first.usesStore()) {
+      long kept = Schema.decode(enabledSchema).version();
+      return commonWith(nodeSchemas, kept == Versions.UNNAMED ? first.version() : kept);
+    }
     boolean isNew =
         named.stream().allMatch(schema -> schema.version() == first.version())
             && Schema.decode(enabledSchema).version() != first.version();
     return isNew ? first.withVersions(List.of(first.version())).encode() : enabledSchema;
   }
 
+  /** What rebuilt managers enable. They cannot know which code a store service first had. */
+  public static byte[] toEnableAnew(List<byte[]> nodeSchemas) {
+    return nodeSchemas.stream()
+            .map(Schema::decode)
+            .anyMatch(schema -> schema.usesStore() && schema.version() != Versions.UNNAMED)
+        ? commonWith(nodeSchemas, FORGOTTEN)
+        : nodeSchemas.stream().reduce(Schemas::common).orElseThrow();
+  }
+
+  private static byte[] commonWith(List<byte[]> nodeSchemas, long version) {
+    byte[] common = nodeSchemas.stream().reduce(Schemas::common).orElseThrow();
+    return Schema.decode(common).withVersions(List.of(version)).encode();
+  }
+
   private static String describeState(Schema schema) {
-    return schema.state().equals(Shape.VOID) ? "its state in a Store" : "state " + schema.state();
+    return schema.usesStore() ? "its state in a Store" : "state " + schema.state();
   }
 
   /** What two nodes can both run. It includes any schema to which neither has an objection. */

@@ -26,8 +26,11 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.NamedService;
+import dev.understudy.service.Service;
 import dev.understudy.service.Services;
 import dev.understudy.service.TypedMethod;
+import dev.understudy.service.WrappedService;
 import dev.understudy.state.StateSettings;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,6 +40,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
@@ -50,11 +54,14 @@ import org.junit.jupiter.params.provider.ValueSource;
  * README beside the images says what each holds.
  */
 class ReleasedDataTest {
+  private static final BoundService INBOX = Services.bind(StoredInbox.class);
+
   /** The images were made with seed 1, which would draw their ids again. */
   private final World world = new World(2);
 
   private final Map<String, Machine> machines = new TreeMap<>();
   private final Properties written = new Properties();
+  private final AtomicInteger laterUses = new AtomicInteger();
 
   @ParameterizedTest
   @ValueSource(
@@ -72,19 +79,73 @@ class ReleasedDataTest {
         "recovered"
       })
   void inboxesOpenWhole(String image) throws IOException {
-    open(
-        image,
-        Services.bind(StoredInbox.class),
-        (caller, user) -> {
-          List<String> bodies = new ArrayList<>();
-          for (Object message : (List<?>) caller.call("list", user, 1000)) {
-            bodies.add(0, ((Message) message).body());
-          }
-          int count = writesOf(user);
-          assertEquals(
-              IntStream.rangeClosed(1, count).mapToObj(id -> user + " " + id).toList(), bodies);
-          assertEquals(count + 1L, caller.call("append", user, user + " " + (count + 1)));
-        });
+    open(image, INBOX, this::checkInboxAndAppend);
+  }
+
+  private void checkInboxAndAppend(Caller caller, String user) {
+    List<String> bodies = new ArrayList<>();
+    for (Object message : (List<?>) caller.call("list", user, 1000)) {
+      bodies.add(0, ((Message) message).body());
+    }
+    int count = writesOf(user);
+    assertEquals(IntStream.rangeClosed(1, count).mapToObj(id -> user + " " + id).toList(), bodies);
+    assertEquals(count + 1L, caller.call("append", user, user + " " + (count + 1)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"blackout", "copying"})
+  void nodesThatComeWithLaterCodeTakeACopyInsteadOfRunningLoggedCalls(String image)
+      throws IOException {
+    unpack(image);
+    List<Machine> nodes =
+        machines.values().stream().filter(each -> !managers().contains(each.address())).toList();
+    List<Machine> late = nodes.subList(nodes.size() - 1, nodes.size());
+    startAllBut(late, new NamedService(INBOX, 1));
+    world.runFor(Story.LIMIT);
+    late.forEach(machine -> start(machine, laterInbox()));
+    new Caller(INBOX).awaitWhole();
+
+    // Each node in turn gets the later code too, so the late one comes to lead.
+    for (Machine machine : nodes) {
+      assertNull(machine.haltReason());
+      machine.powerLoss();
+      world.runFor(Story.LIMIT);
+      start(machine, laterInbox());
+      new Caller(INBOX).awaitWhole();
+    }
+    assertEquals(0, laterUses.get());
+    checkEachUser(new Caller(INBOX), this::checkInboxAndAppend);
+  }
+
+  @Test
+  void loggedCallsWaitForTheirCodeIfNoReplicaHasRunThem() throws IOException {
+    unpack("blackout");
+    List<Machine> nodes =
+        machines.values().stream().filter(each -> !managers().contains(each.address())).toList();
+    startAllBut(nodes.subList(1, nodes.size()), new NamedService(INBOX, 1));
+    world.runFor(Story.LIMIT);
+    nodes.get(0).powerLoss();
+    nodes.forEach(machine -> start(machine, laterInbox()));
+    world.runFor(Story.LIMIT);
+    assertEquals(0, laterUses.get());
+
+    for (Machine machine : nodes) {
+      machine.powerLoss();
+      start(machine, new NamedService(INBOX, 1));
+    }
+    checkEachUser(new Caller(INBOX), this::checkInboxAndAppend);
+  }
+
+  /** A second version of the inbox, which counts how often it is opened to run a call. */
+  private Service laterInbox() {
+    return new NamedService(
+        new WrappedService(
+            INBOX,
+            store -> {
+              laterUses.incrementAndGet();
+              return INBOX.open(store);
+            }),
+        2);
   }
 
   @Test
@@ -101,18 +162,21 @@ class ReleasedDataTest {
     unpack(image);
     assertTrue(written.size() > 0);
     for (int boot = 0; boot < 2; boot++) {
-      start(service);
-      Caller caller = new Caller(service);
-      for (String user : written.stringPropertyNames().stream().sorted().toList()) {
-        checkAndWrite.accept(caller, user);
-        written.setProperty(user, Integer.toString(writesOf(user) + 1));
-      }
-      caller.awaitWhole();
+      startAllBut(List.of(), service);
+      checkEachUser(new Caller(service), checkAndWrite);
       for (Machine machine : machines.values()) {
         assertNull(machine.haltReason());
         machine.powerLoss();
       }
     }
+  }
+
+  private void checkEachUser(Caller caller, BiConsumer<Caller, String> checkAndWrite) {
+    for (String user : written.stringPropertyNames().stream().sorted().toList()) {
+      checkAndWrite.accept(caller, user);
+      written.setProperty(user, Integer.toString(writesOf(user) + 1));
+    }
+    caller.awaitWhole();
   }
 
   private int writesOf(String user) {
@@ -149,27 +213,31 @@ class ReleasedDataTest {
         .toList();
   }
 
-  private void start(BoundService service) {
-    machines.forEach(
-        (name, machine) -> {
-          int id = Integer.parseInt(name.substring(name.indexOf(':') + 1));
-          Address address = machine.address();
-          if (managers().contains(address)) {
-            var options = new ManagerOptions(id, address, managers(), null, Policy.DEFAULTS);
-            machine.start(env -> Manager.start(env, options, Observer.NONE));
-          } else {
-            var options =
-                new NodeOptions(
-                    NodeIds.of(id, 0),
-                    id,
-                    address,
-                    managers(),
-                    Timing.DEFAULTS,
-                    LogSettings.DEFAULTS,
-                    StateSettings.DEFAULTS);
-            machine.start(env -> Node.start(env, options, service, null, Observer.NONE));
-          }
-        });
+  private void startAllBut(List<Machine> absent, Service service) {
+    machines.values().stream()
+        .filter(each -> !absent.contains(each))
+        .forEach(each -> start(each, service));
+  }
+
+  private void start(Machine machine, Service service) {
+    String name = machine.name();
+    int id = Integer.parseInt(name.substring(name.indexOf(':') + 1));
+    Address address = machine.address();
+    if (managers().contains(address)) {
+      var options = new ManagerOptions(id, address, managers(), null, Policy.DEFAULTS);
+      machine.start(env -> Manager.start(env, options, Observer.NONE));
+    } else {
+      var options =
+          new NodeOptions(
+              NodeIds.of(id, 0),
+              id,
+              address,
+              managers(),
+              Timing.DEFAULTS,
+              LogSettings.DEFAULTS,
+              StateSettings.DEFAULTS);
+      machine.start(env -> Node.start(env, options, service, null, Observer.NONE));
+    }
   }
 
   private final class Caller {

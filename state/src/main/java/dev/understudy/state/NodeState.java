@@ -22,6 +22,9 @@ public interface NodeState {
   /** Forgets a partition. A later one of that number starts empty. */
   void remove(int partition);
 
+  /** Hears what the managers have enabled, before any entry is applied and at each change. */
+  void onSchema(byte[] enabledSchema);
+
   /** For how long request ids are to be remembered in the terms that this node leads. */
   int idWindowMillis();
 

@@ -5,7 +5,10 @@ import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.service.NamedService;
+import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
+import dev.understudy.service.Versions;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.disk.SpreadEngine;
@@ -32,11 +35,15 @@ public final class NodeStates implements NodeState {
   final Copies copies;
   final Environment env;
   final boolean usesStore;
+  private final long ownVersion;
   private final int idWindowMillis;
   private final long mostIdBytes;
   private final AtomicLong idBytes = new AtomicLong();
   private final Map<Integer, PartitionHandle> partitions = new HashMap<>();
   private final List<Listener> listeners = new ArrayList<>(1);
+
+  /** The version of a store service that runs the calls in the first release's logs. */
+  long firstVersion = Versions.UNNAMED;
 
   /**
    * Finds the durable states and makes them agree with the log, without loading any.
@@ -74,6 +81,7 @@ public final class NodeStates implements NodeState {
     this.env = env;
     this.log = log;
     usesStore = service.usesStore();
+    ownVersion = service instanceof NamedService named ? named.version() : Versions.UNNAMED;
     idWindowMillis = settings.idWindowMillis();
     mostIdBytes = settings.idBytes();
     Host host = new Host(env, service, settings, observer, new EngineEvents());
@@ -117,6 +125,18 @@ public final class NodeStates implements NodeState {
     if (handle != null) {
       handle.end();
     }
+  }
+
+  @Override
+  public void onSchema(byte[] enabledSchema) {
+    if (!mayRunLoggedCalls()) {
+      firstVersion = Schema.decode(enabledSchema).version();
+      new TreeMap<>(partitions).values().forEach(PartitionHandle::retryCall);
+    }
+  }
+
+  boolean mayRunLoggedCalls() {
+    return ownVersion == Versions.UNNAMED || ownVersion == firstVersion;
   }
 
   @Override

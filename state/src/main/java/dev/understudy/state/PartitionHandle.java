@@ -31,6 +31,7 @@ final class PartitionHandle implements PartitionState {
   private boolean shelved;
   private int erasures;
   private long lastCallIndex;
+  private @Nullable ForeignCall foreignCall;
 
   PartitionHandle(NodeStates node, int partition, @Nullable Position durable) {
     this.node = node;
@@ -50,7 +51,7 @@ final class PartitionHandle implements PartitionState {
 
   @Override
   public boolean isBusy() {
-    return exists() && live().isBusy();
+    return exists() && (foreignCall != null || live().isBusy());
   }
 
   @Override
@@ -61,11 +62,24 @@ final class PartitionHandle implements PartitionState {
   @Override
   public void apply(Entry entry, @Nullable Answer answer) {
     if (node.usesStore && entry.write() != null && entry.effect() == null) {
+      if (!node.mayRunLoggedCalls()) {
+        foreignCall = new ForeignCall(entry.index(), node.firstVersion);
+        node.env.schedule(0, () -> node.onReady(partition));
+        return;
+      }
       lastCallIndex = entry.index();
     }
     live().apply(entry, answer);
     if (entry.write() == null) {
       saveCalls();
+    }
+  }
+
+  /** The managers may only now have named the version that runs logged calls. */
+  void retryCall() {
+    if (foreignCall != null) {
+      foreignCall = null;
+      node.onReady(partition);
     }
   }
 
@@ -105,7 +119,7 @@ final class PartitionHandle implements PartitionState {
 
   @Override
   public @Nullable Rerun rerun() {
-    return exists() ? live().rerun() : null;
+    return !exists() ? null : foreignCall != null ? foreignCall : live().rerun();
   }
 
   @Override
@@ -127,7 +141,8 @@ final class PartitionHandle implements PartitionState {
 
   @Override
   public void repair(Supplier<List<Address>> sources, Runnable done) {
-    node.copies.receive(partition, appliedIndex(), sources, false, done);
+    long minIndex = foreignCall == null ? appliedIndex() : foreignCall.index();
+    node.copies.receive(partition, minIndex, sources, false, done);
   }
 
   /** Without a state, the copy on its way is one that must go on. */
@@ -260,6 +275,7 @@ final class PartitionHandle implements PartitionState {
     LiveState ended = live;
     live = null;
     lastCallIndex = 0;
+    foreignCall = null;
     shelved = false;
     node.log.removeShelved(partition);
     if (ended != null) {

@@ -22,7 +22,7 @@ import java.util.jar.Manifest;
 import java.util.stream.Stream;
 
 /** What a class path holds. */
-final class Classpath {
+public final class Classpath {
   /** These tell when and where a jar was built, and not what it does. */
   private static final String BUILD_NOTES = "META-INF/(MANIFEST\\.MF|maven/.*)";
 
@@ -52,6 +52,11 @@ final class Classpath {
         add(Path.of(entry.toUri().resolve(URI.create(names.nextToken()))), all);
       }
     }
+  }
+
+  /** The version of a service whose code is in these entries, or in those that they name. */
+  public static long versionOf(Class<?> service, List<Path> entries) throws IOException {
+    return version(service.getName(), withReferenced(entries));
   }
 
   /** Names a version by its class and its files' contents, so a rebuilt jar keeps its name. */

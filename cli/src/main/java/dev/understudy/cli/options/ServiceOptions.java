@@ -1,9 +1,11 @@
 package dev.understudy.cli.options;
 
+import dev.understudy.cli.code.Classpath;
 import dev.understudy.cli.code.KeptVersions;
 import dev.understudy.cli.code.LeashedLoader;
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.NamedService;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
 import java.io.File;
@@ -65,8 +67,11 @@ public final class ServiceOptions {
    * Understudy's own classes, where no other version could be loaded.
    */
   public Service host(BoundService bound, Path nodeDirectory) throws IOException {
-    return bound.usesStore() || bound.implementation().getClassLoader() != loader
-        ? bound
+    if (bound.implementation().getClassLoader() != loader) {
+      return bound;
+    }
+    return bound.usesStore()
+        ? new NamedService(bound, Classpath.versionOf(bound.implementation(), entries().toList()))
         : KeptVersions.open(nodeDirectory, bound, entries().toList());
   }
 

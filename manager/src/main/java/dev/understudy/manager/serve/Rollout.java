@@ -19,7 +19,7 @@ final class Rollout {
   private Rollout() {}
 
   static List<String> warnings(ClusterState state) {
-    if (state.schemas().size() < 2) {
+    if (state.schemas().size() < 2 || Schema.decode(state.enabledSchema()).usesStore()) {
       return List.of();
     }
     Map<Integer, Long> versions = new HashMap<>();

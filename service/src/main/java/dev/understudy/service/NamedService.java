@@ -1,0 +1,40 @@
+package dev.understudy.service;
+
+import dev.understudy.api.Store;
+import java.util.List;
+
+/**
+ * A service on a store, with the version of its code. That matters only for the calls in the first
+ * release's logs, which every replica must run with the same code.
+ */
+public record NamedService(Service service, long version) implements Service {
+  @Override
+  public boolean usesStore() {
+    return true;
+  }
+
+  @Override
+  public StateMachine open(Store store) {
+    return service.open(store);
+  }
+
+  @Override
+  public byte[] likelyGroup(byte[] bytes, int offset, int length) {
+    return service.likelyGroup(bytes, offset, length);
+  }
+
+  @Override
+  public String methodOf(byte[] bytes, int offset, int length) {
+    return service.methodOf(bytes, offset, length);
+  }
+
+  @Override
+  public byte[] schema() {
+    return Schema.decode(service.schema()).withVersions(List.of(version)).encode();
+  }
+
+  @Override
+  public Gate gate(byte[] enabledSchema, int partitions) {
+    return service.gate(enabledSchema, partitions);
+  }
+}
