@@ -19,10 +19,9 @@ gathering them took about a quarter; most of the rest was in hash tables. A pars
 have closed the gap, so the gateway got more threads, each with its own client. It reaches the goal by
 using more cores, not by being as cheap.
 
-**Order.** A retry can overtake a later command, so the gateway runs a connection's commands on one key
+**Order.** A retry can overtake a later command, so the gateway first ran a connection's commands on one key
 one at a time. That costs little when keys vary. With 50 connections pipelining on a single key it gave
-23,000 writes/s on real nodes. Pipelining there would need a write that names its predecessor, for
-the partition to check; that is not built.
+23,000 writes/s on real nodes. [Chains](#pipelining-on-one-key) have since replaced that.
 
 **Replies are written directly**, as Netty's encoder has no RESP3, which clients can ask for. Its
 aggregators are not used either, since a command must be refused at the header that shows its size.
@@ -62,3 +61,17 @@ That bounded the memory and not the work. With a gateway heap of 256 MB, 50 conn
 lived, but was busy fetching and dropping them, and another client's `unread` got no answer in 20 s. Now a connection's 8 MiB count
 what each method has lately returned, and that `unread` was answered within a second. The client was changed in the same step, not to repeat a call
 that waits behind large answers, so the two gains are not known apart. One run each, on a busy machine.
+
+## Pipelining on one key
+
+**Problem.** With syncs of 0.8 s, a connection's commands on a hot key went one sync at a time, and since replies keep their order, all its other commands waited too: 27 s in the audit.
+
+| Option | |
+|---|---|
+| One compound call for all that wait | Not built: each command may bring its own id. |
+| A write names the id of the one before, and the partition looks that up | Not built. If the one before is a repeat of an old write it is found at once, and the write passes whatever that one waited for. |
+| Pipeline only the writes, with each read a barrier | Not built. With two reads in five calls, that is about four commands a sync. |
+| **Chains** | A call carries its chain and position. The primary runs it only if the one before ran, or was found repeated, in this term. Nothing new is logged, since the log keeps that order. |
+
+Reads were the difficulty: one whose answer is lost is run again, and would see the writes that were sent behind it. So a read in a chain is logged under an id like a write, with its result.
+A lone command, and a run of nothing but reads, stay outside chains and cost what they did. A heap service's writes are judged after they are logged, by each replica, so it gets no chains.

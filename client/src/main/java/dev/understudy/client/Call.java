@@ -26,6 +26,8 @@ final class Call {
   /** Whether the caller gave the id, and so may have used it before, or use it again. */
   boolean explicit;
 
+  Chain.@Nullable Member chained;
+
   /** Where the latest attempt awaits its answer, or null while the call waits to be sent. */
   @Nullable Link link;
 
@@ -70,11 +72,13 @@ final class Call {
     // A partition keeps its own floor for each client, so only its own open calls hold that down.
     long confirmedBelow = explicit ? 0 : lane.oldest().serial;
     Write write = new Write(id.client(), id.sequence(), id.issuedMillis(), confirmedBelow, command);
-    return new CallMessage.WriteRequest(tag(), lane.partition, relay, write);
+    return new CallMessage.WriteRequest(
+        tag(), lane.partition, relay, chained == null ? write : write.at(chained.place()));
   }
 
   /** The outcome if the client stops trying now. */
   Outcome outcomeWithoutAnswer() {
-    return id == null || doubts == 0 ? Outcome.REFUSED : Outcome.UNKNOWN;
+    boolean reads = id == null || (chained != null && chained.reads);
+    return reads || doubts == 0 ? Outcome.REFUSED : Outcome.UNKNOWN;
   }
 }

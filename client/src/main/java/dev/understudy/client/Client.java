@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls a cluster, in bytes. It retries each call until it is answered or its time is up, and a
- * write takes effect at most once. Calls that are open together may take effect in any order.
+ * write takes effect at most once. Calls that are open together may take effect in any order,
+ * unless they are in one {@link Chain}.
  *
  * <p>Use it only on its environment's loop, and make calls only once it is ready.
  */
@@ -105,7 +106,7 @@ public final class Client {
   public RequestId write(String key, byte[] command, Callback callback) {
     long now = env.nanos();
     RequestId id = nextId(now);
-    submit(id, false, key, command, callback, now, now);
+    submit(id, false, null, key, command, callback, now, now);
     return id;
   }
 
@@ -135,7 +136,32 @@ public final class Client {
       long madeNanos) {
     long now = env.nanos();
     RequestId used = !write ? null : id == null ? nextId(now) : id;
-    submit(used, write && id != null, key, command, callback, madeNanos, now);
+    submit(used, write && id != null, null, key, command, callback, madeNanos, now);
+  }
+
+  public Chain newChain() {
+    return new Chain(env.random().nextLong());
+  }
+
+  /** As {@link #start}, for a call that takes effect only after the chain's earlier ones. */
+  public void startIn(
+      Chain chain,
+      boolean write,
+      @Nullable RequestId id,
+      String key,
+      byte[] command,
+      Callback callback,
+      long madeNanos) {
+    long now = env.nanos();
+    Chain.Member member = chain.add(!write);
+    Callback told =
+        (outcome, body) -> {
+          member.onDone(outcome);
+          callback.onDone(outcome, body);
+        };
+    RequestId given = write ? id : null;
+    RequestId used = given == null ? nextId(now) : given;
+    submit(used, given != null, member, key, command, told, madeNanos, now);
   }
 
   private RequestId nextId(long now) {
@@ -152,6 +178,7 @@ public final class Client {
   private void submit(
       @Nullable RequestId id,
       boolean explicit,
+      Chain.@Nullable Member chained,
       String key,
       byte[] command,
       Callback callback,
@@ -172,6 +199,7 @@ public final class Client {
     Call call = new Call(serial, lane, command, callback, madeNanos, now);
     call.id = id;
     call.explicit = explicit;
+    call.chained = chained;
     dispatcher.start(call);
   }
 

@@ -23,6 +23,7 @@ final class Catalog {
   private final Cluster cluster;
   private final Map<String, Signature> methods = new LinkedHashMap<>();
   private long nextRefreshNanos;
+  private boolean takesChains;
 
   Catalog(Cluster cluster) {
     this.cluster = cluster;
@@ -32,9 +33,15 @@ final class Catalog {
   /** Takes the schema as the client last heard it. */
   void load() {
     Schema schema = cluster.schema();
+    // Only a service on a store saves no state of its own.
+    takesChains = schema.state().kind() == Shape.Kind.VOID;
     for (Signature method : schema.methods()) {
       methods.put((schema.name() + "." + method.name()).toUpperCase(Locale.ROOT), method);
     }
+  }
+
+  boolean takesChains() {
+    return takesChains;
   }
 
   /** A line for each method. */

@@ -1,9 +1,11 @@
 package dev.understudy.gateway;
 
+import dev.understudy.client.Chain;
 import dev.understudy.env.Environment;
 import dev.understudy.remote.CallFailedException;
 import dev.understudy.remote.Cluster;
 import dev.understudy.runtime.SendBudget;
+import dev.understudy.service.Signature;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,11 +20,12 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One connection. Its replies go out in the order of its commands. Commands on different keys run
- * together, and those on one key run one after another, since a retry could reorder them.
+ * together, and those on one key go through a {@link KeyQueue}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class Session extends ChannelInboundHandlerAdapter implements SendBudget.Client {
@@ -35,8 +38,14 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
   /** What a command has taken from the budget covers a result of about this size too. */
   private static final int SMALL_RESULT_BYTES = 128;
 
+  /** A chain logs a read's result, so one that is likely to be larger waits for its turn. */
+  private static final int CHAINED_RESULT_BYTES = 64 << 10;
+
+  private static final Replies.Failure BEHIND_FAILURE =
+      new Replies.Failure("REFUSED", "an earlier command on this key failed");
+
   private static final Replies.Failure RESULT_DROPPED =
-      new Replies.Failure("UNKNOWN", "the write ran, but the gateway had no room for its result");
+      new Replies.Failure("UNKNOWN", "the command ran, but the gateway had no room for its result");
 
   private final DuplexChannel channel;
   private final Cluster cluster;
@@ -48,7 +57,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
   private final ArrayDeque<Command> unstarted = new ArrayDeque<>();
 
   private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
-  private final Map<String, Exchange> lastOnKey = new HashMap<>();
+  private final Map<String, KeyQueue<Exchange>> queues = new HashMap<>();
   private long pipelinedBytes;
   private boolean flushDue;
   private boolean awaitingNews;
@@ -64,7 +73,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
   }
 
   /** A command, and in time its reply. */
-  private static final class Exchange {
+  private final class Exchange implements KeyQueue.Member {
     final int bytes;
     int expectedResultBytes;
     int resultBytes;
@@ -74,11 +83,22 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
     boolean postponed;
 
     Catalog.@Nullable Invocation invocation;
-    @Nullable Exchange nextOnKey;
     @Nullable Object reply;
 
     Exchange(int bytes) {
       this.bytes = bytes;
+    }
+
+    @Override
+    public boolean writes() {
+      return Objects.requireNonNull(invocation).method().write();
+    }
+
+    @Override
+    public boolean fitsInChain() {
+      Signature method = Objects.requireNonNull(invocation).method();
+      return catalog.takesChains()
+          && (method.write() || budget.expectedResultBytes(method) <= CHAINED_RESULT_BYTES);
     }
   }
 
@@ -147,12 +167,10 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
     // Results that would find no room are best not asked for.
     exchange.expectedResultBytes = budget.expectedResultBytes(exchange.invocation.method());
     pipelinedBytes += exchange.expectedResultBytes;
-    Exchange previous = lastOnKey.put(exchange.invocation.key(), exchange);
-    if (previous == null) {
-      call(exchange);
-    } else {
-      previous.nextOnKey = exchange;
-    }
+    KeyQueue<Exchange> queue =
+        queues.computeIfAbsent(exchange.invocation.key(), key -> new KeyQueue<>());
+    queue.add(exchange);
+    queue.start(cluster::newChain, this::call);
   }
 
   /** The command may belong to a version of the service that has just been rolled out. */
@@ -183,41 +201,44 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
     end(null);
   }
 
-  private void call(Exchange exchange) {
+  private void call(Exchange exchange, @Nullable Chain chain) {
     Catalog.Invocation call = Objects.requireNonNull(exchange.invocation);
-    cluster
-        .call(call.method(), call.command(), call.id())
-        .whenComplete((result, failure) -> onDone(exchange, call, result, failure));
+    // Commands behind a chained read may have run by the time that it could run again.
+    boolean repeatable = chain == null && !call.method().write();
+    CompletableFuture<byte[]> answer =
+        chain == null
+            ? cluster.call(call.method(), call.command(), call.id())
+            : cluster.callIn(chain, call.method(), call.command(), call.id());
+    answer.whenComplete((result, failure) -> onDone(exchange, repeatable, result, failure));
   }
 
   private void onDone(
-      Exchange exchange, Catalog.Invocation call, byte[] result, @Nullable Throwable failure) {
+      Exchange exchange, boolean repeatable, byte[] result, @Nullable Throwable failure) {
+    Catalog.Invocation call = Objects.requireNonNull(exchange.invocation);
     if (failure == null) {
       budget.onResult(call.method(), result.length);
     }
     boolean large = failure == null && result.length > SMALL_RESULT_BYTES;
     boolean goesStraightOut = large && exchanges.peek() == exchange && takesReplies();
-    boolean hasRoom = !large || goesStraightOut || hold(exchange, call, result.length);
-    if (!hasRoom && !call.method().write()) {
+    boolean hasRoom = !large || goesStraightOut || hold(exchange, repeatable, result.length);
+    if (!hasRoom && repeatable) {
       exchange.postponed = true;
       flushSoon();
       return;
     }
+    KeyQueue<Exchange> queue = Objects.requireNonNull(queues.get(call.key()));
+    queue.onDone(exchange);
     exchange.invocation = null;
-    Exchange next = exchange.nextOnKey;
     if (failure instanceof CallFailedException failed) {
       exchange.reply = new Replies.Failure(failed.outcome().name(), failed.reason());
-      // The commands behind it were sent on the assumption that it would come first.
-      for (; next != null; next = next.nextOnKey) {
-        next.reply = new Replies.Failure("REFUSED", "an earlier command on this key failed");
-      }
+      queue.onFailed(behind -> behind.reply = BEHIND_FAILURE);
     } else {
       exchange.reply = hasRoom ? new Replies.Result(call.method(), result) : RESULT_DROPPED;
     }
-    if (next == null) {
-      lastOnKey.remove(call.key());
+    if (queue.isEmpty()) {
+      queues.remove(call.key());
     } else {
-      call(next);
+      queue.start(cluster::newChain, this::call);
     }
     if (goesStraightOut) {
       writeBatch();
@@ -225,9 +246,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
     flushSoon();
   }
 
-  private boolean hold(Exchange exchange, Catalog.Invocation call, int bytes) {
+  private boolean hold(Exchange exchange, boolean repeatable, int bytes) {
     Budget.Pool pool = budget.results;
-    if (!(call.method().write() ? pool.take(bytes) : pool.takeFromFirstHalf(bytes))) {
+    if (!(repeatable ? pool.takeFromFirstHalf(bytes) : pool.take(bytes))) {
       return false;
     }
     exchange.resultBytes = bytes;
@@ -249,7 +270,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
     Exchange first = exchanges.peek();
     if (first != null && first.postponed && takesReplies()) {
       first.postponed = false;
-      call(first);
+      call(first, null);
     }
     if (phase == Phase.ENDING && exchanges.isEmpty() && unstarted.isEmpty()) {
       finish();

@@ -2,6 +2,8 @@ package dev.understudy.protocol;
 
 import dev.understudy.protocol.wire.AboutPartition;
 import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Family;
 import dev.understudy.protocol.wire.Records;
 import java.util.List;
@@ -40,7 +42,33 @@ public sealed interface CallMessage {
     boolean relay();
   }
 
-  record WriteRequest(long tag, int partition, boolean relay, Write write) implements Request {}
+  record WriteRequest(long tag, int partition, boolean relay, Write write) implements Request {
+    private static final int RELAY = 1;
+    private static final int CHAINED = 2;
+
+    private void encode(Encoder out) {
+      Place place = write.place();
+      out.putVar(tag)
+          .putVar(partition)
+          .putByte((relay ? RELAY : 0) | (place == null ? 0 : CHAINED));
+      write.encode(out);
+      if (place != null) {
+        place.encode(out);
+      }
+    }
+
+    private static WriteRequest decode(Decoder in) {
+      long tag = in.getVar();
+      int partition = in.getVarInt();
+      int flags = in.getByte();
+      Write write = Write.decode(in);
+      return new WriteRequest(
+          tag,
+          partition,
+          (flags & RELAY) != 0,
+          (flags & CHAINED) == 0 ? write : write.at(Place.decode(in)));
+    }
+  }
 
   record ReadRequest(long tag, int partition, boolean relay, byte[] command) implements Request {
     @Override
@@ -84,11 +112,7 @@ public sealed interface CallMessage {
 
   Codec<CallMessage> CODEC =
       new Family<CallMessage>()
-          .with(
-              WriteRequest.class,
-              (m, out) -> m.write.encode(out.putVar(m.tag).putVar(m.partition).putBoolean(m.relay)),
-              in ->
-                  new WriteRequest(in.getVar(), in.getVarInt(), in.getBoolean(), Write.decode(in)))
+          .with(WriteRequest.class, WriteRequest::encode, WriteRequest::decode)
           .with(
               Response.class,
               (m, out) -> out.putVar(m.tag).putByte(m.status.ordinal()).putBytes(m.body),

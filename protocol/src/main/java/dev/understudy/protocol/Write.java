@@ -3,12 +3,14 @@ package dev.understudy.protocol;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's write, with its request id: client, sequence and time of issue.
  *
  * @param confirmedBelow the client has the outcome of all its writes with a lower sequence
  * @param bytes holds the command, from the offset on for that length
+ * @param place null unless it is in a chain, and in a logged write
  */
 public record Write(
     long client,
@@ -17,12 +19,23 @@ public record Write(
     long confirmedBelow,
     byte[] bytes,
     int offset,
-    int length) {
+    int length,
+    @Nullable Place place) {
   /** No command, and no result, may be longer. */
   public static final int MAX_COMMAND_BYTES = 4 << 20;
 
   public Write(long client, long sequence, long issuedMillis, long confirmedBelow, byte[] command) {
-    this(client, sequence, issuedMillis, confirmedBelow, command, 0, command.length);
+    this(client, sequence, issuedMillis, confirmedBelow, command, 0, command.length, null);
+  }
+
+  public Write at(Place inChain) {
+    return new Write(
+        client, sequence, issuedMillis, confirmedBelow, bytes, offset, length, inChain);
+  }
+
+  /** Whether its command is a read, which is logged to keep its place in a chain. */
+  public boolean onlyReads() {
+    return place != null && place.reads();
   }
 
   /** The command in an array of its own, which may take a copy. */
@@ -49,7 +62,7 @@ public record Write(
     long confirmedBelow = sequence - in.getVar();
     int length = in.getCount();
     return new Write(
-        client, sequence, issuedMillis, confirmedBelow, in.array(), in.skip(length), length);
+        client, sequence, issuedMillis, confirmedBelow, in.array(), in.skip(length), length, null);
   }
 
   static void skip(Decoder in) {

@@ -1,6 +1,7 @@
 package dev.understudy.remote;
 
 import dev.understudy.client.Callback;
+import dev.understudy.client.Chain;
 import dev.understudy.client.Client;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
@@ -18,6 +19,7 @@ final class Submission<R> implements Callback {
   private final Function<byte[], R> decoder;
   private final CompletableFuture<R> future = new CompletableFuture<>();
   private @Nullable Allowance allowance;
+  private @Nullable Chain chain;
   private long madeNanos;
 
   Submission(
@@ -49,7 +51,16 @@ final class Submission<R> implements Callback {
   }
 
   void startOn(Client client) {
-    client.start(write, id, key, command, this, madeNanos);
+    if (chain == null) {
+      client.start(write, id, key, command, this, madeNanos);
+    } else {
+      client.startIn(chain, write, id, key, command, this, madeNanos);
+    }
+  }
+
+  Submission<R> in(Chain calls) {
+    chain = calls;
+    return this;
   }
 
   void refuse(String reason) {

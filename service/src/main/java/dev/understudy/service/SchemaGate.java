@@ -32,6 +32,11 @@ record SchemaGate(Schema enabled, int partitions) implements Service.Gate {
     }
   }
 
+  @Override
+  public boolean takesChains() {
+    return enabled.state().kind() == Shape.Kind.VOID;
+  }
+
   /** Returns the partition of the key. */
   private int checkArguments(Signature method, Decoder in, byte[] bytes) {
     int end = in.position() + in.remaining();

@@ -26,6 +26,9 @@ public final class CallHost {
   /** The calls that were revoked and still run. Another like them would only strand a thread. */
   final List<StoreCall> strays = new ArrayList<>(0);
 
+  /** For the worker only. */
+  final Chains chains = new Chains();
+
   private long warnedNanos;
   private int unwarned;
 

@@ -1,7 +1,9 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Place;
 import dev.understudy.service.Dropped;
 import dev.understudy.state.machine.Machine;
 import dev.understudy.state.machine.RestoreStep;
@@ -56,6 +58,10 @@ final class Runner {
       return NO_ROOM;
     }
     if (request.isWrite()) {
+      Place place = request.write().place();
+      if (place != null && !shared.chains.isNext(partition, request.entry().term(), place)) {
+        return NO_ROOM;
+      }
       byte[] first = pendingResults.of(request.write());
       Effect known =
           first != null
@@ -117,6 +123,10 @@ final class Runner {
   /** Returns the entry of a write. If it ran, later calls see it. */
   Entry keep(Request request, Effect effect) {
     Entry entry = request.entry().withEffect(effect);
+    Place place = request.write().place();
+    if (place != null && effect.status() == Status.OK) {
+      shared.chains.onTaken(partition, entry.term(), place);
+    }
     if (effect.kind() == Effect.Kind.RAN) {
       pending.add(entry);
       pendingResults.onAdded(entry);

@@ -58,7 +58,7 @@ final class StoreCall extends Invocation {
   protected void body() {
     try {
       result =
-          request.isWrite()
+          request.isWrite() && !request.write().onlyReads()
               ? instance.write(this, request.entry(), request.write())
               : instance.read(this, request.bytes());
       if (Dropped.isOverlong(result)) {

@@ -1,0 +1,65 @@
+package dev.understudy.gateway;
+
+import dev.understudy.client.Chain;
+import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's commands on one key, which must take effect in order. A command that finds none
+ * before it goes alone. Those that gather meanwhile go together as a chain, which later ones join.
+ */
+final class KeyQueue<T extends KeyQueue.Member> {
+  private final ArrayDeque<T> waiting = new ArrayDeque<>(2);
+  private int open;
+  private int writes;
+
+  /** What the open commands are in, or null if no other may join them. */
+  private @Nullable Chain chain;
+
+  interface Member {
+    boolean writes();
+
+    boolean fitsInChain();
+  }
+
+  void add(T command) {
+    waiting.add(command);
+    writes += command.writes() ? 1 : 0;
+  }
+
+  /** Starts all that may go now. */
+  void start(Supplier<Chain> newChain, BiConsumer<T, @Nullable Chain> call) {
+    for (T next = waiting.peek(); next != null; next = waiting.peek()) {
+      // A chain logs its reads, which is not worth it where none has to wait for a sync.
+      boolean fits = writes > 0 && next.fitsInChain();
+      if (open == 0) {
+        chain = fits && waiting.size() > 1 ? newChain.get() : null;
+      } else if (chain == null || !fits) {
+        return;
+      }
+      open++;
+      call.accept(waiting.remove(), chain);
+    }
+  }
+
+  void onDone(T command) {
+    open--;
+    writes -= command.writes() ? 1 : 0;
+  }
+
+  /** Gives up those that wait, which were sent on the assumption that it would come first. */
+  void onFailed(Consumer<T> refuse) {
+    chain = null;
+    for (T next = waiting.poll(); next != null; next = waiting.poll()) {
+      writes -= next.writes() ? 1 : 0;
+      refuse.accept(next);
+    }
+  }
+
+  boolean isEmpty() {
+    return open == 0 && waiting.isEmpty();
+  }
+}
