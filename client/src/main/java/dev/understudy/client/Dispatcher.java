@@ -241,6 +241,10 @@ final class Dispatcher implements Link.Listener {
 
   private void onFailure(Call call, Link link, CallMessage.Response response) {
     Lane lane = call.lane;
+    if (call.chained != null && call.chained.isBehindFailure()) {
+      giveUp(call, "an earlier call on this key failed");
+      return;
+    }
     switch (response.status()) {
       case INVALID -> giveUp(call, new String(response.body(), StandardCharsets.UTF_8));
       case EXPIRED -> onExpired(call, link, response.body());
