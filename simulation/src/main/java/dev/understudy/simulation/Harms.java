@@ -76,17 +76,19 @@ final class Harms {
       return true;
     }
     world.deliverKeyed();
-    // Only the managers could tell that a partition's last copies are gone, so not both may go.
+    // Only the managers could tell an old image or a given-up history from the latest.
+    boolean needsManagers = checkers.acknowledgements().mayMislead();
     boolean mayTakeAll = noticed && allowsDisasters();
     int manager = cluster.managers.indexOf(host);
     if (manager >= 0) {
-      mayTakeAll &= checkers.acknowledgements().keepsEveryWrite();
+      mayTakeAll &= !needsManagers || checkers.acknowledgements().keepsEveryWrite();
       return managers.canSpare(manager, cluster.managerLeader(), mayTakeAll);
     }
     return checkers
         .acknowledgements()
         .canSpare(
-            node -> cluster.node(node).equals(host), mayTakeAll && !managers.haveEverLostHalf());
+            node -> cluster.node(node).equals(host),
+            mayTakeAll && !(needsManagers && managers.haveEverLostHalf()));
   }
 
   private void tell(Machine machine, IntConsumer ofNode, IntConsumer ofManager) {

@@ -18,6 +18,8 @@ import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.RebuildManagers;
+import dev.understudy.protocol.operations.OperatorMessage.Recover;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
@@ -77,22 +79,35 @@ class RebuildTest {
     }
   }
 
-  @Test
-  void aManagerThatIsLeftKeepsAStaleCopyFromPassingForTheLatest() {
+  /** With two nodes away, the third goes on alone. */
+  @ParameterizedTest
+  @CsvSource({"2, 1", "3, 1", "3, 2"})
+  void aStaleCopyDoesNotPassForTheLatest(int wipedManagers, int staleNodes) {
     try (Story story = new Story(1)) {
-      int stale = story.backups().get(0);
-      story.stop(stale, Machine::powerLoss);
-      story.client.append("without it");
+      story.client.append("kept");
+      List<Integer> stale = story.backups().subList(0, staleNodes);
+      stale.forEach(node -> story.stop(node, Machine::powerLoss));
+      story.client.append("gone");
       story.run(ofSeconds(3));
       List<Integer> members = story.config().members().stream().map(Member::node).toList();
-      wipeManagers(story, 2);
+      wipeManagers(story, wipedManagers);
       members.forEach(story::wipe);
+      Command command = new Command(story);
+      command.startAndInterrupt();
       members.forEach(story::start);
-      story.start(stale);
-      new Command(story).run(true);
-      story.run(ofSeconds(5));
-      assertEquals(List.of(), story.config().members());
+      stale.forEach(story::start);
+      command.run(true);
+      story.assertWaits(ofSeconds(10));
+      recover(new StoryOperator(story));
+      assertEquals(List.of("kept"), story.client.bodies());
     }
+  }
+
+  private static void recover(StoryOperator operator) {
+    String status = operator.status().toString();
+    assertTrue(status.contains("the managers were rebuilt"), status);
+    Recovery offer = operator.ask(new Recover(0, 0), Recovery.class);
+    assertTrue(operator.ask(new Recover(0, offer.version()), Recovery.class).done());
   }
 
   @Test
@@ -148,6 +163,8 @@ class RebuildTest {
       assertTrue(wait.explanation().contains("write-off node:" + absent), wait.explanation());
       List<Integer> named = byName ? List.of(absent) : List.of();
       operator.ask(new WriteOff(named, List.of(), !byName, true), Progress.class);
+      story.assertWaits(ofSeconds(5));
+      recover(operator);
       story.client.append("after");
       story.node(absent).rejoin();
       story.awaitWhole(3);

@@ -16,7 +16,6 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.Charter;
 import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.service.Schemas;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +46,7 @@ final class Census {
 
   private record Question(NodeLink link, long atNanos) {}
 
-  private record Answer(long disk, RebuildMessage.Inventory inventory) {}
+  private record Answer(RebuiltState.Disk disk, RebuildMessage.Inventory inventory) {}
 
   /** What this manager remembers counts as one more answer, since the nodes' may be stale. */
   Census(Environment env, long cluster, ClusterState remembered) {
@@ -103,7 +102,8 @@ final class Census {
       charter.nodes().forEach(roster::add);
     }
     if (inventory.askedEpoch() == epoch) {
-      answers.put(life.node(), new Answer(life.disk(), inventory));
+      RebuiltState.Disk disk = new RebuiltState.Disk(life.disk(), Set.copyOf(inventory.intact()));
+      answers.put(life.node(), new Answer(disk, inventory));
     }
   }
 
@@ -139,33 +139,48 @@ final class Census {
     return writtenOffMachines.contains(machine);
   }
 
+  /**
+   * How many partitions would wait for an operator, if the nodes that have not answered are gone.
+   */
+  long partitionsInDoubt() {
+    RebuiltState rebuilt = rebuilt(epoch);
+    return Objects.requireNonNull(plan).partitions()
+        - highest.values().stream().filter(rebuilt::isLatest).count();
+  }
+
+  private RebuiltState rebuilt(long newEpoch) {
+    Map<Integer, RebuiltState.Disk> disks = new TreeMap<>();
+    answers.forEach((node, answer) -> disks.put(node, answer.disk));
+    return new RebuiltState(Objects.requireNonNull(plan), newEpoch, disks);
+  }
+
   /** The whole state, once nobody is awaited. */
   Batch state(long newEpoch) {
-    Map<Integer, Long> disks = new TreeMap<>();
-    Map<Integer, List<Integer>> holders = new TreeMap<>();
     Set<Integer> everyone = everyone();
     answers.keySet().retainAll(everyone);
-    answers.forEach(
-        (node, answer) -> {
-          disks.put(node, answer.disk);
-          for (int partition : answer.inventory.unconfigured()) {
-            holders.computeIfAbsent(partition, none -> new ArrayList<>()).add(node);
-          }
-        });
     Batch batch = new Batch();
     everyone.forEach(node -> batch.nodes.add(record(node, batch.newSchemas)));
     batch.enabledSchema = batch.newSchemas.stream().reduce(Schemas::common).orElseThrow();
-    RebuiltState rebuilt = new RebuiltState(Objects.requireNonNull(plan), newEpoch, disks);
-    List<Integer> absent = everyone.stream().filter(node -> !disks.containsKey(node)).toList();
-    for (int partition = 0; partition < plan.partitions(); partition++) {
+    RebuiltState rebuilt = rebuilt(newEpoch);
+    for (int partition = 0; partition < Objects.requireNonNull(plan).partitions(); partition++) {
       Config last = highest.get(partition);
       batch.configs.add(
           last == null
-              ? rebuilt.from(partition, holders.getOrDefault(partition, List.of()), absent)
+              ? rebuilt.unknown(partition, holders(partition, everyone))
               : rebuilt.after(last));
     }
     rebuilt.complete(batch);
     return batch;
+  }
+
+  /** A node that was written off may hold anything. */
+  private List<Integer> holders(int partition, Set<Integer> nodes) {
+    return nodes.stream()
+        .filter(
+            node ->
+                !answers.containsKey(node)
+                    || answers.get(node).inventory.held().contains(partition))
+        .toList();
   }
 
   /** No boot is registered and every node is down, until it registers as after a restart. */
@@ -186,7 +201,7 @@ final class Census {
         schemas.add(own);
       }
     }
-    Member life = new Member(node, answer == null ? 0 : answer.disk, Member.LOST);
+    Member life = new Member(node, answer == null ? 0 : answer.disk.id(), Member.LOST);
     boolean draining = entry != null && entry.record().draining();
     return new NodeRecord(life, rack, address, List.of(), List.of(), schema, Health.DOWN, draining);
   }
@@ -197,7 +212,7 @@ final class Census {
     highest.values().forEach(config -> Arrays.stream(config.nodeIds()).forEach(nodes::add));
     answers.forEach(
         (node, answer) -> {
-          if (!answer.inventory.unconfigured().isEmpty()) {
+          if (!answer.inventory.held().isEmpty()) {
             nodes.add(node);
           }
         });

@@ -41,6 +41,7 @@ final class Rebuild {
 
   private static final int MAX_NAMES = 20;
   private static final String LED = "the managers have a leader, and need no rebuilding";
+  private static final String IN_DOUBT = "some members' copies are gone";
 
   final Cause cause;
   private final Coordinator self;
@@ -217,6 +218,8 @@ final class Rebuild {
     boolean complete = hasEveryAnswer() && groupHasFailed.getAsBoolean();
     if (cause == Cause.UNASKED && census != null && census.hasRegisteredNode()) {
       end(new Refused("some nodes have run on"));
+    } else if (complete && leavesDoubtUnasked()) {
+      end(new Refused(IN_DOUBT));
     } else if (cause == Cause.DRY_RUN && (complete || isOverdue())) {
       end(done(stakes()));
     } else if (complete && census != null && env.nanos() - roundNanos > longestSurveyNanos) {
@@ -228,6 +231,11 @@ final class Rebuild {
       wasLeaderless = raft.leader() == null;
       beginRound(census, nextEpoch(census));
     }
+  }
+
+  /** The absent manager can say what the nodes cannot, so it is better waited for. */
+  private boolean leavesDoubtUnasked() {
+    return cause == Cause.UNASKED && census != null && census.partitionsInDoubt() > 0;
   }
 
   private boolean isOther(long cluster) {
@@ -242,6 +250,8 @@ final class Rebuild {
     } else if (asked.highestTerm() >= epoch) {
       release();
       beginRound(asked, nextEpoch(asked));
+    } else if (hasEveryAnswer() && leavesDoubtUnasked()) {
+      end(new Refused(IN_DOUBT));
     } else if (hasEveryAnswer()) {
       Batch batch = asked.state(epoch);
       String what = "the managers were rebuilt from " + asked.answered() + " nodes";
@@ -311,8 +321,15 @@ final class Rebuild {
             .formatted(names, census == null ? 0 : census.answered())
         + " and every partition pauses to change its primary. "
         + (census != null && census.knowsTheCluster() && awaited.isEmpty()
-            ? "Every node has answered, so no write is at stake."
+            ? "Every node has answered" + inDoubt(census.partitionsInDoubt())
             : "But " + waitingFor(awaited));
+  }
+
+  private static String inDoubt(long partitions) {
+    return partitions == 0
+        ? ", so no write is at stake."
+        : ", but %d partitions have lost a member's copy, and would wait for `understudy recover`."
+            .formatted(partitions);
   }
 
   /** A listed manager that is down keeps its place, and joins when it is back. */

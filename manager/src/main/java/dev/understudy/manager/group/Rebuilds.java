@@ -196,7 +196,8 @@ public final class Rebuilds {
       return new Progress(
           true,
           0,
-          "would rebuild the managers without %s. A write is lost if no other node has it."
+          ("would rebuild the managers without %s. The partitions of which it is a member would"
+                  + " wait for `understudy recover`.")
               .formatted(names));
     }
     census.writeOff(machines);

@@ -2,6 +2,7 @@ package dev.understudy.manager.serve;
 
 import dev.understudy.manager.decide.Awaited;
 import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.RebuiltState;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
@@ -25,6 +26,8 @@ record Wait(Cause cause, List<Integer> absent) {
     /** The members that are here have only the end of the log. */
     STATE_ABSENT,
     MEMBERS_LOST,
+    /** The managers' disks went together with a member's, which may have known later members. */
+    MEMBERS_UNKNOWN,
     /** Everyone needed is here, and nobody has taken over yet. */
     NO_PRIMARY
   }
@@ -34,7 +37,8 @@ record Wait(Cause cause, List<Integer> absent) {
         config.nodes().stream().filter(node -> !isAlive(node, state)).sorted().toList();
     Awaited awaited = Awaited.by(config, state);
     if (config.members().isEmpty()) {
-      return new Wait(Cause.MEMBERS_LOST, List.of());
+      boolean rebuilt = RebuiltState.isUnledSinceRebuild(config);
+      return new Wait(rebuilt ? Cause.MEMBERS_UNKNOWN : Cause.MEMBERS_LOST, List.of());
     } else if (!awaited.isNobody()) {
       boolean oneIsHere = config.members().stream().anyMatch(each -> isAlive(each.node(), state));
       return new Wait(oneIsHere ? Cause.DOUBTED : Cause.MEMBERS_ABSENT, awaited.all());
@@ -71,6 +75,8 @@ record Wait(Cause cause, List<Integer> absent) {
           "waiting for the state that is on %s; if gone for good, run `understudy recover`"
               .formatted(names);
       case MEMBERS_LOST -> "no member has an intact copy; run `understudy recover`";
+      case MEMBERS_UNKNOWN ->
+          "the managers were rebuilt and a member's copy is gone, so the other copies may lack later writes; run `understudy recover`";
       case NO_PRIMARY -> "no node has taken over yet; if that lasts, run `understudy recover`";
     };
   }

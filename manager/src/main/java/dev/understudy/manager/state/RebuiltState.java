@@ -7,27 +7,34 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The first state of rebuilt managers. Nobody leads and every member is doubted, so each partition
- * begins a term only after hearing all that can have acknowledged a write (rule 4).
+ * begins a term only after hearing all that can have acknowledged a write (rule 4). One that may
+ * have had a later configuration gets no member, and so waits for an operator.
  */
 public final class RebuiltState {
+  private static final Disk NO_DISK = new Disk(0, Set.of());
+
   private final ClusterPlan plan;
   private final long version;
-  private final Map<Integer, Long> disks;
+  private final Map<Integer, Disk> disks;
+
+  /** What a node has answered: its disk's id, and the partitions that are intact on it. */
+  public record Disk(long id, Set<Integer> intact) {}
 
   /**
    * Begins an epoch.
    *
    * @param disks the disk of each node that has answered. Every other has been written off.
    */
-  public RebuiltState(ClusterPlan plan, long epoch, Map<Integer, Long> disks) {
+  public RebuiltState(ClusterPlan plan, long epoch, Map<Integer, Disk> disks) {
     this.plan = plan;
     this.version = epoch << ClusterState.INDEX_BITS;
     this.disks = disks;
@@ -35,6 +42,23 @@ public final class RebuiltState {
 
   public static long raftTermOf(long version) {
     return version >>> ClusterState.INDEX_BITS;
+  }
+
+  /** Whether the partition has had no term since a rebuild. */
+  public static boolean isUnledSinceRebuild(Config config) {
+    return config.term() == raftTermOf(config.term()) << ClusterState.INDEX_BITS;
+  }
+
+  /**
+   * Whether no later configuration can have saved a write unseen. A later term needs a member's
+   * answer, and a later version of this term needs its primary. Either stores it first, and may go
+   * on alone or with strangers from there, so only all of them together can deny it.
+   */
+  public boolean isLatest(Config last) {
+    return Stream.concat(last.members().stream(), Stream.of(last.primary()))
+        .allMatch(
+            life ->
+                life.equals(Member.NOBODY) || !doubted(last, life.node(), life.disk()).isLost());
   }
 
   /**
@@ -45,19 +69,19 @@ public final class RebuiltState {
     List<Member> members = new ArrayList<>();
     List<Member> formers = new ArrayList<>();
     List<Integer> filling = new ArrayList<>();
+    boolean latest = isLatest(last);
     for (Member member : last.members()) {
-      Member life = doubted(member.node(), member.disk());
-      (life.isLost() ? formers : members).add(life);
+      (latest ? members : formers).add(doubted(last, member.node(), member.disk()));
     }
     for (Member former : last.formers()) {
       boolean counts = !former.isLost() || former.node() == last.primary().node();
-      formers.add(counts ? doubted(former.node(), former.disk()) : former);
+      formers.add(counts ? doubted(last, former.node(), former.disk()) : former);
     }
     for (Config.Learner learner : last.learners()) {
       Member former = last.former(learner.node());
       if (former == null || former.isLost() || former.disk() != learner.disk()) {
         formers.removeIf(each -> each.node() == learner.node());
-        formers.add(doubted(learner.node(), learner.disk()));
+        formers.add(doubted(last, learner.node(), learner.disk()));
         filling.add(learner.node());
       }
     }
@@ -74,19 +98,16 @@ public final class RebuiltState {
   }
 
   /**
-   * For a partition of which no node stores a configuration. Its only copies may be on the nodes
-   * that were written off, so those are named, and keep their data if they return.
+   * For a partition of which no node stores a configuration. The nodes that may have some of it are
+   * named, so that they keep it.
    */
-  public Config from(int partition, List<Integer> holders, List<Integer> writtenOff) {
-    List<Member> members =
+  public Config unknown(int partition, List<Integer> holders) {
+    List<Member> formers =
         holders.stream()
-            .filter(disks::containsKey)
-            .map(node -> new Member(node, disks.getOrDefault(node, 0L), Member.DOUBTED))
-            .sorted(Comparator.comparingInt(Member::node))
+            .map(node -> new Member(node, disks.getOrDefault(node, NO_DISK).id, Member.LOST))
             .toList();
-    List<Member> formers = writtenOff.stream().map(n -> new Member(n, 0, Member.LOST)).toList();
     Config.Evidence none = new Config.Evidence(EntryId.START, List.of(), List.of());
-    return config(partition, members, formers, List.of(), none, null);
+    return config(partition, List.of(), formers, List.of(), none, null);
   }
 
   /** Makes a batch that holds every node and configuration the whole state. */
@@ -96,10 +117,10 @@ public final class RebuiltState {
     batch.totals = new Batch.Totals(version, version, 0, plan.partitions(), lastChanges);
   }
 
-  private Member doubted(int node, long disk) {
-    Long answered = disks.get(node);
-    return new Member(
-        node, disk, answered != null && answered == disk ? Member.DOUBTED : Member.LOST);
+  private Member doubted(Config last, int node, long disk) {
+    Disk answered = disks.getOrDefault(node, NO_DISK);
+    boolean intact = answered.id == disk && answered.intact.contains(last.partition());
+    return new Member(node, disk, intact ? Member.DOUBTED : Member.LOST);
   }
 
   private Config config(

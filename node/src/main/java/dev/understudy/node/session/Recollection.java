@@ -104,13 +104,16 @@ final class Recollection {
 
   private void answer(ManagerLink link, RebuildMessage.Recall recall) {
     List<Config> configs = new ArrayList<>();
-    List<Integer> unconfigured = new ArrayList<>();
-    for (int partition : node.heldPartitions()) {
+    List<Integer> held = node.heldPartitions();
+    List<Integer> intact = new ArrayList<>();
+    boolean rolledBack = syncedVersion.getAsLong() == 0 && log.isBehindProof();
+    for (int partition : held) {
       byte[] note = log.partition(partition).note();
-      if (note.length == 0) {
-        unconfigured.add(partition);
-      } else {
+      if (note.length > 0) {
         configs.add(StoredConfig.fromBytes(note).config());
+        if (!rolledBack && !log.partition(partition).isDamaged()) {
+          intact.add(partition);
+        }
       }
     }
     for (int from = 0; from < configs.size(); from += CONFIGS_PER_MESSAGE) {
@@ -126,6 +129,7 @@ final class Recollection {
             identity.address(),
             identity.schema(),
             charter.charter(),
-            unconfigured));
+            held,
+            intact));
   }
 }

@@ -41,7 +41,8 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
    * Ends a node's answer.
    *
    * @param askedEpoch from the {@link Recall}
-   * @param unconfigured partitions of which it has data and no configuration
+   * @param held the partitions of which it has anything
+   * @param intact those of them whose configuration it stores, and of whose log it has lost nothing
    */
   record Inventory(
       long askedEpoch,
@@ -51,7 +52,8 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
       Address address,
       byte[] schema,
       @Nullable Charter charter,
-      List<Integer> unconfigured)
+      List<Integer> held,
+      List<Integer> intact)
       implements RebuildMessage {
     @Override
     public String toString() {

@@ -148,6 +148,14 @@ public final class Acknowledgements {
     return true;
   }
 
+  /** Whether some node may hold a copy that passes for the latest, though it is not. */
+  public boolean mayMislead() {
+    return disks.anyMayMislead()
+        || IntStream.range(0, latest.length)
+            .mapToObj(configurations::of)
+            .anyMatch(config -> config != null && config.forcedAt() != 0);
+  }
+
   /** Whether each write is on an intact disk that acknowledged it. */
   public boolean keepsEveryWrite() {
     return IntStream.range(0, latest.length)

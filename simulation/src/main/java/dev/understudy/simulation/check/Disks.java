@@ -113,6 +113,10 @@ public final class Disks {
     return of(node).damaged || of(node).restored;
   }
 
+  boolean anyMayMislead() {
+    return disks.keySet().stream().anyMatch(this::mayMislead);
+  }
+
   private Disk of(int node) {
     return disks.getOrDefault(node, UNTOUCHED);
   }

@@ -49,6 +49,15 @@ final class Disasters {
               dice.pick("backup:u0", "backups:u0", "primary:u0"),
               1 + dice.below(4000)));
     }
+    if (dice.oneIn(4)) {
+      // Whoever has left by then holds an old copy, and nobody is left who knows that.
+      long awayAt = dice.below((int) at - 500);
+      String away = dice.pick("backup:u0", "backups:u0", "primary:u0");
+      Kind kind = dice.pick(Kind.KILL, Kind.POWER_LOSS, Kind.ISOLATE);
+      faults.add(fault(awayAt, kind, away, at - awayAt + 1 + dice.below(2000)));
+      faults.add(fault(at, Kind.WIPE, "backups:u0", 1 + dice.below(4000)));
+      faults.add(fault(at, Kind.WIPE, "primary:u0", 1 + dice.below(4000)));
+    }
     int first = dice.below(managers);
     for (int each = dice.pick(managers, managers / 2 + 1); each > 0; each--) {
       faults.add(
