@@ -160,7 +160,7 @@ final class Census {
     answers.keySet().retainAll(everyone);
     Batch batch = new Batch();
     everyone.forEach(node -> batch.nodes.add(record(node, batch.newSchemas)));
-    batch.enabledSchema = batch.newSchemas.stream().reduce(Schemas::common).orElseThrow();
+    batch.enabledSchema = Schemas.toEnableAnew(batch.newSchemas);
     RebuiltState rebuilt = rebuilt(newEpoch);
     for (int partition = 0; partition < Objects.requireNonNull(plan).partitions(); partition++) {
       Config last = highest.get(partition);
