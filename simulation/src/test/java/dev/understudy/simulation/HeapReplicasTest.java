@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replicas of a heap service whose code misbehaves, or is not the same everywhere. */
 public class HeapReplicasTest {
@@ -210,6 +212,41 @@ public class HeapReplicasTest {
       assertSays("give (request ", rig.alarms);
       assertSays("left another state", rig.alarms);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, deposit", "2, deposit", "1, give", "2, give"})
+  void whatACallerHasSeenOutlivesAPrimaryThatDiesAtOnce(int offset, String write) {
+    rig = new HeapRig(PLAIN, PLAIN);
+    int odd = (rig.primary() + offset) % 3;
+    rig.restart(odd, WITH_FEE);
+    int primary = rig.primary();
+    Object seen = rig.call(write, "k", 100);
+    assertEquals(100L, write.equals("give") ? rig.call("balance", "k") : seen);
+
+    rig.nodes.get(primary).kill();
+
+    assertEquals(100L, rig.call("balance", "k"));
+    assertEquals(3 - primary - odd, rig.primary());
+    rig.run(3);
+    assertSays("node:" + odd + " partition 0 has stopped", rig.alarms);
+    assertSays(write + " (request ", rig.alarms);
+  }
+
+  @Test
+  void aBadWriteFailsAloneThoughItsPrimaryDiesOfIt() {
+    rig = new HeapRig(PLAIN, OVERFLOWING);
+    rig.call("deposit", "k", 1);
+    int primary = rig.primary();
+    CompletableFuture<Object> answer = rig.send("deposit", "k", POISON);
+    rig.await(() -> rig.world.coverage().counts().containsKey("a heap state stops"));
+
+    rig.nodes.get(primary).kill();
+
+    assertSays("it changed nothing", rig.await(answer));
+    assertEquals(3L, rig.call("deposit", "k", 2));
+    rig.restart(primary, OVERFLOWING);
+    assertEquals(List.of(), rig.alarms);
   }
 
   @Test

@@ -1,9 +1,7 @@
 package dev.understudy.state;
 
 import dev.understudy.service.Versions;
-import dev.understudy.state.heap.Note;
 import dev.understudy.state.heap.Stop;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Where a store service's state has stopped: before a call that the first release logged, and that
@@ -21,9 +19,6 @@ record ForeignCall(long index, long version) implements Rerun {
             .formatted(index, Versions.name(version)));
   }
 
-  @Override
-  public void runAll() {}
-
   /** No later entry can end this stop. */
   @Override
   public long finishedIndex() {
@@ -32,24 +27,4 @@ record ForeignCall(long index, long version) implements Rerun {
 
   @Override
   public void releaseWaiting() {}
-
-  @Override
-  public boolean owesCheck() {
-    return false;
-  }
-
-  @Override
-  public Note.@Nullable Check dueCheck() {
-    return null;
-  }
-
-  @Override
-  public Note.@Nullable Check takeCheck() {
-    return null;
-  }
-
-  @Override
-  public boolean hasRunThrough(long wanted) {
-    return true;
-  }
 }

@@ -12,24 +12,9 @@ public interface Rerun {
    */
   @Nullable Stop stop();
 
-  /** Runs the writes that a backup would hold back until their primary had got past them. */
-  void runAll();
-
   /** The last entry that has been dealt with, be it by passing over it. */
   long finishedIndex();
 
   /** Tells those who wait for entries behind the stop that it will not end soon. */
   void releaseWaiting();
-
-  /** Whether a primary has digests to log, now or later. */
-  boolean owesCheck();
-
-  /** The check that a primary should log by itself now, as no write has come to carry it. */
-  Note.@Nullable Check dueCheck();
-
-  /** The digests that have not been logged, due or not. */
-  Note.@Nullable Check takeCheck();
-
-  /** Whether every entry through that index has run to its end, or been skipped. */
-  boolean hasRunThrough(long index);
 }

@@ -3,8 +3,9 @@ package dev.understudy.node.replica;
 import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.NodeIds;
+import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.Rerun;
+import dev.understudy.state.heap.HeapCalls;
 import dev.understudy.state.heap.Note;
 import dev.understudy.state.heap.Stop;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +20,9 @@ final class Attester {
   private final Replica replica;
   private long useIndex;
   private long resumptionIndex;
+
+  /** Null until a heap service needs it. */
+  private @Nullable HeldAnswers held;
 
   /** The stop that only an operator can end, as no member is known to have got past it. */
   private @Nullable Stop impasse;
@@ -48,12 +52,6 @@ final class Attester {
       caller.answer(
           request.tag(), CallMessage.Status.INVALID, reason.getBytes(StandardCharsets.UTF_8));
       return true;
-    } else if (request instanceof CallMessage.WriteRequest
-        && replica.config().successor() != NodeIds.NONE
-        && replica.state.rerun() != null) {
-      caller.refuseForNow(request.tag());
-      primary.advance();
-      return true;
     } else if (request instanceof CallMessage.ReadRequest && replica.commitIndex() < useIndex) {
       // It may call a method that only the new version has.
       caller.refuseForNow(request.tag());
@@ -62,14 +60,33 @@ final class Attester {
     return false;
   }
 
-  /**
-   * Whether a handover must wait, and no write be taken meanwhile. Only the primary that logged a
-   * write knows that it was never answered, so a successor could not skip one that fails.
-   */
-  boolean holdsBackHandover() {
-    Rerun rerun = replica.state.rerun();
-    return rerun != null
-        && !(primary.writes.isEmpty() && rerun.hasRunThrough(replica.log.lastIndex()));
+  Answer holdWrite(Answer caller) {
+    return replica.state.rerun() instanceof HeapCalls ? held().forWrite(caller) : caller;
+  }
+
+  Answer holdRead(Answer caller) {
+    return replica.state.rerun() instanceof HeapCalls calls
+        ? held().forRead(calls, caller)
+        : caller;
+  }
+
+  private HeldAnswers held() {
+    if (held == null) {
+      held = new HeldAnswers(primary);
+    }
+    return held;
+  }
+
+  void onCommitted() {
+    if (held != null) {
+      held.onCommitted();
+    }
+  }
+
+  void abandon() {
+    if (held != null) {
+      held.abandon();
+    }
   }
 
   boolean isAtImpasse() {
@@ -83,28 +100,26 @@ final class Attester {
     if (rerun == null || !primary.isServing()) {
       return false;
     }
-    if (replica.state.appliedIndex() >= primary.firstIndex()) {
-      rerun.runAll();
+    if (rerun instanceof HeapCalls calls && replica.state.appliedIndex() >= primary.firstIndex()) {
+      calls.runAll();
     }
     Stop stop = rerun.stop();
     if (stop == null) {
-      Note.Check check = rerun.dueCheck();
-      if (check != null) {
-        primary.writes.log(check);
-      }
-      return check != null || rerun.owesCheck();
+      return rerun instanceof HeapCalls calls && held().state(calls);
     }
+    held().refuseUnstated();
     // An earlier entry may yet resume it.
     if (rerun.finishedIndex() >= Math.max(primary.firstIndex(), resumptionIndex)) {
-      getPast(stop);
+      getPast(rerun, stop);
     }
     return true;
   }
 
-  private void getPast(Stop stop) {
+  private void getPast(Rerun rerun, Stop stop) {
     if (stop instanceof Stop.Failed failed
-        && failed.term() == primary.term
-        && failed.isFirstRun()) {
+        && failed.wasHeld()
+        && rerun instanceof HeapCalls calls
+        && calls.isUnchecked(failed.index())) {
       // Nobody has seen a result from this entry on. If the note commits, every later primary has
       // it before it answers anything, so nobody will.
       resumptionIndex = primary.writes.log(failed.skip(false));

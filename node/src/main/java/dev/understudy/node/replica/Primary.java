@@ -237,9 +237,7 @@ final class Primary implements Role {
     }
     if (isLeading()) {
       commit();
-      if (phase == Phase.SERVING
-          && replica.config().successor() != NodeIds.NONE
-          && !attester.holdsBackHandover()) {
+      if (phase == Phase.SERVING && replica.config().successor() != NodeIds.NONE) {
         release(replica.config().member(replica.config().successor()));
       } else if (!isSettled()) {
         proposer.considerMembers();
@@ -324,6 +322,7 @@ final class Primary implements Role {
     askedNanos = index < replica.log.lastIndex() ? parts.clock().turnNanos() : 0;
     replica.commit(index);
     followers.onCommitted();
+    attester.onCommitted();
   }
 
   /** A deposed primary that is still in touch spares its successor the wait. */
@@ -388,5 +387,6 @@ final class Primary implements Role {
     followers.releaseFormers();
     writes.abandon();
     reads.abandon();
+    attester.abandon();
   }
 }

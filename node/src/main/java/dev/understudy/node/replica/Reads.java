@@ -95,7 +95,7 @@ final class Reads {
         .observer()
         .onRead(replica.partition, primary.term, state.appliedIndex(), leased);
     running.add(read);
-    state.read(read.request.command(), read);
+    state.read(read.request.command(), primary.attester.holdRead(read));
     return true;
   }
 

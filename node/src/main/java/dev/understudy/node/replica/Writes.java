@@ -134,9 +134,14 @@ final class Writes {
         onRan);
   }
 
+  /** The last entry that is logged, or about to be. */
+  long lastIndex() {
+    return Math.max(lastNumberedIndex, replica.log.lastIndex());
+  }
+
   /** Logs an entry that holds only a note, after the writes so far. Returns its index. */
   long log(Note note) {
-    lastNumberedIndex = Math.max(lastNumberedIndex, replica.log.lastIndex()) + 1;
+    lastNumberedIndex = lastIndex() + 1;
     long wallMillis = replica.node.parts.clock().wallMillis();
     onRan(note.addTo(new Entry(primary.term, lastNumberedIndex, wallMillis, 0, null)));
     replica.node.watch(primary);
@@ -178,7 +183,9 @@ final class Writes {
   }
 
   PartitionState.@Nullable Answer answerFor(long index) {
-    return oldest != null && oldest.index == index ? remove(oldest) : null;
+    return oldest != null && oldest.index == index
+        ? primary.attester.holdWrite(remove(oldest))
+        : null;
   }
 
   /** Sends everyone elsewhere. The next primary may still commit a write that was logged. */

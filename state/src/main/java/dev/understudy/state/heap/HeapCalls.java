@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HeapCalls implements Rerun {
   private static final byte[] NOTHING = {};
+  private static final byte[] HELD = Note.CODEC.toBytes(new Note.Held());
 
   /** Counted here and not by the queue, which a partition that hangs must not fill. */
   private static final long BUSY_BYTES = 256 << 10;
@@ -51,7 +52,7 @@ public final class HeapCalls implements Rerun {
   private final Map<Long, Skipped> skipped = new TreeMap<>();
   private Stage stage = new Loading();
   private long finishedIndex;
-  private long furthestRunIndex;
+  private long changedIndex;
   private long lastResumptionIndex;
   private long lastAcceptIndex;
   private long wentBackAtIndex;
@@ -88,7 +89,7 @@ public final class HeapCalls implements Rerun {
   public void begin(Machine machine) {
     long index = machine.position().index();
     finishedIndex = index;
-    furthestRunIndex = Math.max(furthestRunIndex, index);
+    changedIndex = index;
     unlogged.clear();
     stage = new Running(new Pass(machine, host.service()));
     onCheckpointed(index);
@@ -102,15 +103,17 @@ public final class HeapCalls implements Rerun {
     return stage instanceof Loading || queuedBytes > BUSY_BYTES;
   }
 
-  /** As {@link PartitionState#run}: a write carries the digests of those before it. */
+  /** As {@link PartitionState#run}. */
   public Entry complete(Entry draft) {
-    Note.Check check = takeCheck();
-    return check == null ? draft : check.addTo(draft);
+    return draft.write() == null ? draft : draft.withNote(HELD);
   }
 
   /** As {@link PartitionState#apply}. */
   public void apply(Entry entry, @Nullable Answer answer) {
     Note note = Note.of(entry);
+    if (note instanceof Note.Check check) {
+      unproven.onCheck(check);
+    }
     if (note instanceof Note.Resumption resumption
         && entry.index() > lastResumptionIndex
         && takeUp(entry.index(), resumption)) {
@@ -121,14 +124,14 @@ public final class HeapCalls implements Rerun {
       runAll();
       send(running.pass, entry, answer);
     } else {
-      unproven.add(entry, note);
+      unproven.add(entry);
       for (Entry next = unproven.pollProven(); next != null; next = unproven.pollProven()) {
         send(running.pass, next, null);
       }
     }
   }
 
-  @Override
+  /** Runs the writes that a backup would hold back until their primary had got past them. */
   public void runAll() {
     for (Entry next = unproven.poll(); next != null; next = unproven.poll()) {
       if (stage instanceof Running running) {
@@ -241,9 +244,9 @@ public final class HeapCalls implements Rerun {
     return finishedIndex;
   }
 
-  @Override
+  /** Whether every entry through that index has run to its end, or been skipped. */
   public boolean hasRunThrough(long index) {
-    return isPastResumptions() && finishedIndex >= index;
+    return stage instanceof Running && finishedIndex >= Math.max(index, lastResumptionIndex);
   }
 
   @Override
@@ -254,25 +257,31 @@ public final class HeapCalls implements Rerun {
     }
   }
 
-  @Override
+  /** Whether a primary has digests to log, now or later. */
   public boolean owesCheck() {
     return stage instanceof Loading
         || queuedBytes > 0
         || (stage instanceof Running && unlogged.isOwed());
   }
 
-  @Override
-  public Note.@Nullable Check dueCheck() {
-    return isPastResumptions() ? unlogged.takeIfDue(host.env().nanos()) : null;
+  /** The last entry that may have changed the state. */
+  public long changedIndex() {
+    return changedIndex;
   }
 
-  @Override
-  public Note.@Nullable Check takeCheck() {
-    return isPastResumptions() ? unlogged.take() : null;
+  /** How long a sample of the state must wait. Samples take time, so they are paced. */
+  public long nanosUntilSample(boolean readWaits) {
+    return unlogged.nanosUntilSample(readWaits, host.env().nanos());
   }
 
-  private boolean isPastResumptions() {
-    return stage instanceof Running && finishedIndex >= lastResumptionIndex;
+  /** Takes the digests that have not been logged. It is null if there is nothing to log. */
+  public Note.@Nullable Check takeCheck(boolean samples) {
+    return unlogged.take(samples);
+  }
+
+  /** Whether no committed check covers that entry or a later one. */
+  public boolean isUnchecked(long index) {
+    return !unproven.isProven(index);
   }
 
   /** The service's code, run for one pass. */
@@ -389,8 +398,7 @@ public final class HeapCalls implements Rerun {
         } else {
           shared.warn(text);
         }
-        boolean isFirstRun = entry.index() > furthestRunIndex;
-        stop(new Stop.Failed(entry.index(), entry.term(), call(), causeOf(failure), isFirstRun));
+        stop(new Stop.Failed(entry.index(), call(), causeOf(failure), note != null));
         passOver(entry, answer);
       } else {
         report(Objects.requireNonNull(outcome));
@@ -408,7 +416,6 @@ public final class HeapCalls implements Rerun {
         return;
       }
       finishedIndex = index;
-      furthestRunIndex = Math.max(furthestRunIndex, index);
       if (skipReason == null) {
         slowWrites.forget(partition, index, index);
       }
@@ -431,10 +438,19 @@ public final class HeapCalls implements Rerun {
       } else if (note instanceof Note.Resumption) {
         unlogged.wantSample();
       }
-      if (entry.write() != null) {
-        unlogged.onWrite(entry.index(), ran.digest(), env.nanos());
-      } else if (ran.stateBytes() >= 0) {
-        unlogged.onSample(entry.index(), ran.digest(), ran.stateBytes(), env.nanos());
+      if (entry.write() != null || ran.hasSwitched()) {
+        changedIndex = entry.index();
+        unlogged.onChange(env.nanos());
+      }
+      if (entry.write() != null || ran.stateBytes() >= 0) {
+        unlogged.add(entry.index(), ran.digest());
+      }
+      if (ran.stateBytes() >= 0) {
+        unlogged.onSample(ran.stateBytes(), env.nanos());
+      }
+      if (entry.write() == null && (ran.stateBytes() >= 0 || !(note instanceof Note.Check))) {
+        // No answer tells a primary that it can now log more.
+        env.atEndOfTurn(owner.onReady);
       }
     }
   }

@@ -24,11 +24,11 @@ public sealed interface Note {
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Check(long firstIndex, byte[] digests, boolean samples) implements Note {
-    long endIndex() {
+    public long endIndex() {
       return firstIndex + digests.length / Integer.BYTES;
     }
 
-    int digestAt(long index) {
+    public int digestAt(long index) {
       int offset = (int) (index - firstIndex) * Integer.BYTES;
       return new Decoder(digests, offset, Integer.BYTES).getInt();
     }
@@ -51,8 +51,16 @@ public sealed interface Note {
     }
   }
 
+  /** This write is answered only after its check. The first release's writes have no note. */
+  record Held() implements Note {}
+
   Codec<Note> CODEC =
-      new Family<Note>().with(Use.class).with(Check.class).with(Skip.class).with(Accept.class);
+      new Family<Note>()
+          .with(Use.class)
+          .with(Check.class)
+          .with(Skip.class)
+          .with(Accept.class)
+          .with(Held.class);
 
   static @Nullable Note of(Entry entry) {
     return entry.note().length == 0 ? null : CODEC.decode(new Decoder(entry.note()));

@@ -11,10 +11,9 @@ public sealed interface Stop {
   /**
    * An entry's code threw an error or broke a limit, and may have left the state half changed.
    *
-   * @param isFirstRun whether this replica has never got past that entry
+   * @param wasHeld whether its primary let nobody see its outcome before a check had committed
    */
-  record Failed(long index, long term, String call, String cause, boolean isFirstRun)
-      implements Stop {
+  record Failed(long index, String call, String cause, boolean wasHeld) implements Stop {
     @Override
     public String describe() {
       return "%s at entry %d %s".formatted(call, index, cause);

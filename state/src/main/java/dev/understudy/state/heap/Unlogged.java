@@ -5,47 +5,50 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The digests that no check has stated yet, and when to log them. A backup keeps them too, as it
- * may come to lead before they are stated.
+ * The digests that no check has stated yet, and when to sample the state. A backup keeps them too,
+ * as it may come to lead before they are stated.
  */
 final class Unlogged {
-  /** For how long digests wait for a write to carry them. */
+  /** How long after a change a sample is taken that no read waits for. */
   private static final long WAIT_NANOS = 1_000_000_000;
 
-  /** Samples save and digest at most 10 KB of a partition's state a second. */
+  /** Such samples save and digest at most 10 KB of a partition's state a second. */
   private static final long SAMPLE_NANOS_PER_BYTE = 100_000;
 
+  /** For reads it is 10 MB a second, which leaves most of a worker to the calls. */
+  private static final long READ_SAMPLE_NANOS_PER_BYTE = 100;
+
   private final ArrayDeque<Digest> digests = new ArrayDeque<>(0);
-  private boolean hasUnsampledWrites;
+  private boolean hasUnsampledChanges;
   private long nextSampleNanos;
+  private long nextReadSampleNanos;
 
-  private record Digest(long index, int value, long nanos) {}
+  private record Digest(long index, int value) {}
 
-  void onWrite(long index, int digest, long nanos) {
-    if (!hasUnsampledWrites) {
-      hasUnsampledWrites = true;
+  void onChange(long nanos) {
+    if (!hasUnsampledChanges) {
+      hasUnsampledChanges = true;
       nextSampleNanos = Math.max(nextSampleNanos, nanos + WAIT_NANOS);
     }
-    add(new Digest(index, digest, nanos));
   }
 
-  void onSample(long index, int digest, int stateBytes, long nanos) {
-    hasUnsampledWrites = false;
+  void onSample(int stateBytes, long nanos) {
+    hasUnsampledChanges = false;
     nextSampleNanos = nanos + stateBytes * SAMPLE_NANOS_PER_BYTE;
-    add(new Digest(index, digest, nanos));
+    nextReadSampleNanos = nanos + stateBytes * READ_SAMPLE_NANOS_PER_BYTE;
   }
 
-  /** Has the state sampled soon, although no write has changed it. */
+  /** Has the state sampled at once, although no write has changed it. */
   void wantSample() {
-    hasUnsampledWrites = true;
+    hasUnsampledChanges = true;
     nextSampleNanos = 0;
   }
 
-  private void add(Digest digest) {
-    while (!digests.isEmpty() && digest.index - digests.element().index >= Ledger.MOST_LINES) {
+  void add(long index, int digest) {
+    while (!digests.isEmpty() && index - digests.element().index >= Ledger.MOST_LINES) {
       digests.remove();
     }
-    digests.add(digest);
+    digests.add(new Digest(index, digest));
   }
 
   void onStated(Note.Check check) {
@@ -59,23 +62,21 @@ final class Unlogged {
   }
 
   boolean isOwed() {
-    return hasUnsampledWrites || !digests.isEmpty();
+    return hasUnsampledChanges || !digests.isEmpty();
   }
 
-  Note.@Nullable Check takeIfDue(long nanos) {
-    if (hasUnsampledWrites && nanos >= nextSampleNanos) {
-      hasUnsampledWrites = false;
-      return take(true);
+  long nanosUntilSample(boolean readWaits, long nanos) {
+    if (readWaits) {
+      return nextReadSampleNanos - nanos;
     }
-    return !digests.isEmpty() && nanos - digests.element().nanos >= WAIT_NANOS ? take(false) : null;
-  }
-
-  Note.@Nullable Check take() {
-    return digests.isEmpty() ? null : take(false);
+    return hasUnsampledChanges ? nextSampleNanos - nanos : Long.MAX_VALUE;
   }
 
   /** An entry that has no digest gets a zero, which no replica looks at. */
-  private Note.Check take(boolean samples) {
+  Note.@Nullable Check take(boolean samples) {
+    if (digests.isEmpty() && !samples) {
+      return null;
+    }
     long firstIndex = digests.isEmpty() ? 0 : digests.element().index;
     Encoder out = new Encoder(Integer.BYTES * digests.size());
     for (long index = firstIndex; !digests.isEmpty(); index++) {

@@ -12,23 +12,21 @@ final class Unproven {
   /** More than a primary takes for one partition while a write of it hangs. */
   private static final long MOST_BYTES = 8 << 20;
 
-  /** For a log in which no note has been seen, as the first release wrote none. */
-  private static final long MOST_BYTES_WITHOUT_NOTES = 64 << 10;
-
   private final ArrayDeque<Entry> entries = new ArrayDeque<>(0);
   private long bytes;
-  private long mostBytes = MOST_BYTES_WITHOUT_NOTES;
   private long provenBelow;
 
-  void add(Entry entry, @Nullable Note note) {
+  void onCheck(Note.Check check) {
+    provenBelow = Math.max(provenBelow, check.endIndex());
+  }
+
+  boolean isProven(long index) {
+    return index < provenBelow;
+  }
+
+  void add(Entry entry) {
     entries.add(entry);
     bytes += entry.weightBytes();
-    if (note != null) {
-      mostBytes = MOST_BYTES;
-    }
-    if (note instanceof Note.Check check) {
-      provenBelow = Math.max(provenBelow, check.endIndex());
-    }
   }
 
   boolean holds(long index) {
@@ -38,9 +36,12 @@ final class Unproven {
   /** The next entry, if it need not wait. */
   @Nullable Entry pollProven() {
     Entry next = entries.peek();
-    return next != null && (next.write() == null || next.index() < provenBelow || bytes > mostBytes)
-        ? poll()
-        : null;
+    return next != null && (!awaitsCheck(next) || bytes > MOST_BYTES) ? poll() : null;
+  }
+
+  /** No check follows a write of the first release, which has no note. */
+  private boolean awaitsCheck(Entry entry) {
+    return entry.write() != null && entry.note().length > 0 && !isProven(entry.index());
   }
 
   @Nullable Entry poll() {
