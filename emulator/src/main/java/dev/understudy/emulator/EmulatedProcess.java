@@ -250,10 +250,16 @@ final class EmulatedProcess implements Environment {
   }
 
   @Override
-  public void trace(int partition, String event) {
+  public void trace(int partition, Object event) {
     if (tracing()) {
       long now = machine.shard.now;
-      machine.tell(() -> machine.world.monitor.onTrace(now, machine, partition, event));
+      // A message's bytes may be used again before the monitor is told.
+      String line = event.toString();
+      machine.tell(
+          () -> {
+            machine.world.monitor.onTrace(now, machine, partition, line);
+            machine.world.monitor.onEvent(machine, partition, event);
+          });
     }
   }
 

@@ -29,6 +29,9 @@ public interface Monitor {
 
   default void onTrace(long nanos, Machine machine, int partition, String event) {}
 
+  /** The event of the last line, as the process gave it. */
+  default void onEvent(Machine machine, int partition, Object event) {}
+
   /** The process stopped itself with {@link Environment#halt}. */
   default void onHalt(long nanos, Machine machine, String reason) {}
 

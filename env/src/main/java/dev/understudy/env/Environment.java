@@ -100,8 +100,11 @@ public interface Environment {
     return false;
   }
 
-  /** Adds a line to the emulator's readable trace. The partition is -1 if there is none. */
-  default void trace(int partition, String event) {}
+  /**
+   * Tells the emulator of an event, whose text is a line of the trace. The partition is -1 if there
+   * is none.
+   */
+  default void trace(int partition, Object event) {}
 
   /** Stops the whole process at once, with an error that the operator can act on. */
   void halt(String reason);

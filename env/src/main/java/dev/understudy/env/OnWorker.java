@@ -97,7 +97,7 @@ public record OnWorker(Environment loop, int first) implements Environment {
   }
 
   @Override
-  public void trace(int partition, String event) {
+  public void trace(int partition, Object event) {
     loop.trace(partition, event);
   }
 

@@ -20,6 +20,9 @@ public final class SharedLog implements NodeLog {
   public static final String NEW_DISK_ALARM =
       "part of the log is damaged or missing; this node counts as having a new disk";
 
+  public static final String OLD_IMAGE_ALARM =
+      "this disk holds less than it has synced, as an old image would; its copies count as lost";
+
   /** How long to wait before trying a failed disk operation again. */
   static final long RETRY_NANOS = 200_000_000;
 
@@ -337,9 +340,7 @@ public final class SharedLog implements NodeLog {
         });
     reportDamage(scan.sawNewDamage());
     if (proofs.behind) {
-      env.log(
-          Environment.Level.ALARM,
-          "this disk holds less than it has synced, as an old image would; its copies count as lost");
+      env.log(Environment.Level.ALARM, OLD_IMAGE_ALARM);
     }
     if (scan.mendedTail) {
       env.reached("log: mended a last batch");

@@ -36,8 +36,8 @@ public interface Observer {
   /** A replica applied an entry. The result is empty for an entry with no write. */
   default void onApplied(int partition, Entry entry, CallMessage.Status status, byte[] result) {}
 
-  /** The node's role in a partition changed, such as to "serving" or "following". */
-  default void onRole(int partition, long term, String role) {}
+  /** The node's role in a partition changed. */
+  default void onRole(int partition, long term, Activity role) {}
 
   /** The node holds a lease from a peer until this time on its monotonic clock. */
   default void onLease(int peer, long untilNanos) {}

@@ -8,6 +8,8 @@ import dev.understudy.log.SharedLog;
 import dev.understudy.protocol.Config;
 import dev.understudy.simulation.check.Configurations;
 import dev.understudy.simulation.check.Prospects;
+import dev.understudy.simulation.trace.Sighting;
+import dev.understudy.simulation.trace.Step;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.Predicate;
@@ -57,8 +59,15 @@ final class Mishaps implements Monitor {
   }
 
   @Override
+  public void onEvent(Machine machine, int partition, Object event) {
+    watch.witness.accept(new Sighting(machine, partition, event));
+  }
+
+  @Override
   public void onLog(long nanos, Machine machine, Environment.Level level, String message) {
-    watch.note(nanos, machine.name(), level + " " + message);
+    Step logged = new Step.Logged(level, message);
+    watch.note(nanos, machine.name(), logged.toString());
+    onEvent(machine, -1, logged);
     if ((level == Environment.Level.ALARM || message.contains(DAMAGE_REPORT))
         && !hasCause(message)) {
       watch.verdicts.broken("alarm", -1, machine + ": " + message);
@@ -88,7 +97,7 @@ final class Mishaps implements Monitor {
   /** The check of P4 never counts on a disk that was once damaged, so it cannot see this. */
   private boolean hasServedSinceItsDamage(Machine machine) {
     Host host = cluster.hostOf(machine);
-    return host != null && host.damagedNanos < watch.activity(machine).registeredBootNanos;
+    return host != null && host.damagedNanos < watch.boots(machine).registeredBootNanos;
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Work;
+import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
@@ -19,6 +20,8 @@ import dev.understudy.simulation.check.Checkers;
 import dev.understudy.simulation.check.Rules;
 import dev.understudy.simulation.check.SameEffects;
 import dev.understudy.simulation.check.Verdicts;
+import dev.understudy.simulation.trace.Sighting;
+import dev.understudy.simulation.trace.Step;
 import dev.understudy.simulation.trace.Timeline;
 import dev.understudy.simulation.trace.Trace;
 import dev.understudy.workload.scenario.Fleet;
@@ -28,6 +31,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes what processes do on to the checkers, the report's counts, the trace and the timeline. */
@@ -39,14 +43,17 @@ final class Watch {
   final LongAdder copiedBytes = new LongAdder();
   final LongAdder managerMessages = new LongAdder();
 
-  private final Map<String, Activity> activities = new ConcurrentHashMap<>();
+  /** Hears each event while the run is traced. */
+  Consumer<Sighting> witness = sighting -> {};
+
+  private final Map<String, Boots> bootsByMachine = new ConcurrentHashMap<>();
   private final World world;
   private final BoundService service;
   private final @Nullable Trace trace;
   private final @Nullable Timeline timeline;
 
-  /** What a machine's processes have done so far. Times are true ones. */
-  static final class Activity {
+  /** When a machine's processes started. Times are true ones. */
+  static final class Boots {
 
     long bootNanos;
 
@@ -88,8 +95,8 @@ final class Watch {
     return new Relay(checkers.observer(node, machine), machine, env);
   }
 
-  Activity activity(Machine machine) {
-    return activities.computeIfAbsent(machine.name(), name -> new Activity());
+  Boots boots(Machine machine) {
+    return bootsByMachine.computeIfAbsent(machine.name(), name -> new Boots());
   }
 
   void onRunning(String process, boolean running) {
@@ -139,14 +146,14 @@ final class Watch {
     private final Observer checks;
     private final Machine machine;
     private final Environment env;
-    private final Activity activity;
+    private final Boots boots;
 
     Relay(Observer checks, Machine machine, Environment env) {
       this.checks = checks;
       this.machine = machine;
       this.env = env;
-      activity = activity(machine);
-      activity.bootNanos = machine.trueNanos();
+      boots = boots(machine);
+      boots.bootNanos = machine.trueNanos();
     }
 
     @Override
@@ -154,7 +161,7 @@ final class Watch {
       env.did(Work.CONFIGURATION);
       checks.onConfigured(config);
       if (env.tracing()) {
-        env.trace(config.partition(), "configured " + Timeline.describe(config));
+        env.trace(config.partition(), new Step.Configured(config));
       }
       if (timeline != null) {
         draw((lanes, nanos) -> lanes.onConfigured(nanos, machine.name(), config));
@@ -179,21 +186,21 @@ final class Watch {
     public void onReset(int partition, long baseIndex, long baseTerm) {
       checks.onReset(partition, baseIndex, baseTerm);
       if (env.tracing()) {
-        env.trace(partition, "begins its log anew after " + baseIndex + " of term " + baseTerm);
+        env.trace(partition, new Step.LogReset(baseIndex, baseTerm));
       }
     }
 
     @Override
     public void onRemoved(int partition) {
       checks.onRemoved(partition);
-      env.trace(partition, "deleted its copy");
+      env.trace(partition, new Step.CopyDeleted());
     }
 
     @Override
     public void onLogged(int partition, long index, long term) {
       checks.onLogged(partition, index, term);
       if (env.tracing()) {
-        env.trace(partition, "synced through " + index + " of term " + term);
+        env.trace(partition, new Step.Synced(index, term));
       }
     }
 
@@ -218,7 +225,7 @@ final class Watch {
     @Override
     public void onApplied(int partition, Entry entry, CallMessage.Status status, byte[] result) {
       if (env.tracing()) {
-        env.trace(partition, "applied " + entry.index() + ", " + describe(entry) + ": " + status);
+        env.trace(partition, new Step.Applied(entry.index(), describe(entry), status));
       }
       env.did(Work.WRITE);
       deployment.onApplied(entry);
@@ -226,15 +233,15 @@ final class Watch {
     }
 
     @Override
-    public void onRole(int partition, long term, String role) {
+    public void onRole(int partition, long term, Activity role) {
       checks.onRole(partition, term, role);
-      activity.registeredBootNanos = activity.bootNanos;
+      boots.registeredBootNanos = boots.bootNanos;
       env.did(Work.ROLE);
       if (env.tracing()) {
-        env.trace(partition, "is " + role + " in term " + term);
+        env.trace(partition, new Step.Became(role, term));
       }
       if (timeline != null) {
-        draw((lanes, nanos) -> lanes.onRole(nanos, machine.name(), partition, role));
+        draw((lanes, nanos) -> lanes.onRole(nanos, machine.name(), partition, role.toString()));
       }
     }
 
@@ -253,7 +260,7 @@ final class Watch {
       checks.onCopied(partition, bytes);
       copies.increment();
       copiedBytes.add(bytes);
-      env.trace(partition, "received a full copy of " + bytes + " bytes");
+      env.trace(partition, new Step.CopyReceived(bytes));
     }
 
     @Override

@@ -1,11 +1,13 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.decided;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.operations.Event;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -63,9 +65,9 @@ class DeafLeaderTest {
         story.world.cut(List.of(story.managers().get(i)), List.of(story.node(i)));
       }
       story.run(ofSeconds(30));
-      long elections = story.count("leads term");
+      long elections = story.count(decided(Event.Kind.MANAGER_ELECTED));
       story.run(ofSeconds(60));
-      assertEquals(elections, story.count("leads term"));
+      assertEquals(elections, story.count(decided(Event.Kind.MANAGER_ELECTED)));
     }
   }
 }

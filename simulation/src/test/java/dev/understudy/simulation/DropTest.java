@@ -1,5 +1,11 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.became;
+import static dev.understudy.simulation.Seen.decided;
+import static dev.understudy.simulation.Seen.decidedOn;
+import static dev.understudy.simulation.Seen.logged;
+import static dev.understudy.simulation.Seen.received;
+import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -7,6 +13,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.env.Environment.Level;
+import dev.understudy.log.SharedLog;
+import dev.understudy.node.link.PeerMessage.Heartbeat;
+import dev.understudy.protocol.Activity;
+import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.report.ReportMessage.Propose;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,9 +38,10 @@ class DropTest {
       story.world.cut(List.of(story.node(backup)), story.managers());
       story.node(sick).drive().stall(true);
       story.client.sendAppend("stuck");
-      story.awaitEvent("INFO node:" + sick + " .*disk");
+      story.awaitEvent(decidedOn(sick, Event.Kind.DISK_STOPPED, Event.Kind.DISK_SLOW));
       story.stop(backup, Machine::kill);
-      story.awaitEvent("manager.* receive Propose.*DROP");
+      story.awaitEvent(
+          received(Propose.class, asked -> asked.proposal().kind() == Proposal.Kind.DROP));
       story.run(ofSeconds(1));
       assertNotNull(story.config().member(backup));
 
@@ -52,16 +66,21 @@ class DropTest {
       Drive.Snapshot image = disk.snapshot();
       Runnable heal = story.world.cut(List.of(story.node(backup)), story.managers());
       // A heartbeat that rode on the next ack would expose the rollback.
-      story.awaitEvent("node:" + backup + " send Heartbeat");
+      story.awaitEvent(sent(Heartbeat.class).on(story.node(backup)));
       story.client.append("after it");
       story.rollBack(backup, image);
       heal.run();
       story.start(backup);
-      story.awaitEvent("node:" + backup + " p0 is following");
+      story.awaitEvent(became(Activity.FOLLOWING).on(story.node(backup)).in(0));
       disk.stall(true);
       Drive.Snapshot stalled = disk.snapshot();
       story.await(() -> story.config().member(backup) == null);
-      assertEquals(0, story.count("less than"), "the story needs a rollback that nobody saw");
+      assertEquals(
+          0,
+          story.count(
+              decided(Event.Kind.DISK_ROLLED_BACK)
+                  .orElse(logged(Level.ALARM, SharedLog.OLD_IMAGE_ALARM))),
+          "the story needs a rollback that nobody saw");
       assertTrue(Objects.requireNonNull(story.config().former(backup)).isLost());
       story.stop(last, Machine::powerLoss);
       story.rollBack(backup, stalled);

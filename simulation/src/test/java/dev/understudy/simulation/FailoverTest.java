@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.applied;
+import static dev.understudy.simulation.Seen.received;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -8,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
+import dev.understudy.node.link.PeerMessage.Heartbeat;
 import dev.understudy.protocol.CallMessage.Status;
 import java.util.Collections;
 import java.util.List;
@@ -45,14 +48,14 @@ class FailoverTest {
       story.world.cut(List.of(story.node(old)), story.managers());
       story.client.append("new");
       story.run(ofSeconds(3));
-      long heartbeats = story.count("node:" + old + " receive Heartbeat");
+      long heartbeats = story.count(received(Heartbeat.class).on(story.node(old)));
       story.node(old).resume();
       for (int read = 0; read < 200; read++) {
         probe.read();
         story.run(ofMillis(read < 100 ? 1 : 20));
       }
       assertTrue(
-          story.count("node:" + old + " receive Heartbeat") > heartbeats + 20,
+          story.count(received(Heartbeat.class).on(story.node(old))) > heartbeats + 20,
           "the links came back");
       assertEquals(Collections.nCopies(200, Status.NOT_PRIMARY), probe.answers);
     }
@@ -66,13 +69,13 @@ class FailoverTest {
       story.client.append("first");
       story.world.cutOneWay(List.of(story.node(old)), List.of(story.client.machine));
       StoryClient.Pending unheard = story.client.sendAppend("second");
-      story.awaitEvent("node:" + old + " p0 applied .*second");
+      story.awaitEvent(applied("second").on(story.node(old)).in(0));
       story.stop(old, Machine::powerLoss);
       assertNull(unheard.outcome);
       assertEquals(2L, unheard.result());
       assertEquals(List.of("first", "second"), story.client.bodies());
       assertTrue(
-          story.count("node:" + story.primary() + " p0 applied .*second") >= 2,
+          story.count(applied("second").on(story.node(story.primary())).in(0)) >= 2,
           "the retry reached the log");
     }
   }
@@ -90,7 +93,7 @@ class FailoverTest {
       assertEquals(1L, new StoryClient(story).sendAppend(id, "once").result());
       assertEquals(301, story.client.bodies().size());
       assertEquals(
-          3, story.count("p0 applied 2, "), "the id came from a checkpoint, not from a replay");
+          3, story.count(applied(2).in(0)), "the id came from a checkpoint, not from a replay");
     }
   }
 }

@@ -1,9 +1,13 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.decided;
+import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.env.Environment.Level;
+import dev.understudy.protocol.operations.Event;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,7 +25,7 @@ class FreshStartTest {
       story.client.append("in the next term");
       story.run(ofSeconds(3));
       assertEquals(1, story.config().learners().size());
-      assertEquals(0, story.count("WARN.*damaged"));
+      assertEquals(0, story.count(decided(Event.Kind.DISK_DAMAGED).orElse(logged(Level.WARN))));
     }
   }
 

@@ -1,5 +1,9 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.applied;
+import static dev.understudy.simulation.Seen.became;
+import static dev.understudy.simulation.Seen.decidedOn;
+import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -7,6 +11,9 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.node.link.PeerMessage.Fetch;
+import dev.understudy.protocol.Activity;
+import dev.understudy.protocol.operations.Event;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,7 +61,7 @@ class HungDiskTest {
       story.stop(last, Machine::kill);
       story.run(ofSeconds(1 + seed));
       story.start(heir);
-      story.awaitEvent("node:" + heir + " p0 send Fetch\\[");
+      story.awaitEvent(sent(Fetch.class).on(story.node(heir)).in(0));
       // Within a second it saves the heir's mark, and that sync would show the hang anyway.
       story.run(ofMillis(800));
       assertNoticed(story, standIn);
@@ -74,16 +81,16 @@ class HungDiskTest {
       }
       story.stop(primary, Machine::kill);
       story.start(primary);
-      story.awaitEvent("node:" + primary + " p0 is leading");
+      story.awaitEvent(became(Activity.LEADING).on(story.node(primary)).in(0));
       story.run(ofMillis(2000 + 200 * seed));
-      assertTrue(story.count("applied 101,") < 2, "the story needs a replay that is under way");
+      assertTrue(story.count(applied(101)) < 2, "the story needs a replay that is under way");
       assertNoticed(story, primary);
     }
   }
 
   private static void assertNoticed(Story story, int node) {
     // So slow a disk may have been called stopped before.
-    String verdict = "INFO node:" + node + " .*disk";
+    Seen verdict = decidedOn(node, Event.Kind.DISK_STOPPED, Event.Kind.DISK_SLOW);
     long before = story.count(verdict);
     story.node(node).drive().stall(true);
     story.run(WHILE_READING);

@@ -1,5 +1,12 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.applied;
+import static dev.understudy.simulation.Seen.became;
+import static dev.understudy.simulation.Seen.copyReceived;
+import static dev.understudy.simulation.Seen.decided;
+import static dev.understudy.simulation.Seen.event;
+import static dev.understudy.simulation.Seen.received;
+import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -11,9 +18,16 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.Activity;
+import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.CallMessage.WriteRequest;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.report.ReportMessage.Propose;
+import dev.understudy.simulation.trace.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -35,7 +49,10 @@ class KnownFaultsTest {
       story.node(old).drive().stall(true);
       StoryClient doomed = new StoryClient(story);
       doomed.sendAppend("unlogged");
-      story.awaitEvent("node:" + story.backups().get(0) + " p0 synced through 3");
+      story.awaitEvent(
+          event(Step.Synced.class, step -> step.index() == 3)
+              .on(story.node(story.backups().get(0)))
+              .in(0));
       doomed.machine.powerLoss();
       story.stop(old, Machine::powerLoss);
       story.start(old);
@@ -44,7 +61,7 @@ class KnownFaultsTest {
       story.awaitWhole(3);
       story.run(ofSeconds(1));
       assertEquals(List.of("saved", "unlogged", "different"), story.client.bodies());
-      assertEquals(3, story.count("p0 applied 3, append.alice, unlogged"));
+      assertEquals(3, story.count(applied(3).also(applied("unlogged")).in(0)));
     }
   }
 
@@ -63,7 +80,7 @@ class KnownFaultsTest {
       saved.addAll(appendMany(story, 5));
       story.stop(learner, Machine::powerLoss);
       story.start(learner);
-      story.await(() -> story.count("node:" + learner + " p0 is following") >= 3);
+      story.await(() -> story.count(became(Activity.FOLLOWING).on(story.node(learner)).in(0)) >= 3);
       story.run(ofSeconds(1));
       story.stop(primary, Machine::powerLoss);
       story.stop(other, Machine::powerLoss);
@@ -111,20 +128,23 @@ class KnownFaultsTest {
       story.wipe(learner);
       List<String> saved = appendMany(story, 5);
       story.start(learner);
-      story.awaitEvent("node:" + learner + " p0 is following");
+      story.awaitEvent(became(Activity.FOLLOWING).on(story.node(learner)).in(0));
       // A primary that has not acknowledged its configuration would be replaced during the cut.
       story.run(ofMillis(300));
       long caughtUpDisk = story.config().learners().get(0).disk();
       Runnable deliver = story.world.cutOneWay(List.of(story.node(primary)), story.managers());
-      story.awaitEvent("node:" + primary + " .*send .*MEMBERS");
+      story.awaitEvent(
+          sent(Propose.class, asked -> asked.proposal().kind() == Proposal.Kind.MEMBERS)
+              .on(story.node(primary)));
       story.wipe(learner);
       story.start(learner);
-      story.awaitEvent("restarted with another disk");
+      story.awaitEvent(decided(Event.Kind.DISK_REPLACED));
       story.world.cut(
           List.of(story.node(learner)),
           story.nodes().stream().filter(node -> node != story.node(learner)).toList());
       deliver.run();
-      story.awaitEvent("manager:. .*receive .*MEMBERS");
+      story.awaitEvent(
+          received(Propose.class, asked -> asked.proposal().kind() == Proposal.Kind.MEMBERS));
       story.run(ofMillis(100));
       assertTrue(
           story.config().members().stream()
@@ -148,7 +168,7 @@ class KnownFaultsTest {
       story.stop(restarted, Machine::powerLoss);
       leaveUncommittedTail(story, "tail of the first");
       story.start(restarted);
-      story.awaitEvent("node:[^" + first + "] p0 is serving");
+      story.awaitEvent(became(Activity.SERVING).notOn(story.node(first)).in(0));
       int second = story.primary();
       leaveUncommittedTail(story, "tail of the second");
       story.start(first);
@@ -159,9 +179,10 @@ class KnownFaultsTest {
       assertEquals(List.of("acknowledged", "last"), story.client.bodies());
       for (Member member : story.config().members()) {
         assertTrue(
-            story.count("node:" + member.node() + " p0 (applied .*last|received a full copy)") > 0);
+            story.count(applied("last").orElse(copyReceived()).on(story.node(member.node())).in(0))
+                > 0);
       }
-      assertEquals(0, story.count("applied .*tail of"));
+      assertEquals(0, story.count(applied("tail of")));
     }
   }
 
@@ -205,15 +226,22 @@ class KnownFaultsTest {
       StoryClient.Probe probe = story.client.probe(old);
       assertEquals(Status.OK, probe.ask());
       story.cluster.nodes.get(old).leave(() -> {}, () -> fail("slow to stop"));
-      story.awaitEvent("node:" + old + " p0 is released");
+      story.awaitEvent(became(Activity.RELEASED).on(story.node(old)).in(0));
       // It hears no more news, and the leases that it was granted have not run out.
       story.world.cutOneWay(story.managers(), List.of(story.node(old)));
       story.world.cutOneWay(story.nodes(), List.of(story.node(old)));
       probe.read();
-      story.awaitEvent("node:[^" + old + "] p0 is serving");
+      story.awaitEvent(became(Activity.SERVING).notOn(story.node(old)).in(0));
       // Once every manager has the new route, a new client writes, well within the old leases.
       long handedOver = story.world.nanos();
-      story.await(() -> story.count("p0 configured .*primary " + story.primary() + "/") >= 3);
+      story.await(
+          () ->
+              story.count(
+                      event(
+                              Step.Configured.class,
+                              step -> step.config().primary().node() == story.primary())
+                          .in(0))
+                  >= 3);
       new StoryClient(story).append("new");
       assertTrue(story.world.nanos() - handedOver <= ofMillis(200).toNanos());
       probe.read();
@@ -236,7 +264,14 @@ class KnownFaultsTest {
       story.stop(story.primary(), Machine::powerLoss);
       heal.run();
       assertEquals(Outcome.UNKNOWN, unheard.await());
-      assertTrue(story.count("applied .*once.*EXPIRED") > 0);
+      assertTrue(
+          story.count(
+                  applied("once")
+                      .also(
+                          event(
+                              Step.Applied.class,
+                              step -> step.status() == CallMessage.Status.EXPIRED)))
+              > 0);
       assertEquals(List.of("first", "once"), other.bodies());
     }
   }
@@ -265,7 +300,7 @@ class KnownFaultsTest {
                   assertEquals(
                       i + "x".repeat(100),
                       bodies.get((int) (long) (Long) sent.get(i).result() - 1)));
-      assertTrue(story.count("p0 applied 2, ") < 3 * 4, "some restart began from a checkpoint");
+      assertTrue(story.count(applied(2).in(0)) < 3 * 4, "some restart began from a checkpoint");
     }
   }
 
@@ -275,7 +310,7 @@ class KnownFaultsTest {
     StoryClient doomed = new StoryClient(story);
     Runnable heal = story.world.cutOneWay(List.of(story.node(primary)), story.nodes());
     doomed.sendAppend(body);
-    story.awaitEvent("node:" + primary + " p0 receive WriteRequest");
+    story.awaitEvent(received(WriteRequest.class).on(story.node(primary)).in(0));
     story.run(ofMillis(10));
     doomed.machine.powerLoss();
     story.stop(primary, Machine::powerLoss);

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.event;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -8,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Config;
+import dev.understudy.simulation.trace.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -110,7 +113,11 @@ class LastDiskTest {
       assertEquals(goesAlone, write.outcome != null);
       story.start(leaving);
       assertEquals(1L, write.result());
-      assertEquals(goesAlone, story.count("solo TAKEN") > 0);
+      assertEquals(
+          goesAlone,
+          story.count(
+                  event(Step.Configured.class, step -> step.config().solo() == Config.Solo.TAKEN))
+              > 0);
     }
   }
 
@@ -123,7 +130,10 @@ class LastDiskTest {
         assertEquals(List.of("on three disks"), story.client.bodies());
         story.run(ofSeconds(1));
       }
-      assertEquals(0, story.count("solo TAKEN"));
+      assertEquals(
+          0,
+          story.count(
+              event(Step.Configured.class, step -> step.config().solo() == Config.Solo.TAKEN)));
     }
   }
 

@@ -1,10 +1,12 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.node.link.PeerMessage.Open;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.List;
@@ -54,7 +56,7 @@ class LossyNetworkTest {
       story.run(ofMillis(4500));
       heal.run();
       story.client.append("after the cut");
-      String opened = "node:" + primary + " p0 send Open\\[";
+      Seen opened = sent(Open.class).on(story.node(primary)).in(0);
       long before = story.count(opened);
       story.run(ofSeconds(8));
       assertEquals(before, story.count(opened));

@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.decided;
+import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -12,11 +14,13 @@ import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.Manager;
 import dev.understudy.manager.ManagerOptions;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
 import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
+import dev.understudy.protocol.report.RebuildMessage.Inventory;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,14 +74,14 @@ class ManagerEvidenceTest {
       story.world.cut(List.of(oldPrimary), near);
       story.client.append("after the split");
 
-      long elections = story.count("leads term");
+      long elections = story.count(decided(Event.Kind.MANAGER_ELECTED));
       restored.mayHalt = true;
       restored.hold(reboot ? each -> each.rollback(image) : each -> each.restore(image));
       mend.run();
       story.world.cut(restored.loops, near);
       restored.release();
       story.run(ofSeconds(20));
-      assertEquals(elections, story.count("leads term"));
+      assertEquals(elections, story.count(decided(Event.Kind.MANAGER_ELECTED)));
       story.world.heal();
       story.awaitWhole(3);
       assertEquals(List.of("after the split"), story.client.bodies());
@@ -124,10 +128,10 @@ class ManagerEvidenceTest {
       story.cluster.managers.stream().skip(1).forEach(Host::release);
       story.run(ofSeconds(2));
       story.node(spare).drive().stall(true);
-      story.awaitEvent("Inventory.for epoch [1-9]");
+      story.awaitEvent(sent(Inventory.class, inventory -> inventory.askedEpoch() > 0));
       story.cluster.managers.get(0).release();
       assertEquals(List.of("before"), story.client.bodies());
-      assertEquals(0, story.count("were rebuilt"));
+      assertEquals(1, story.count(decided(Event.Kind.LAID_OUT)), "only at the first start");
     }
   }
 

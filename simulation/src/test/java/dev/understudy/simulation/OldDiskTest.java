@@ -1,5 +1,8 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.event;
+import static dev.understudy.simulation.Seen.logged;
+import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -7,7 +10,10 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.env.Environment.Level;
+import dev.understudy.node.link.PeerMessage.Ack;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.simulation.trace.Step;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,7 +97,7 @@ class OldDiskTest {
       rollBackAndStart(story, members, images);
       story.start(former);
       story.assertWaits(LONG);
-      assertEquals(0, story.count("deleted its copy"));
+      assertEquals(0, story.count(event(Step.CopyDeleted.class)));
     }
   }
 
@@ -107,7 +113,7 @@ class OldDiskTest {
       Runnable heal = story.world.cutOneWay(List.of(story.node(added)), story.managers());
       new StoryOperator(story)
           .ask(new OperatorMessage.Drain(drained), OperatorMessage.Progress.class);
-      story.awaitEvent("node:" + drained + " p0 deleted its copy");
+      story.awaitEvent(event(Step.CopyDeleted.class).on(story.node(drained)).in(0));
       story.stop(other, Machine::powerLoss);
       story.rollBack(added, image);
       heal.run();
@@ -180,7 +186,7 @@ class OldDiskTest {
       story.losesAWrite = true;
       new StoryOperator(story).writeOff(intact);
       story.awaitWhole(2);
-      assertEquals(1, story.count("ALARM .*goes on from one rebooted disk"));
+      assertEquals(1, story.count(logged(Level.ALARM, "goes on from one rebooted disk")));
       story.start(intact);
       assertKeepsLostWrites(story, intact);
     }
@@ -199,7 +205,7 @@ class OldDiskTest {
               story.config().former(learner) != null
                   && story.config().evidence().vouchers().isEmpty());
       story.start(learner);
-      story.awaitEvent("node:" + learner + " p0 send Ack");
+      story.awaitEvent(sent(Ack.class).on(story.node(learner)).in(0));
       story.world.cut(story.nodes(), story.managers());
       List<Drive.Snapshot> images = members.stream().map(story::image).toList();
       story.client.append("after it");
@@ -212,8 +218,14 @@ class OldDiskTest {
 
   private static void assertKeepsLostWrites(Story story, int node) {
     story.run(LONG);
-    assertEquals(1, story.count("node:" + node + " ALARM .*has committed writes"));
-    assertEquals(0, story.count("node:" + node + " p0 (deleted its copy|begins its log anew)"));
+    assertEquals(1, story.count(logged(Level.ALARM, "has committed writes").on(story.node(node))));
+    assertEquals(
+        0,
+        story.count(
+            event(Step.CopyDeleted.class)
+                .orElse(event(Step.LogReset.class))
+                .on(story.node(node))
+                .in(0)));
     assertNull(story.config().member(node));
   }
 

@@ -1,5 +1,8 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.copyReceived;
+import static dev.understudy.simulation.Seen.received;
+import static dev.understudy.simulation.Seen.sent;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,6 +12,7 @@ import dev.understudy.manager.Operator;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.OperatorMessage.Drain;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Nodes;
 import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
@@ -47,7 +51,7 @@ class OperationsTest {
       assertEquals(List.of(primary), operator.subjectsOf(Event.Kind.NODE_DEAD));
       story.start(primary);
       operator.awaitWhole();
-      assertEquals(0, story.count("received a full copy"));
+      assertEquals(0, story.count(copyReceived()));
     }
   }
 
@@ -62,7 +66,7 @@ class OperationsTest {
       operator.awaitStatus(status -> status.fullCopies() > 0);
       operator.awaitWhole();
       story.run(Duration.ofSeconds(2));
-      assertEquals(story.count("received a full copy"), operator.status().fullCopies());
+      assertEquals(story.count(copyReceived()), operator.status().fullCopies());
       story.cluster.managers.get(story.cluster.managerLeader()).hold(Machine::kill);
       operator.awaitWhole();
       assertEquals(0, operator.status().fullCopies());
@@ -115,11 +119,11 @@ class OperationsTest {
       Operator impatient = new Operator(desk.start(), List.of(leader.address()));
       List<OperatorMessage.Reply> replies = new ArrayList<>();
       impatient.ask(new OperatorMessage.Drain(0), 1, replies::add);
-      story.awaitEvent("desk send Drain");
+      story.awaitEvent(sent(Drain.class));
       leader.pause();
       story.await(() -> !replies.isEmpty());
       leader.resume();
-      story.awaitEvent("receive Drain");
+      story.awaitEvent(received(Drain.class));
       story.run(Duration.ofSeconds(1));
       assertEquals("up", new StoryOperator(story).nodes().get(0).state());
     }

@@ -1,11 +1,13 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.received;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.report.ReportMessage;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,7 +46,10 @@ class OutdatedKnowledgeTest {
       host.release();
       operator.finish(
           new OperatorMessage.AddManager(added, story.cluster.managerAddresses.get(added)));
-      story.awaitEvent("manager:" + added + " receive (Ping|Report)\\[");
+      story.awaitEvent(
+          received(ReportMessage.Ping.class)
+              .orElse(received(ReportMessage.Report.class))
+              .on(story.managers().get(added)));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -10,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Environment.Level;
 import dev.understudy.manager.Operator;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
@@ -185,7 +187,7 @@ class RebuildTest {
       story.client.append("rebuilt");
       long version = story.config().version();
       mendNodes.run();
-      story.awaitEvent("which is from before a rebuild");
+      story.awaitEvent(logged(Level.WARN, "which is from before a rebuild"));
       story.run(ofSeconds(5));
       assertEquals(version, story.config().version());
       mendManagers.run();

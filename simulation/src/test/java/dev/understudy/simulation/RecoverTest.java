@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -7,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
+import dev.understudy.env.Environment.Level;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
@@ -160,7 +162,10 @@ class RecoverTest {
                 .forEach(i -> story.client.send("append", other, "x".repeat(500)));
           });
       operator.ask(new Recover(partition, offer.version()), Reply.class);
-      assertTrue(story.count("node:" + source + " ALARM The state of partition " + partition) > 0);
+      assertTrue(
+          story.count(
+                  logged(Level.ALARM, "The state of partition " + partition).on(story.node(source)))
+              > 0);
       story.assertWaits(ofSeconds(20));
     }
   }

@@ -1,11 +1,14 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.became;
+import static dev.understudy.simulation.Seen.copyReceived;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.Activity;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,7 +33,7 @@ class RepairTest {
       story.start(mended);
       story.await(() -> !story.config().learners().isEmpty());
       Runnable heal = story.world.cutOneWay(List.of(story.node(mended)), story.managers());
-      story.awaitEvent("received a full copy");
+      story.awaitEvent(copyReceived());
       story.run(ofSeconds(2));
       boolean admitted = story.config().member(mended) != null;
       long version = story.config().version();
@@ -63,7 +66,10 @@ class RepairTest {
       formers.forEach(former -> story.stop(former, Machine::kill));
       outgrowTheLog(story);
       formers.forEach(story::start);
-      story.awaitEvent("node:(" + formers.get(0) + "|" + formers.get(1) + ") p0 is following");
+      story.awaitEvent(
+          became(Activity.FOLLOWING)
+              .on(story.node(formers.get(0)), story.node(formers.get(1)))
+              .in(0));
       story.run(ofSeconds(5));
 
       story.wipe(last);

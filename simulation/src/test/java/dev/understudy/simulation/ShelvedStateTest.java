@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.copyReceived;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -26,7 +27,7 @@ class ShelvedStateTest {
       List<String> saved = saveOnAll(story);
       leaveBehind(story, former);
       story.start(former);
-      story.await(() -> story.count("received a full copy") == 0 && isStandIn(story, former));
+      story.await(() -> story.count(copyReceived()) == 0 && isStandIn(story, former));
       // Enough for the log to drop the segments in which the old entries were written.
       fillLog(story);
       if (restart) {
@@ -74,7 +75,7 @@ class ShelvedStateTest {
       story.client.append("in the copy alone");
       List<String> saved = story.client.bodies();
       reachSource.run();
-      story.await(() -> story.count("received a full copy") == 1);
+      story.await(() -> story.count(copyReceived()) == 1);
       List.of(primary, source).forEach(story::wipe);
       List.of(primary, source).forEach(story::start);
 
@@ -93,7 +94,7 @@ class ShelvedStateTest {
         leaveBehind(story, former);
         story.start(former);
         story.awaitWhole(2);
-        assertEquals(copies, story.count("received a full copy"));
+        assertEquals(copies, story.count(copyReceived()));
       }
       story.client.append("after the copies");
       List<String> all = story.client.bodies();

@@ -1,11 +1,13 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.decidedOn;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.operations.Event;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,9 +65,9 @@ class SpreadingCutTest {
       rack(story, 0).subList(0, paused).forEach(Machine::pause);
       story.run(ofSeconds(2));
       int last = 7 * racks;
-      assertEquals(givenUp ? 1 : 0, story.count("node:" + last + " is in rack 0"));
+      assertEquals(givenUp ? 1 : 0, story.count(decidedOn(last, Event.Kind.NODE_STALLED)));
       if (givenUp) {
-        story.awaitEvent("node:" + last + " is back");
+        story.awaitEvent(decidedOn(last, Event.Kind.NODE_BACK));
       }
     }
   }

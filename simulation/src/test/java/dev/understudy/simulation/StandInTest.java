@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.copyReceived;
+import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -8,6 +10,8 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.report.ReportMessage.Propose;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +32,9 @@ class StandInTest {
       story.stop(story.backups().get(0), Machine::kill);
       story.await(() -> !story.config().learners().isEmpty());
       story.world.cutOneWay(List.of(story.node(last)), story.managers());
-      story.awaitEvent("node:" + last + " p0 send Propose.*MEMBERS");
+      story.awaitEvent(
+          sent(Propose.class, asked -> asked.proposal().kind() == Proposal.Kind.MEMBERS)
+              .on(story.node(last)));
       StoryClient.Pending write = story.client.sendAppend("beside the stand-in");
       probe.read();
       story.run(ofSeconds(2));
@@ -144,7 +150,7 @@ class StandInTest {
       story.client.append("in the log");
       int standIn = story.standIn();
       story.world.cut(List.of(story.node(last)), story.managers());
-      story.awaitEvent("received a full copy");
+      story.awaitEvent(copyReceived());
       story.stop(last, Machine::powerLoss);
       assertEquals(List.of("in the copy", "in the log"), story.client.bodies());
       assertEquals(standIn, story.primary());

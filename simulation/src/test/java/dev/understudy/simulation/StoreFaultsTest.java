@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.copyReceived;
+import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -9,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
+import dev.understudy.node.link.PeerMessage.Heartbeat;
 import dev.understudy.state.disk.StoreFaults;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +31,7 @@ class StoreFaultsTest {
       String other = userLedByAnother(story);
       store(story, stalled).slow(Duration.ofDays(1).toNanos());
       StoryClient.Pending waiting = story.client.send("list", Story.USER, 5);
-      long heartbeats = story.count("node:" + stalled + " send Heartbeat");
+      long heartbeats = story.count(sent(Heartbeat.class).on(story.node(stalled)));
       for (long id = 1; id <= 20; id++) {
         long start = story.world.nanos();
         assertEquals(id, story.client.send("append", other, "hi").result());
@@ -37,7 +40,7 @@ class StoreFaultsTest {
         story.run(ofMillis(100));
       }
       assertNull(waiting.outcome);
-      assertTrue(story.count("node:" + stalled + " send Heartbeat") >= heartbeats + 2 * 15);
+      assertTrue(story.count(sent(Heartbeat.class).on(story.node(stalled))) >= heartbeats + 2 * 15);
       endStall(story, stalled);
       assertEquals(5, ((List<?>) waiting.result()).size());
       assertEquals(version, story.config().version());
@@ -55,7 +58,7 @@ class StoreFaultsTest {
       story.client.append(message(40));
       endStall(story, stalled);
       story.awaitWhole(3);
-      assertEquals(0, story.count("received a full copy"));
+      assertEquals(0, story.count(copyReceived()));
     }
   }
 
@@ -70,7 +73,7 @@ class StoreFaultsTest {
       assertEquals(messages(40), story.client.bodies());
       assertNotEquals(damaged, story.primary());
       story.awaitWhole(3);
-      assertTrue(story.count("node:" + damaged + " .*received a full copy") > 0);
+      assertTrue(story.count(copyReceived().on(story.node(damaged))) > 0);
       List<Integer> others = new ArrayList<>(List.of(0, 1, 2));
       others.remove(Integer.valueOf(damaged));
       story.run(ofSeconds(3));

@@ -12,9 +12,8 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.service.BoundService;
-import dev.understudy.simulation.trace.Trace;
+import dev.understudy.simulation.trace.Sighting;
 import dev.understudy.workload.scenario.Scenario;
-import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 
 /**
  * A cluster for tests that go step by step, where a fault must fall between two given events. All
@@ -42,8 +40,7 @@ final class Story implements AutoCloseable {
   final Harms harms;
   private final Watch watch;
   private final int partitions;
-  private final StringWriter trace = new StringWriter();
-  private int traceRead;
+  private final List<Sighting> sightings = new ArrayList<>();
 
   /** Set by a story that takes every disk which acknowledged some write. */
   boolean losesAWrite;
@@ -57,7 +54,8 @@ final class Story implements AutoCloseable {
     partitions = scenario.fleet().partitions();
     inbox = Subject.inbox().service(scenario);
     world = new World(seed, Tuning.hardware(scenario), 1);
-    watch = new Watch(world, scenario, inbox, false, new Trace(trace, Trace.Filter.NONE), null);
+    watch = new Watch(world, scenario, inbox, false, null, null);
+    watch.witness = sightings::add;
     watch.checkers.expectRecoveries();
     cluster = new Cluster(world, scenario, watch);
     harms = new Harms(world, cluster, watch.checkers, scenario.settings());
@@ -165,7 +163,6 @@ final class Story implements AutoCloseable {
 
   void run(Duration time) {
     world.runFor(time);
-    skipEvents();
   }
 
   void await(BooleanSupplier condition) {
@@ -182,21 +179,20 @@ final class Story implements AutoCloseable {
     assertNull(read.outcome, "answered without a saved write");
   }
 
-  /** Runs until the trace gets a new line in which the pattern is found. */
-  void awaitEvent(String regex) {
-    Pattern pattern = Pattern.compile(regex);
-    skipEvents();
+  /** Runs until such an event happens anew. */
+  void awaitEvent(Seen wanted) {
+    int[] next = {sightings.size()};
     await(
         () -> {
-          String news = trace.getBuffer().substring(traceRead);
-          skipEvents();
-          return pattern.matcher(news).find();
+          List<Sighting> news = sightings.subList(next[0], sightings.size());
+          next[0] = sightings.size();
+          return news.stream().anyMatch(wanted);
         });
   }
 
-  /** How often the pattern is found in the whole trace. */
-  long count(String regex) {
-    return Pattern.compile(regex).matcher(trace.getBuffer()).results().count();
+  /** How often such an event has happened. */
+  long count(Seen wanted) {
+    return sightings.stream().filter(wanted).count();
   }
 
   /** Runs until the user's partition has so many members again, and nothing else. */
@@ -217,10 +213,6 @@ final class Story implements AutoCloseable {
     assertEquals(
         losesAWrite, watch.checkers.hasExcusedLoss(), "whether a write went with all its disks");
     assertEquals(List.of(), watch.verdicts.violations());
-  }
-
-  private void skipEvents() {
-    traceRead = trace.getBuffer().length();
   }
 
   private static List<Machine> machines(List<Host> hosts) {

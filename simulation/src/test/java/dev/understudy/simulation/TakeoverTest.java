@@ -1,10 +1,12 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofMillis;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.node.link.PeerMessage.Fetch;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,7 +29,7 @@ class TakeoverTest {
       story.stop(last, machine -> machine.rollback(synced));
       story.node(last).drive().stall(false);
       story.start(last);
-      story.awaitEvent("node:" + last + " p0 send Fetch\\[");
+      story.awaitEvent(sent(Fetch.class).on(story.node(last)).in(0));
       story.stop(source, Machine::powerLoss);
       story.start(source);
 

@@ -1,11 +1,16 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.became;
+import static dev.understudy.simulation.Seen.copyReceived;
+import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.env.Environment.Level;
+import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import java.util.List;
@@ -23,10 +28,11 @@ class UnavailableTest {
       List<Integer> formers = loseEveryMember(story);
       story.start(formers.get(0));
       story.run(ofMinutes(5));
-      long tries = story.count("p0 is fencing");
+      long tries = story.count(became(Activity.FENCING).in(0));
       story.run(ofMinutes(5));
-      assertTrue(story.count("p0 is fencing") - tries <= story.config().nodes().size());
-      assertEquals(1, story.count("ALARM .* unavailable"));
+      assertTrue(
+          story.count(became(Activity.FENCING).in(0)) - tries <= story.config().nodes().size());
+      assertEquals(1, story.count(logged(Level.ALARM, " unavailable")));
       assertEquals(1, new StoryOperator(story).status().unavailable());
 
       story.start(formers.get(1));
@@ -66,7 +72,7 @@ class UnavailableTest {
       story.await(() -> story.primary() == standIn);
       story.await(() -> story.primary() != standIn);
 
-      story.awaitEvent("received a full copy");
+      story.awaitEvent(copyReceived());
       long arrived = story.world.nanos();
       story.await(() -> story.primary() == standIn);
       assertTrue(story.world.nanos() - arrived < ofSeconds(2).toNanos());

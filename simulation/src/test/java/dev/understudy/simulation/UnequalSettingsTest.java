@@ -1,11 +1,17 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.applied;
+import static dev.understudy.simulation.Seen.event;
+import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
+import dev.understudy.env.Environment.Level;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.simulation.trace.Step;
 import dev.understudy.state.StateSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +45,14 @@ class UnequalSettingsTest {
       writeForSeconds(story, 4);
       assertEquals(Outcome.UNKNOWN, story.client.sendAppend(late, "late").await());
       story.run(ofSeconds(1));
-      assertEquals(3, story.count("applied .*late.*EXPIRED"));
+      assertEquals(
+          3,
+          story.count(
+              applied("late")
+                  .also(
+                      event(
+                          Step.Applied.class,
+                          step -> step.status() == CallMessage.Status.EXPIRED))));
     }
   }
 
@@ -57,7 +70,7 @@ class UnequalSettingsTest {
         story.client.sendAppend(crowd.get(client - 1), "once").result();
       }
       story.run(ofSeconds(8));
-      assertEquals(1, story.count("WARN request ids take too much"));
+      assertEquals(1, story.count(logged(Level.WARN, "request ids take too much")));
       assertEquals(Outcome.UNKNOWN, story.client.sendAppend(crowd.get(0), "once").await());
       assertEquals(200, story.client.bodies().size());
 

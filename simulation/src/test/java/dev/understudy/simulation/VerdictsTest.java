@@ -1,11 +1,15 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.became;
+import static dev.understudy.simulation.Seen.logged;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.env.Environment.Level;
+import dev.understudy.protocol.Activity;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -91,7 +95,7 @@ class VerdictsTest {
       story.world.cut(List.of(story.node(members.get(0))), List.of(story.node(members.get(1))));
       members.forEach(story::start);
       story.assertWaits(Duration.ofSeconds(10));
-      assertTrue(story.count("p0 is fencing") < 10);
+      assertTrue(story.count(became(Activity.FENCING).in(0)) < 10);
       story.world.heal();
       assertEquals(List.of("saved"), story.client.bodies());
     }
@@ -153,7 +157,7 @@ class VerdictsTest {
         story.cluster.managers.get(id).hold(machine -> machine.rollback(image));
       }
       story.cluster.managers.forEach(Host::release);
-      story.awaitEvent("adopted a version of partition 0");
+      story.awaitEvent(logged(Level.ALARM, "adopted a version of partition 0"));
       story.start(stale);
       story.awaitWhole(3);
       story.stop(story.primary(), Machine::powerLoss);

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.copyReceived;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -42,7 +43,7 @@ class WorkersTest {
       IntStream.range(0, 3).forEach(node -> story.stop(node, Machine::kill));
       IntStream.range(0, 3).forEach(story::start);
       USERS.forEach(user -> assertEquals(2L, story.client.send("append", user, "hi").result()));
-      assertEquals(0, story.count("received a full copy"));
+      assertEquals(0, story.count(copyReceived()));
     }
   }
 

@@ -255,8 +255,10 @@ final class Rebuild {
     } else if (hasEveryAnswer()) {
       Batch batch = asked.state(epoch);
       String what = "the managers were rebuilt from " + asked.answered() + " nodes";
-      batch.events.add(
-          new Event(0, env.wallMillis(), Event.Kind.LAID_OUT, NodeIds.NONE, NodeIds.NONE, what));
+      Event founding =
+          new Event(0, env.wallMillis(), Event.Kind.LAID_OUT, NodeIds.NONE, NodeIds.NONE, what);
+      batch.events.add(founding);
+      env.trace(-1, founding);
       env.reached("manager: the group is rebuilt from the nodes");
       env.log(Environment.Level.WARN, what);
       phase = Phase.FOUNDED;

@@ -214,6 +214,7 @@ public final class Agenda {
           default -> Environment.Level.INFO;
         },
         event.reason());
+    env.trace(-1, event);
   }
 
   /** See {@link Environment#reached}. */

@@ -7,6 +7,7 @@ import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Align;
 import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.node.link.PeerMessage.Prepare;
+import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.Entries;
 import java.util.List;
 
@@ -140,7 +141,7 @@ final class Backup implements Role {
               replica.standing(),
               replica.keptIndex(),
               graceNanos));
-      replica.announce("following");
+      replica.announce(Activity.FOLLOWING);
     }
     acknowledge();
   }

@@ -4,6 +4,7 @@ import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage;
+import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
@@ -90,7 +91,7 @@ final class Primary implements Role {
     } else if (replica.isMember()) {
       grace.endBy(replica.graceEndNanos());
     }
-    replica.announce("fencing");
+    replica.announce(Activity.FENCING);
   }
 
   /** See {@link Warmer}. */
@@ -277,7 +278,7 @@ final class Primary implements Role {
     followers.releaseFormers();
     takeover = null;
     phase = Phase.LEADING;
-    replica.announce("leading");
+    replica.announce(Activity.LEADING);
     firstIndex = replica.log.lastIndex() + 1;
     append(
         Entries.of(
@@ -312,7 +313,7 @@ final class Primary implements Role {
     }
     if (phase == Phase.LEADING) {
       phase = Phase.SERVING;
-      replica.announce("serving");
+      replica.announce(Activity.SERVING);
     }
     parts.observer().onCommitted(replica.config(), index, term);
     long oldestNanos = writes.oldestNanos();
@@ -338,7 +339,7 @@ final class Primary implements Role {
   void release(@Nullable Member successor) {
     parting = successor == null ? List.of() : List.of(successor);
     phase = Phase.RELEASED;
-    replica.announce("released");
+    replica.announce(Activity.RELEASED);
   }
 
   void serveReads() {

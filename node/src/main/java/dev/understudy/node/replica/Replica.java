@@ -6,6 +6,7 @@ import dev.understudy.node.Timing;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Configure;
+import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Invariant;
 import dev.understudy.protocol.Member;
@@ -127,7 +128,7 @@ final class Replica {
     removed = true;
     node.parts.managers().withdraw(partition);
     endRoles();
-    announce("removed");
+    announce(Activity.REMOVED);
   }
 
   private void onConfigured(boolean newTerm) {
@@ -235,7 +236,7 @@ final class Replica {
       backup.link.send(news());
     }
     become(Role.Idle.IDLE);
-    announce("idle");
+    announce(Activity.IDLE);
   }
 
   /** The one place where the role changes. */
@@ -507,7 +508,7 @@ final class Replica {
     return new Configure(config, node.addressesOf(config.nodes()));
   }
 
-  void announce(String activity) {
+  void announce(Activity activity) {
     node.parts.observer().onRole(partition, config.term(), activity);
   }
 }

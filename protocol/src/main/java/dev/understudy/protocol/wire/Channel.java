@@ -76,7 +76,7 @@ public final class Channel<M> {
     codec.encode(message, buffer);
     switchboard.env.did(Work.MESSAGE);
     if (switchboard.env.tracing()) {
-      switchboard.env.trace(partitionOf(message), "send " + message);
+      switchboard.env.trace(partitionOf(message), new Passage.Sent(message));
     }
     if (buffer.length() >= switchboard.fullBytes()) {
       flush();
@@ -182,7 +182,7 @@ public final class Channel<M> {
       for (int i = 0; i < messages.size() && connection != null; i++) {
         M message = messages.get(i);
         if (switchboard.env.tracing()) {
-          switchboard.env.trace(partitionOf(message), "receive " + message);
+          switchboard.env.trace(partitionOf(message), new Passage.Received(message));
         }
         switchboard.env.did(Work.MESSAGE);
         handler.onMessage(Channel.this, message);

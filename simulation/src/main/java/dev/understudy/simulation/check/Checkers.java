@@ -2,6 +2,7 @@ package dev.understudy.simulation.check;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.SeededRandom;
+import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
@@ -264,7 +265,7 @@ public final class Checkers {
     }
 
     @Override
-    public void onRole(int partition, long term, String role) {
+    public void onRole(int partition, long term, Activity role) {
       hasHadRole = true;
     }
 

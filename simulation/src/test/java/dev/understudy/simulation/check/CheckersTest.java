@@ -8,6 +8,7 @@ import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.World;
+import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Config.Solo;
@@ -161,7 +162,7 @@ class CheckersTest {
     assertBroken();
     node(2).onRemoved(0);
     assertBroken("retention");
-    node(3).onRole(0, 1, "following");
+    node(3).onRole(0, 1, Activity.FOLLOWING);
     node(3).onReset(0, 5, 1);
     node(3).onLogged(0, 5, 1);
     formers = List.of();
