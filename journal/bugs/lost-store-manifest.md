@@ -8,3 +8,7 @@ and not corruption, so the node stopped as it does on a failing disk, at every s
 would take the directory for a new store.
 
 The store now checks that `CURRENT` names a file, and is otherwise set aside like any other damaged one.
+
+A missing table did the same, and the test for it had passed because its store had one table. RocksDB opens only a few at the start. With 40, the first read of the
+missing one was tried for a minute, as on a failing disk, and then stopped the node, at every start. The store now looks for each table when it opens. Emptied, halved
+and zeroed tables were already reported as damage.

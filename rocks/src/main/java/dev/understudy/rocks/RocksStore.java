@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -113,6 +114,7 @@ public final class RocksStore implements DiskStore {
       }
       RocksLoad.deleteLeftovers(directory);
       db = RocksDB.open(tuning().options, directory.toString());
+      requireEveryTable(db);
       unflushed.close();
       unflushed = new Unflushed(db.get(Unflushed.STAMP));
       Directories.sync(directory.resolve(".."));
@@ -120,6 +122,15 @@ public final class RocksStore implements DiskStore {
       throw Failures.of(e);
     } catch (IOException e) {
       throw new Failure(false, e);
+    }
+  }
+
+  /** RocksDB looks for most tables only when it reads them, and then blames the disk. */
+  private static void requireEveryTable(RocksDB db) {
+    for (LiveFileMetaData table : db.getLiveFilesMetaData()) {
+      if (Files.notExists(Path.of(table.path(), table.fileName()))) {
+        throw new Failure(true, new IOException("its table " + table.fileName() + " is missing"));
+      }
     }
   }
 

@@ -3,14 +3,18 @@ package dev.understudy.rocks;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.api.Rows;
+import dev.understudy.state.DiskStore;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +23,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Flipped bits in RocksDB's files give no wrong answer, and do not keep the node from starting. */
 class DamageTest {
@@ -148,6 +154,46 @@ class DamageTest {
       }
     }
     assertTrue(noticed > 0);
+  }
+
+  /** RocksDB opens only some of its tables at the start, so there are many. */
+  @ParameterizedTest
+  @ValueSource(strings = {"deleted", "emptied", "halved", "zeroed"})
+  void anyTableThatAPowerLossSpoilsIsDamage(String how) throws IOException {
+    int tables = 40;
+    for (int victim : new int[] {0, tables / 2, tables - 1}) {
+      Path store = parent.resolve("store-" + victim);
+      try (EngineRig rig = new EngineRig(EngineRig.Kind.ROCKS, store)) {
+        for (int table = 0; table < tables; table++) {
+          DiskStore.Load load = rig.store.load();
+          load.put(Rows.key(table), new byte[100]);
+          load.seal();
+          load.commit();
+        }
+        rig.crash();
+        try (Stream<Path> files = Files.list(store)) {
+          spoil(
+              files.filter(file -> file.toString().endsWith(".sst")).sorted().toList().get(victim),
+              how);
+        }
+        rig.start();
+        if (!Files.exists(Path.of(store + "-damaged-1"))) {
+          assertTrue(
+              assertThrows(DiskStore.Failure.class, () -> rig.store.get(Rows.key(victim)))
+                  .isDamage());
+        }
+      }
+    }
+  }
+
+  private static void spoil(Path file, String how) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    switch (how) {
+      case "deleted" -> Files.delete(file);
+      case "emptied" -> Files.write(file, new byte[0]);
+      case "halved" -> Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
+      default -> Files.write(file, new byte[bytes.length]);
+    }
   }
 
   private EngineRig filledAndCrashed() {

@@ -44,11 +44,11 @@ final class EngineRig implements Host.Events, AutoCloseable {
   Position durable = Position.EMPTY;
   LiveState state;
   Engine engine;
+  DiskStore store;
 
   private final Machine machine = world.add("node");
   private final Kind kind;
   private final Path directory;
-  private DiskStore store;
 
   EngineRig(Kind kind, Path directory) {
     this.kind = kind;
