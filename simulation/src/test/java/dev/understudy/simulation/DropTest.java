@@ -72,15 +72,14 @@ class DropTest {
       heal.run();
       story.start(backup);
       story.awaitEvent(became(Activity.FOLLOWING).on(story.node(backup)).in(0));
+      Seen noticed =
+          decided(Event.Kind.DISK_ROLLED_BACK)
+              .orElse(logged(Level.ALARM, SharedLog.OLD_IMAGE_ALARM));
+      assertEquals(0, story.count(noticed), "the story needs a rollback that nobody saw");
       disk.stall(true);
       Drive.Snapshot stalled = disk.snapshot();
       story.await(() -> story.config().member(backup) == null);
-      assertEquals(
-          0,
-          story.count(
-              decided(Event.Kind.DISK_ROLLED_BACK)
-                  .orElse(logged(Level.ALARM, SharedLog.OLD_IMAGE_ALARM))),
-          "the story needs a rollback that nobody saw");
+      assertEquals(1, story.count(noticed), "only its primary saw the rollback");
       assertTrue(Objects.requireNonNull(story.config().former(backup)).isLost());
       story.stop(last, Machine::powerLoss);
       story.rollBack(backup, stalled);
