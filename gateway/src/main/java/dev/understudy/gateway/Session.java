@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class Session extends ChannelInboundHandlerAdapter implements SendBudget.Client {
-  static final int MAX_PIPELINED_COMMANDS = 1024;
+  /** Enough that the commands which gather during a failover all start at its end. */
+  static final int MAX_PIPELINED_COMMANDS = 8192;
+
   private static final int MAX_PIPELINED_BYTES = 8 << 20;
   private static final long NEWS_NANOS = 100_000_000;
   private static final long LINGER_NANOS = 1_000_000_000;
