@@ -68,6 +68,10 @@ final class Commands {
         long youngMb = Math.min(128L * launch.coresPerNode(), heapMb / 8);
         // What survives one collection mostly stays, so it is copied only once.
         options.addAll(List.of("-Xmn" + youngMb + "m", "-XX:MaxTenuringThreshold=0"));
+      } else if (heapMb > 0) {
+        // To meet its pause goal G1 would shrink this under a backlog, until the queued work
+        // outlived it. Collecting would then take the time that is needed to work the backlog off.
+        options.add("-Xmn" + Math.min(200L * launch.coresPerNode(), heapMb * 2 / 5) + "m");
       }
     }
     if (heapMb > 0) {
