@@ -2,22 +2,28 @@ package dev.understudy.cli;
 
 import dev.understudy.api.ServiceException;
 import dev.understudy.cli.options.ServiceOptions;
+import dev.understudy.cli.replay.NodeStretch;
+import dev.understudy.cli.replay.Outcome;
 import dev.understudy.cli.replay.Replay;
-import dev.understudy.cli.replay.ScratchCopy;
+import dev.understudy.cli.replay.Stretch;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Json;
 import dev.understudy.client.RequestId;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
+import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Signature;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +35,18 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "replay",
     description = {
-      "Replays one partition of a stopped node through the service, exactly, and prints each write"
-          + " as JSON. Give the service and settings that the node had.",
-      "It works on a temporary copy. The last entries of a log may never have been committed.",
+      "Runs one partition's writes through the service again, prints each as JSON, and stops at the"
+          + " first that differs from the log. Give the service and settings that the nodes had, or"
+          + " a new version to check it.",
       "To debug, start it with UNDERSTUDY_OPTS=-agentlib:jdwp=..., and break in"
           + " dev.understudy.cli.replay.Replay.beforeChosenWrite."
     })
 final class ReplayCommand implements Callable<Integer> {
-  @Option(names = "--dir", required = true, paramLabel = "D", description = "The node's directory.")
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "D",
+      description = "A stopped node's directory.")
   private Path directory = Path.of("");
 
   @Option(
@@ -48,6 +58,12 @@ final class ReplayCommand implements Callable<Integer> {
 
   @Option(names = "--loop", paramLabel = "N", description = "The loop that holds it. Default: 0.")
   private int loop;
+
+  @Option(
+      names = "--from",
+      paramLabel = "INDEX",
+      description = "The first write to print and compare. Default: the earliest there is.")
+  private @Nullable Long from;
 
   @Option(
       names = "--to",
@@ -63,6 +79,9 @@ final class ReplayCommand implements Callable<Integer> {
   @Parameters(paramLabel = "METHOD ARG", description = "A read to run afterwards, as for `call`.")
   private List<String> words = new ArrayList<>();
 
+  private long writes;
+  private long unchecked;
+
   @Override
   public Integer call() throws IOException {
     BoundService service = options.bind();
@@ -72,72 +91,97 @@ final class ReplayCommand implements Callable<Integer> {
           read.name() + " is a write; only a read can follow a replay");
     }
     byte[] command = read == null ? new byte[0] : read.encodeText(words.subList(1, words.size()));
-    try (ScratchCopy copy = ScratchCopy.of(directory, loop, partition);
-        Replay replay = new Replay(copy, service, partition)) {
+    try (Stretch stretch = new NodeStretch(directory, loop, partition)) {
+      Replay replay = new Replay(stretch, service);
       String range =
           "the state is at index %d, and the log ends at %d"
-              .formatted(replay.index(), replay.lastIndex());
+              .formatted(replay.firstIndex() - 1, replay.lastIndex());
+      long first = from == null ? 0 : within(replay, from, range);
       Predicate<Entry> chosen = chosen(replay, range);
       System.err.println("Partition " + partition + ": " + range + ".");
-      if (!replay.runThrough(chosen, (entry, outcome) -> print(service, entry, outcome))
+      long committed = stretch.committedIndex();
+      if (!replay.run(first, chosen, (entry, outcome) -> print(service, entry, outcome, committed))
           && to != null) {
         throw new Failure("no write has the id " + to + " where " + range);
       }
+      System.err.printf(
+          "%,d writes agree with the log, and %,d could not be checked.%n",
+          writes - unchecked, unchecked);
       if (read != null) {
-        System.out.println(
-            Json.line(withOutcome(new LinkedHashMap<>(), read, replay.read(command))));
+        Outcome outcome = replay.read(command);
+        System.out.println(Json.line(describe(read, outcome.status(), outcome.result())));
       }
     }
     return 0;
   }
 
   private Predicate<Entry> chosen(Replay replay, String range) {
-    if (to == null || to.matches("[0-9]{1,18}")) {
-      long index = to == null ? replay.lastIndex() : Long.parseLong(to);
-      if (to != null && (index <= replay.index() || index > replay.lastIndex())) {
-        throw new IllegalArgumentException("index " + index + " cannot be replayed: " + range);
-      }
+    if (to == null) {
+      return entry -> false;
+    } else if (to.matches("[0-9]{1,18}")) {
+      long index = within(replay, Long.parseLong(to), range);
       return entry -> entry.index() == index;
     }
     RequestId id = RequestId.parse(to);
-    return entry -> entry.write() != null && idOf(entry.write()).equals(id);
+    return entry -> entry.write() != null && Replay.idOf(entry.write()).equals(id);
   }
 
-  private static RequestId idOf(Write write) {
-    return new RequestId(write.client(), write.sequence(), write.issuedMillis());
+  private static long within(Replay replay, long index, String range) {
+    if (index < replay.firstIndex() || index > replay.lastIndex()) {
+      throw new IllegalArgumentException("index " + index + " cannot be replayed: " + range);
+    }
+    return index;
   }
 
-  private void print(BoundService service, Entry entry, Replay.Outcome outcome) {
-    Write write = entry.write();
-    if (write == null) {
+  private void print(BoundService service, Entry entry, Outcome outcome, long committedIndex) {
+    Write write = Objects.requireNonNull(entry.write());
+    writes++;
+    unchecked += outcome.verdict() instanceof Outcome.Unchecked ? 1 : 0;
+    Signature method;
+    try {
+      method = service.contract().methodOf(write.command()).signature();
+    } catch (MalformedException unknown) {
+      throw new Failure(
+          "request %s at entry %d calls a method that this version lacks"
+              .formatted(Replay.idOf(write), entry.index()));
+    }
+    if (key != null
+        && !key.equals(method.key(write.command()))
+        && !(outcome.verdict() instanceof Outcome.Differs)) {
       return;
     }
-    Signature method = service.contract().methodOf(write.command()).signature();
-    if (key == null || key.equals(method.key(write.command()))) {
-      Map<String, @Nullable Object> line = new LinkedHashMap<>();
-      line.put("index", entry.index());
-      line.put("wall_ms", entry.wallMillis());
-      line.put("id", idOf(write).toString());
-      line.put("op", method.name());
-      line.put("args", method.plainArguments(write.command()));
-      System.out.println(Json.line(withOutcome(line, method, outcome)));
+    Map<String, @Nullable Object> line = new LinkedHashMap<>();
+    line.put("index", entry.index());
+    line.put("term", entry.term());
+    line.put("wall_ms", entry.wallMillis());
+    line.put("id", Replay.idOf(write).toString());
+    line.put("op", method.name());
+    line.put("args", method.plainArguments(write.command()));
+    line.putAll(describe(method, outcome.status(), outcome.result()));
+    if (outcome.verdict() instanceof Outcome.Unchecked verdict) {
+      line.put("unchecked", verdict.reason());
+    } else if (outcome.verdict() instanceof Outcome.Differs verdict) {
+      Effect logged = verdict.logged();
+      line.put("differs", true);
+      if (logged != null) {
+        line.put("logged", describe(method, logged.status(), logged.result()));
+      }
     }
+    if (entry.index() > committedIndex) {
+      line.put("maybe_uncommitted", true);
+    }
+    System.out.println(Json.line(line));
   }
 
-  private static Map<String, @Nullable Object> withOutcome(
-      Map<String, @Nullable Object> line, Signature method, Replay.Outcome outcome) {
-    if (outcome.differs()) {
-      line.put("runs_differently_now", true);
-    }
-    if (outcome.status() != Status.OK) {
-      line.put("not_applied", outcome.status());
-      return line;
+  private static Map<String, @Nullable Object> describe(
+      Signature method, Status status, byte[] result) {
+    if (status != Status.OK) {
+      return Collections.singletonMap("not_applied", status);
     }
     try {
-      line.put("result", method.plainResult(outcome.result()));
+      return Collections.singletonMap("result", method.plainResult(result));
     } catch (ServiceException thrown) {
-      line.put("error", thrown.getMessage());
+      return Collections.singletonMap("error", thrown.getMessage());
     }
-    return line;
   }
 }

@@ -3,6 +3,8 @@ package dev.understudy.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +15,30 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplayTest {
+  /** It numbers calls in a field, which a new primary does not have. */
+  private static final String ON_A_STORE =
+      """
+      import dev.understudy.api.*;
+      interface Tickets { @Write long take(@Key String key, long amount); }
+      public class Impl implements Tickets {
+        private long taken;
+        public Impl(Store store) {}
+        public long take(String key, long amount) { CHANGE; return taken += amount; }
+      }
+      """;
+
+  private static final String ON_THE_HEAP =
+      """
+      import dev.understudy.api.*;
+      interface Tickets { @Write long take(@Key String key, long amount); }
+      public class Impl implements Tickets, HeapState<Long> {
+        private long taken;
+        public long take(String key, long amount) { CHANGE; return taken += amount; }
+        public Long save() { return taken; }
+        public void load(Long state) { taken = state; }
+      }
+      """;
+
   @TempDir private Path scratch;
 
   private Run run(Object... arguments) throws IOException {
@@ -50,6 +76,80 @@ class ReplayTest {
     run("replay", "--dir", node, "--partition=0", "--to=99").refuses(2, "the log ends at");
     run("replay", "--dir", node, "--partition=7").refuses(2, "has no partition 7");
     assertEquals(before, files(node));
+  }
+
+  @Test
+  void eachPrimaryGetsANewInstanceAndAnotherBuildStopsAtTheFirstDifferenceOrCrash()
+      throws Exception {
+    Path same = build(ON_A_STORE, "");
+    String address = start(same);
+    assertEquals("1", run("call", "--cluster", address, "take", "ann", 1).exits(0));
+    stop();
+    address = start(same);
+    assertEquals("2", run("call", "--cluster", address, "take", "ann", 2).exits(0));
+    assertEquals("5", run("call", "--cluster", address, "take", "ann", 3).exits(0));
+    stop();
+
+    assertEquals(5, replay(same).json().get("result").asInt());
+    JsonNode line = lastLine(replay(build(ON_A_STORE, "if (amount == 2) amount++")));
+    assertEquals(
+        "[\"ann\",2] 3 2",
+        line.get("args") + " " + line.get("result") + " " + line.at("/logged/result"));
+    line = lastLine(replay(build(ON_A_STORE, "if (amount == 2) throw new Error(key)")));
+    assertTrue(line.get("error").asText().contains("java.lang.Error: ann"), line.toString());
+  }
+
+  @Test
+  void aHeapServiceIsComparedWithTheLoggedDigests() throws Exception {
+    Path same = build(ON_THE_HEAP, "");
+    String address = start(same);
+    for (int amount = 1; amount <= 3; amount++) {
+      run("call", "--cluster", address, "take", "ann", amount).exits(0);
+    }
+    stop();
+
+    assertEquals(6, replay(same).json().get("result").asInt());
+    JsonNode line = lastLine(replay(build(ON_THE_HEAP, "if (amount == 2) amount--")));
+    assertEquals(
+        "[\"ann\",2] 2 true",
+        line.get("args") + " " + line.get("result") + " " + line.get("differs"));
+  }
+
+  private Path build(String source, String change) throws IOException {
+    return Run.compile(scratch, source.replace("CHANGE", change));
+  }
+
+  private String start(Path classes) throws Exception {
+    return run(
+            "cluster",
+            "up",
+            "--dir",
+            scratch.resolve("cluster"),
+            "--managers=1",
+            "--nodes=1",
+            "--replicas=1",
+            "--partitions=1",
+            "--small",
+            "--service=Impl",
+            "--classpath",
+            classes)
+        .exits(0);
+  }
+
+  private Run replay(Path classes) throws IOException {
+    return run(
+        "replay",
+        "--dir",
+        scratch.resolve("cluster/node-0"),
+        "--partition=0",
+        "--service=Impl",
+        "--classpath",
+        classes);
+  }
+
+  private static JsonNode lastLine(Run failing) throws Exception {
+    return new ObjectMapper()
+        .readTree(failing.exits(1).lines().reduce("", (earlier, last) -> last));
   }
 
   private static List<String> files(Path directory) throws IOException {

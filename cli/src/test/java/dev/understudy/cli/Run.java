@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import javax.tools.ToolProvider;
 
 /** One command, run in a process of its own as a user would run it. */
 record Run(Process process, Path out, Path err) implements AutoCloseable {
@@ -41,6 +42,17 @@ record Run(Process process, Path out, Path err) implements AutoCloseable {
             .start(),
         out,
         err);
+  }
+
+  /** Compiles a user's class Impl, and returns its class path. */
+  static Path compile(Path scratch, String source) throws IOException {
+    Path classes = Files.createTempDirectory(scratch, "classes");
+    Path file = Files.writeString(scratch.resolve("Impl.java"), source);
+    assertEquals(
+        0,
+        ToolProvider.getSystemJavaCompiler()
+            .run(null, null, null, "-parameters", "-d", classes.toString(), file.toString()));
+    return classes;
   }
 
   /** Waits for the end, and returns standard output. */

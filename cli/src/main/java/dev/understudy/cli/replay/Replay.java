@@ -2,146 +2,96 @@ package dev.understudy.cli.replay;
 
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Waiting;
-import dev.understudy.log.LogSettings;
-import dev.understudy.log.NodeLog;
-import dev.understudy.log.PartitionLog;
-import dev.understudy.log.SharedLog;
+import dev.understudy.client.RequestId;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
-import dev.understudy.rocks.RocksStore;
-import dev.understudy.rocks.StoreDirectories;
-import dev.understudy.runtime.Halt;
-import dev.understudy.runtime.RealEnvironment;
-import dev.understudy.runtime.RuntimeOptions;
-import dev.understudy.runtime.Security;
+import dev.understudy.protocol.Write;
+import dev.understudy.service.Digests;
 import dev.understudy.service.Dropped;
 import dev.understudy.service.Service;
-import dev.understudy.state.DiskStore;
-import dev.understudy.state.PartitionState;
 import dev.understudy.state.Rerun;
 import dev.understudy.state.StateSettings;
-import dev.understudy.state.StoreChoice;
 import dev.understudy.state.calls.CallLimits;
-import dev.understudy.state.disk.DiskEngine;
-import dev.understudy.state.disk.SpreadEngine;
-import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.heap.Stop;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.memory.MemoryEngine;
-import java.nio.file.Path;
+import dev.understudy.state.machine.RestoreStep;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.OptionalInt;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one partition's log to its stored state, with the very code that a node uses. Nothing
- * here has a time-out, so a debugger may stop it for as long as it likes.
+ * Runs a stretch of one partition's log through a service, with the very code that a node uses, and
+ * compares each outcome with the logged one.
  */
-public final class Replay implements AutoCloseable {
-  private static final int READ_BYTES = 1 << 20;
+public final class Replay {
+  private static final Outcome.Verdict SAME = new Outcome.Same();
+  private static final Outcome.Verdict NOT_RUN =
+      new Outcome.Unchecked("production dropped it, so only --to runs it");
 
-  private final RealEnvironment env;
-  private final @Nullable DiskStore store;
-  private final PartitionLog log;
+  private final Stretch stretch;
+  private final BlockingLoop loop;
+  private final Service service;
   private final LiveState state;
-  private final PlainCalls calls = new PlainCalls();
-  private volatile CompletableFuture<?> pending = new CompletableFuture<>();
-  private volatile @Nullable Throwable fatal;
+  private final HeapNotes notes = new HeapNotes();
+  private final long firstIndex;
+  private final long lastIndex;
 
-  /**
-   * What an entry or a read came to.
-   *
-   * @param differs whether this version of the service does something else than the log holds. The
-   *     result, and the state that follows, are then the log's.
-   */
-  public record Outcome(Status status, byte[] result, boolean differs) {}
-
-  /** Starts from the empty state if the whole log is there, and otherwise from the stored one. */
-  public Replay(ScratchCopy copy, Service service, int partition) {
-    env =
-        RealEnvironment.start(
-            new RuntimeOptions("replay", null, copy.directory(), Security.LOOPBACK, 0, this::fail));
-    boolean onDisk = StoreChoice.isDisk(env.disk().filesAtStart().keySet());
-    store = onDisk ? storeOf(copy, partition) : null;
-    log = openLog(copy.node(), partition);
-
+  public Replay(Stretch stretch, Service service) {
+    this.stretch = stretch;
+    this.service = service;
+    loop = stretch.loop();
     StateSettings settings = StateSettings.DEFAULTS.withCalls(CallLimits.NO_TIME_LIMIT);
-    Host host = new Host(env, service, settings, Observer.NONE, new Watch());
-    Engine engine =
-        onLoop(() -> store == null ? new MemoryEngine(host) : new DiskEngine(host, store));
-    TreeMap<Integer, Position> stored = await(engine::open);
-    state = onLoop(() -> attach(engine, partition, stored.getOrDefault(partition, Position.EMPTY)));
-    for (long next = index() + 1; !service.usesStore() && next <= lastIndex(); ) {
-      List<Entry> entries = readFrom(next);
-      entries.forEach(calls::foresee);
-      next = entries.isEmpty() ? Long.MAX_VALUE : next + entries.size();
+    state = stretch.open(new Host(loop.env, service, settings, Observer.NONE, new Watch()));
+    firstIndex = loop.get(state::appliedIndex) + 1;
+    lastIndex = stretch.lastIndex();
+    for (long next = firstIndex; !service.usesStore() && next <= lastIndex; ) {
+      List<Entry> entries = stretch.readFrom(next);
+      entries.forEach(notes::foresee);
+      next += entries.size();
     }
   }
 
-  private static DiskStore storeOf(ScratchCopy copy, int partition) {
-    List<Path> stores = StoreDirectories.in(copy.directory(), 1);
-    return new RocksStore(stores.get(SpreadEngine.storeOf(partition, stores.size())));
-  }
-
-  private PartitionLog openLog(int node, int partition) {
-    NodeLog logs =
-        await(then -> SharedLog.open(env, node, LogSettings.DEFAULTS, Observer.NONE, then));
-    List<Integer> held = onLoop(logs::partitions);
-    if (!held.contains(partition)) {
-      throw new IllegalArgumentException(
-          "this loop has no partition "
-              + partition
-              + ", but has "
-              + held.stream().limit(100).toList());
-    }
-    return onLoop(() -> logs.partition(partition));
-  }
-
-  private LiveState attach(Engine engine, int partition, Position stored) {
-    if (log.baseIndex() == 0) {
-      engine.erase(partition);
-      return engine.attach(partition, Position.EMPTY);
-    }
-    if (!stored.isIn(log)) {
-      throw new Failure("this node has no state that its log goes on from: use another replica");
-    }
-    return engine.attach(partition, stored);
-  }
-
-  /** The index of the last entry applied. */
-  public long index() {
-    return onLoop(state::appliedIndex);
+  public long firstIndex() {
+    return firstIndex;
   }
 
   public long lastIndex() {
-    return onLoop(log::lastIndex);
+    return lastIndex;
   }
 
-  /** Applies entries through the first that is chosen, and returns whether there was one. */
-  public boolean runThrough(Predicate<Entry> chosen, BiConsumer<Entry, Outcome> watcher) {
-    while (index() < lastIndex()) {
-      List<Entry> entries = readFrom(index() + 1);
-      if (entries.isEmpty()) {
-        throw new Failure("the log is damaged after index " + index() + ": use another replica");
-      }
-      for (Entry entry : entries) {
+  /**
+   * Replays through the first entry that is chosen, and returns whether there was one.
+   *
+   * @param fromIndex earlier entries only bring the state there
+   * @param watcher hears of each write from there on
+   * @throws Failure at the first write that differs from the log
+   */
+  public boolean run(long fromIndex, Predicate<Entry> chosen, BiConsumer<Entry, Outcome> watcher) {
+    for (long next = firstIndex; next <= lastIndex; ) {
+      for (Entry entry : stretch.readFrom(next)) {
+        next++;
         boolean last = chosen.test(entry);
+        boolean comparing = entry.index() >= fromIndex;
         if (last) {
           beforeChosenWrite(entry);
         }
-        boolean differs = runsDifferently(entry, last);
-        Entry plain = calls.plain(entry, last);
-        watcher.accept(plain, call(answer -> state.apply(plain, answer), differs));
+        Outcome outcome =
+            service.usesStore()
+                ? onStore(entry, comparing, last)
+                : onHeap(entry, fromIndex <= firstIndex, last);
+        if (comparing && isCall(entry)) {
+          watcher.accept(entry, outcome);
+          if (outcome.verdict() instanceof Outcome.Differs differs) {
+            throw new Failure(nameOf(entry) + " " + differs.how());
+          }
+        }
         if (last) {
           return true;
         }
@@ -150,32 +100,99 @@ public final class Replay implements AutoCloseable {
     return false;
   }
 
-  private List<Entry> readFrom(long index) {
-    return await(then -> log.read(index, READ_BYTES, then));
-  }
-
-  /**
-   * Runs a write as its primary did. One that was dropped may never return, so it must be chosen.
-   */
-  private boolean runsDifferently(Entry entry, boolean chosen) {
+  /** A write that production dropped may never return, so it runs only if it is chosen. */
+  private Outcome onStore(Entry entry, boolean comparing, boolean chosen) {
     Effect logged = entry.effect();
-    if (logged != null && logged.kind() != Effect.Kind.RAN) {
-      return false;
+    Write write = entry.write();
+    if (logged == null || write == null) {
+      if (write == null) {
+        // Each primary has an instance of its own.
+        loop.env.execute(state::endTerm);
+      }
+      return apply(entry, new Outcome.Unchecked("the first release logged no results"));
+    } else if (logged.kind() != Effect.Kind.RAN) {
+      return apply(entry, SAME);
     }
-    boolean runs = logged != null && (chosen || !Dropped.is(logged.result()));
-    boolean same = logged != null && runs && logged.matches(run(entry));
-    if (!same) {
-      env.execute(state::endTerm);
+    boolean dropped = Dropped.is(logged.result());
+    if (!comparing || (dropped && !chosen) || !isCall(entry)) {
+      loop.env.execute(state::endTerm);
+      return apply(entry, NOT_RUN);
     }
-    return runs && !same;
+    Effect ran = runAsPrimary(entry);
+    if (logged.matches(ran)) {
+      return apply(entry, SAME);
+    }
+    String how =
+        Dropped.is(ran.result())
+            ? "crashes"
+            : Arrays.equals(ran.result(), logged.result())
+                ? "changes other rows than it did in production"
+                : "gives another result than it did in production";
+    return new Outcome(ran.status(), ran.result(), new Outcome.Differs(how, logged));
   }
 
-  private Effect run(Entry entry) {
-    while (!onLoop(() -> state.canRunAfter(entry.index() - 1))) {
+  private Effect runAsPrimary(Entry entry) {
+    while (!loop.get(() -> state.canRunAfter(entry.index() - 1))) {
       // The stored state is still loading.
       Waiting.millis(10);
     }
-    return Objects.requireNonNull(this.<Entry>await(then -> state.run(entry, then)).effect());
+    Entry ran = loop.await(then -> state.run(entry, then), () -> reportSlow(entry));
+    return Objects.requireNonNull(ran.effect());
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The logged digest of a refusal is its ordinal.
+  private Outcome onHeap(Entry entry, boolean comparingStates, boolean chosen) {
+    if (notes.wasSkipped(entry) && !chosen) {
+      apply(
+          new Entry(entry.term(), entry.index(), entry.wallMillis(), entry.elapsedMillis(), null),
+          SAME);
+      return new Outcome(Status.OK, Dropped.result("it changed nothing"), NOT_RUN);
+    }
+    Outcome ran = apply(notes.toApply(entry, comparingStates), SAME);
+    OptionalInt logged = notes.digestAt(entry.index());
+    int digest =
+        ran.status() == Status.OK ? Digests.ofResult(ran.result()) : ran.status().ordinal();
+    Outcome.Verdict verdict =
+        logged.isEmpty()
+            ? new Outcome.Unchecked("this log has no digest of its result")
+            : logged.getAsInt() == digest
+                ? SAME
+                : new Outcome.Differs("gives another result than it did in production", null);
+    return new Outcome(ran.status(), ran.result(), verdict);
+  }
+
+  private Outcome apply(Entry entry, Outcome.Verdict verdict) {
+    return loop.await(
+        then ->
+            state.apply(
+                entry, (status, result) -> then.accept(new Outcome(status, result, verdict))),
+        () -> reportSlow(entry));
+  }
+
+  private void reportSlow(Entry entry) {
+    System.err.println(
+        nameOf(entry) + " has been running for some seconds. A replay sets no time limit.");
+  }
+
+  private String nameOf(Entry entry) {
+    Write write = entry.write();
+    return write == null
+        ? "entry " + entry.index()
+        : "%s (request %s) at entry %d"
+            .formatted(
+                service.methodOf(write.bytes(), write.offset(), write.length()),
+                idOf(write),
+                entry.index());
+  }
+
+  /** Whether the service runs it. The steps of a restore are the framework's. */
+  public static boolean isCall(Entry entry) {
+    Write write = entry.write();
+    return write != null && !RestoreStep.isIn(write.bytes(), write.offset(), write.length());
+  }
+
+  public static RequestId idOf(Write write) {
+    return new RequestId(write.client(), write.sequence(), write.issuedMillis());
   }
 
   /**
@@ -184,50 +201,21 @@ public final class Replay implements AutoCloseable {
    */
   static void beforeChosenWrite(@SuppressWarnings("unused") Entry entry) {}
 
+  /** Runs a read on the state that has been reached. */
   public Outcome read(byte[] command) {
-    return call(answer -> state.read(command, answer), false);
-  }
-
-  private Outcome call(Consumer<PartitionState.Answer> work, boolean differs) {
-    return await(
-        then -> work.accept((status, result) -> then.accept(new Outcome(status, result, differs))));
-  }
-
-  private <T> T onLoop(Supplier<T> value) {
-    return await(then -> then.accept(value.get()));
-  }
-
-  private <T> T await(Consumer<Consumer<T>> work) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    pending = result;
-    if (fatal != null) {
-      result.completeExceptionally(fatal);
-    } else {
-      env.execute(() -> work.accept(result::complete));
-    }
-    return result.join();
-  }
-
-  private void fail(Throwable cause) {
-    fatal = cause instanceof Halt ? new Failure(String.valueOf(cause.getMessage())) : cause;
-    pending.completeExceptionally(fatal);
-  }
-
-  @Override
-  public void close() {
-    env.close();
-    if (store != null) {
-      store.close();
-    }
+    return loop.await(
+        then ->
+            state.read(
+                command, (status, result) -> then.accept(new Outcome(status, result, SAME))));
   }
 
   private final class Watch implements Host.Events {
     @Override
     public void onReady(int partition) {
-      Rerun rerun = state.rerun();
+      Rerun rerun = state == null ? null : state.rerun();
       Stop stop = rerun == null ? null : rerun.stop();
       if (stop != null) {
-        fail(new Failure(stop.describe()));
+        loop.fail(new Failure(stop.describe()));
       }
     }
 
@@ -236,7 +224,7 @@ public final class Replay implements AutoCloseable {
 
     @Override
     public void onDamaged(int partition, String reason) {
-      fail(new Failure("the state is damaged, so use another replica: " + reason));
+      loop.fail(new Failure("the state is damaged, so use another replica: " + reason));
     }
   }
 }

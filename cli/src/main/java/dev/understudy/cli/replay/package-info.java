@@ -1,4 +1,4 @@
-/** Replays one partition of a stopped node through its service. */
+/** Replays one partition's log through its service. */
 @NullMarked
 package dev.understudy.cli.replay;
 

@@ -1,0 +1,19 @@
+package dev.understudy.cli.replay;
+
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Effect;
+import org.jspecify.annotations.Nullable;
+
+/** What a call came to in a replay, and how that stands to what production logged. */
+@SuppressWarnings("ArrayRecordComponent")
+public record Outcome(Status status, byte[] result, Verdict verdict) {
+  /** How far the log bears an outcome out. */
+  public sealed interface Verdict {}
+
+  public record Same() implements Verdict {}
+
+  public record Unchecked(String reason) implements Verdict {}
+
+  /** The replay ends here. Only a service on a store has its results in the log. */
+  public record Differs(String how, @Nullable Effect logged) implements Verdict {}
+}
