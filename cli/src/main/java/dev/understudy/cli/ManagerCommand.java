@@ -1,6 +1,6 @@
 package dev.understudy.cli;
 
-import dev.understudy.cli.server.ManagerRole;
+import dev.understudy.cli.recording.Program;
 import dev.understudy.cli.server.Server;
 import dev.understudy.cli.server.ServerOptions;
 import dev.understudy.cli.support.Ranges;
@@ -63,11 +63,7 @@ final class ManagerCommand implements Callable<Integer> {
     String name = "manager:" + server.id();
     // Managers are few and every failover waits for them, so they take no gap between turns.
     return new Server(name, server, 0)
-        .run(
-            name,
-            List.of("raft"),
-            MAX_CONNECTIONS,
-            (env, loop, directory) -> new ManagerRole(env, options));
+        .run(name, List.of("raft"), MAX_CONNECTIONS, (env, loop, directory) -> Program.of(options));
   }
 
   private @Nullable ClusterPlan plan(Settings settings) {

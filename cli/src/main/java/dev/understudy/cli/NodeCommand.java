@@ -2,7 +2,7 @@ package dev.understudy.cli;
 
 import dev.understudy.cli.options.ServiceOptions;
 import dev.understudy.cli.options.StoreKind;
-import dev.understudy.cli.server.NodeRole;
+import dev.understudy.cli.recording.Program;
 import dev.understudy.cli.server.Server;
 import dev.understudy.cli.server.ServerOptions;
 import dev.understudy.cli.support.Ranges;
@@ -121,11 +121,10 @@ final class NodeCommand implements Callable<Integer> {
             IntStream.range(0, loops).mapToObj(loop -> "loop-" + loop).toList(),
             RuntimeOptions.DEFAULT_MAX_CONNECTIONS,
             (env, loop, directory) ->
-                new NodeRole(
-                    env,
+                Program.of(
                     options.get(loop),
                     hosted,
-                    onDisk ? openStores(env, directory, wanted) : null));
+                    onDisk ? openStores(env, directory, wanted) : List.of()));
   }
 
   /**

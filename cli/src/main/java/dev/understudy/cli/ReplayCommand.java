@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,23 +39,28 @@ import picocli.CommandLine.Parameters;
       "Runs one partition's writes through the service again, prints each as JSON, and stops at the"
           + " first that differs from the log. Give the service and settings that the nodes had, or"
           + " a new version to check it.",
+      "With --recording, it runs recorded nodes and managers again, and checks their outputs.",
       "To debug, start it with UNDERSTUDY_OPTS=-agentlib:jdwp=..., and break in"
           + " dev.understudy.cli.replay.Replay.beforeChosenWrite."
     })
 final class ReplayCommand implements Callable<Integer> {
-  @Option(
-      names = "--dir",
-      required = true,
-      paramLabel = "D",
-      description = "A stopped node's directory.")
-  private Path directory = Path.of("");
+  /** What to replay. */
+  static final class Source {
+    @Option(names = "--dir", paramLabel = "D", description = "A stopped node's directory.")
+    @Nullable Path directory;
+
+    @ArgGroup(exclusive = false)
+    @Nullable RecordingReplay recordings;
+  }
+
+  @ArgGroup(multiplicity = "1")
+  private Source source = new Source();
 
   @Option(
       names = "--partition",
-      required = true,
       paramLabel = "P",
-      description = "As `status --key` names it.")
-  private int partition;
+      description = "As `status --key` names it. For a recording, it filters the trace.")
+  private @Nullable Integer partition;
 
   @Option(names = "--loop", paramLabel = "N", description = "The loop that holds it. Default: 0.")
   private int loop;
@@ -84,6 +90,15 @@ final class ReplayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (source.recordings != null) {
+      if (from != null || to != null || key != null || !words.isEmpty()) {
+        throw new IllegalArgumentException(
+            "--from, --to, --key and a read do not go with --recording");
+      }
+      return source.recordings.run(options, partition);
+    } else if (partition == null) {
+      throw new IllegalArgumentException("name the partition to replay with --partition");
+    }
     BoundService service = options.bind();
     Signature read = words.isEmpty() ? null : service.description().method(words.get(0));
     if (read != null && read.write()) {
@@ -91,7 +106,8 @@ final class ReplayCommand implements Callable<Integer> {
           read.name() + " is a write; only a read can follow a replay");
     }
     byte[] command = read == null ? new byte[0] : read.encodeText(words.subList(1, words.size()));
-    try (Stretch stretch = new NodeStretch(directory, loop, partition)) {
+    try (Stretch stretch =
+        new NodeStretch(Objects.requireNonNull(source.directory), loop, partition)) {
       Replay replay = new Replay(stretch, service);
       String range =
           "the state is at index %d, and the log ends at %d"

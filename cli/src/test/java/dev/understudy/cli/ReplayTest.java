@@ -47,7 +47,9 @@ class ReplayTest {
 
   @AfterEach
   void stop() throws Exception {
-    run("cluster", "down", "--dir", scratch.resolve("cluster")).exits(0);
+    if (Files.exists(scratch.resolve("cluster"))) {
+      run("cluster", "down", "--dir", scratch.resolve("cluster")).exits(0);
+    }
   }
 
   @Test
@@ -97,6 +99,46 @@ class ReplayTest {
         line.get("args") + " " + line.get("result") + " " + line.at("/logged/result"));
     line = lastLine(replay(build(ON_A_STORE, "if (amount == 2) throw new Error(key)")));
     assertTrue(line.get("error").asText().contains("java.lang.Error: ann"), line.toString());
+
+    replayRecordings(same).exits(0);
+    String report = replayRecordings(build(ON_A_STORE, "if (amount == 2) amount++")).exits(1);
+    assertEquals(1, report.lines().filter(each -> each.contains("it differs")).count(), report);
+  }
+
+  @Test
+  void aFailingDrillKeepsRecordingsThatReplayThroughAFailoverAndAFullCopy() throws Exception {
+    Path scenario =
+        Files.writeString(
+            scratch.resolve("wipe.toml"),
+            """
+            fleet = { nodes = 3, managers = 1, partitions = 3 }
+            workload = { users = 50, clients = 1, rate = 200, warmup = "1s", duration = "7s" }
+            fault = [{ at = "1s", do = "wipe", target = "node:0", for = "1s" }]
+            expect = { acked_writes = 0 }
+            """);
+    run("drill", scenario, "--small", "--record").exits(1);
+    Path logs = firstIn(scratch, "understudy-drill-.*-logs");
+    Path trace = scratch.resolve("trace");
+
+    String report = run("replay", "--recording", logs, "--trace", trace).exits(0);
+    assertEquals(5, report.lines().count(), report);
+    assertTrue(Files.readString(trace).contains("append(u"));
+    assertTrue(Files.exists(scratch.resolve("trace.html")));
+
+    Path damaged = firstIn(logs, "manager.*recording");
+    byte[] bytes = Files.readAllBytes(damaged);
+    bytes[40] ^= 1;
+    Files.write(damaged, bytes);
+    run("replay", "--recording", logs).refuses(2, damaged + " is damaged");
+  }
+
+  private static Path firstIn(Path directory, String name) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .filter(file -> file.getFileName().toString().matches(name))
+          .findFirst()
+          .orElseThrow();
+    }
   }
 
   @Test
@@ -109,6 +151,7 @@ class ReplayTest {
     stop();
 
     assertEquals(6, replay(same).json().get("result").asInt());
+    replayRecordings(same).exits(0);
     JsonNode line = lastLine(replay(build(ON_THE_HEAP, "if (amount == 2) amount--")));
     assertEquals(
         "[\"ann\",2] 2 true",
@@ -130,6 +173,7 @@ class ReplayTest {
             "--replicas=1",
             "--partitions=1",
             "--small",
+            "--record",
             "--service=Impl",
             "--classpath",
             classes)
@@ -142,6 +186,16 @@ class ReplayTest {
         "--dir",
         scratch.resolve("cluster/node-0"),
         "--partition=0",
+        "--service=Impl",
+        "--classpath",
+        classes);
+  }
+
+  private Run replayRecordings(Path classes) throws IOException {
+    return run(
+        "replay",
+        "--recording",
+        scratch.resolve("cluster/logs"),
         "--service=Impl",
         "--classpath",
         classes);

@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
@@ -10,18 +9,15 @@ import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Member;
-import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
-import dev.understudy.protocol.Write;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
-import dev.understudy.service.Signature;
 import dev.understudy.simulation.check.Checkers;
 import dev.understudy.simulation.check.Rules;
 import dev.understudy.simulation.check.SameEffects;
 import dev.understudy.simulation.check.Verdicts;
+import dev.understudy.simulation.trace.Narrator;
 import dev.understudy.simulation.trace.Sighting;
-import dev.understudy.simulation.trace.Step;
 import dev.understudy.simulation.trace.Timeline;
 import dev.understudy.simulation.trace.Trace;
 import dev.understudy.workload.scenario.Fleet;
@@ -125,32 +121,31 @@ final class Watch {
   }
 
   private String describe(Entry entry) {
-    Write write = entry.write();
-    return write == null
-        ? "an entry without a write"
-        : describe(write.command())
-            + " with id "
-            + new RequestId(write.client(), write.sequence(), write.issuedMillis());
+    return Narrator.describe(service.description(), entry);
   }
 
   private String describe(byte[] command) {
-    Signature method = service.description().methodOf(command);
-    String arguments = method.plainArguments(command).toString();
-    return method.name()
-        + "("
-        + Trace.shorten(arguments.substring(1, arguments.length() - 1))
-        + ")";
+    return Narrator.describe(service.description(), command);
   }
 
-  private final class Relay implements Observer {
+  private void draw(Machine machine, BiConsumer<Timeline, Long> drawing) {
+    long nanos = machine.trueNanos();
+    machine.tell(() -> drawing.accept(Objects.requireNonNull(timeline), nanos));
+  }
+
+  private final class Relay extends Narrator {
     private final Observer checks;
-    private final Machine machine;
     private final Environment env;
     private final Boots boots;
 
     Relay(Observer checks, Machine machine, Environment env) {
+      super(
+          env,
+          machine.name(),
+          Watch.this::describe,
+          timeline == null ? null : drawing -> draw(machine, drawing),
+          env::nanos);
       this.checks = checks;
-      this.machine = machine;
       this.env = env;
       boots = boots(machine);
       boots.bootNanos = machine.trueNanos();
@@ -160,73 +155,54 @@ final class Watch {
     public void onConfigured(Config config) {
       env.did(Work.CONFIGURATION);
       checks.onConfigured(config);
-      if (env.tracing()) {
-        env.trace(config.partition(), new Step.Configured(config));
-      }
-      if (timeline != null) {
-        draw((lanes, nanos) -> lanes.onConfigured(nanos, machine.name(), config));
-      }
+      super.onConfigured(config);
     }
 
     @Override
     public void onOpened(Member life) {
       checks.onOpened(life);
-      if (env.tracing()) {
-        env.trace(-1, "runs as " + life);
-      }
+      super.onOpened(life);
     }
 
     @Override
     public void onStopped() {
       checks.onStopped();
-      env.trace(-1, "has stopped cleanly");
+      super.onStopped();
     }
 
     @Override
     public void onReset(int partition, long baseIndex, long baseTerm) {
       checks.onReset(partition, baseIndex, baseTerm);
-      if (env.tracing()) {
-        env.trace(partition, new Step.LogReset(baseIndex, baseTerm));
-      }
+      super.onReset(partition, baseIndex, baseTerm);
     }
 
     @Override
     public void onRemoved(int partition) {
       checks.onRemoved(partition);
-      env.trace(partition, new Step.CopyDeleted());
+      super.onRemoved(partition);
     }
 
     @Override
     public void onLogged(int partition, long index, long term) {
       checks.onLogged(partition, index, term);
-      if (env.tracing()) {
-        env.trace(partition, new Step.Synced(index, term));
-      }
+      super.onLogged(partition, index, term);
     }
 
     @Override
     public void onCommitted(Config config, long index, long entryTerm) {
-      if (env.tracing()) {
-        env.trace(config.partition(), "committed through " + index + " of term " + entryTerm);
-      }
+      super.onCommitted(config, index, entryTerm);
       checks.onCommitted(config, index, entryTerm);
     }
 
     @Override
     public void onRead(int partition, long term, long index, boolean leased) {
-      if (env.tracing()) {
-        env.trace(
-            partition,
-            "read at " + index + " in term " + term + (leased ? " on leases" : " after a round"));
-      }
+      super.onRead(partition, term, index, leased);
       checks.onRead(partition, term, index, leased);
     }
 
     @Override
     public void onApplied(int partition, Entry entry, CallMessage.Status status, byte[] result) {
-      if (env.tracing()) {
-        env.trace(partition, new Step.Applied(entry.index(), describe(entry), status));
-      }
+      super.onApplied(partition, entry, status, result);
       env.did(Work.WRITE);
       deployment.onApplied(entry);
       checks.onApplied(partition, entry, status, result);
@@ -237,22 +213,7 @@ final class Watch {
       checks.onRole(partition, term, role);
       boots.registeredBootNanos = boots.bootNanos;
       env.did(Work.ROLE);
-      if (env.tracing()) {
-        env.trace(partition, new Step.Became(role, term));
-      }
-      if (timeline != null) {
-        draw((lanes, nanos) -> lanes.onRole(nanos, machine.name(), partition, role.toString()));
-      }
-    }
-
-    @Override
-    public void onLease(int peer, long untilNanos) {
-      if (timeline != null) {
-        long left = untilNanos - env.nanos();
-        draw(
-            (lanes, nanos) ->
-                lanes.onLease(nanos, nanos + left, machine.name(), NodeIds.processName(peer)));
-      }
+      super.onRole(partition, term, role);
     }
 
     @Override
@@ -260,17 +221,12 @@ final class Watch {
       checks.onCopied(partition, bytes);
       copies.increment();
       copiedBytes.add(bytes);
-      env.trace(partition, new Step.CopyReceived(bytes));
+      super.onCopied(partition, bytes);
     }
 
     @Override
     public void onManagerMessages(int count) {
       managerMessages.add(count);
-    }
-
-    private void draw(BiConsumer<Timeline, Long> drawing) {
-      long nanos = machine.trueNanos();
-      machine.tell(() -> drawing.accept(Objects.requireNonNull(timeline), nanos));
     }
   }
 }

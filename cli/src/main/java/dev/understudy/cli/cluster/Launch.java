@@ -12,6 +12,7 @@ import java.util.List;
  * @param heapMb a node's heap, fixed and touched at the start; 0 lets it grow, unless the node is
  *     pinned
  * @param faults whether each process obeys a fault file
+ * @param recordMb how much each process records beside its log, or 0
  * @param service options for nodes, as are {@code security} and {@code tuning} for every process
  */
 public record Launch(
@@ -20,6 +21,7 @@ public record Launch(
     int heapMb,
     boolean small,
     boolean faults,
+    int recordMb,
     List<String> jvm,
     List<String> service,
     List<String> security,
@@ -27,14 +29,16 @@ public record Launch(
   /** The defaults, for the store that the settings choose. */
   public static Launch of(Settings settings) {
     return new Launch(
-        StoreKind.of(settings), 0, 0, false, false, List.of(), List.of(), List.of(), List.of());
+        StoreKind.of(settings), 0, 0, false, false, 0, List.of(), List.of(), List.of(), List.of());
   }
 
   public Launch withTuning(List<String> options) {
-    return new Launch(store, coresPerNode, heapMb, small, faults, jvm, service, security, options);
+    return new Launch(
+        store, coresPerNode, heapMb, small, faults, recordMb, jvm, service, security, options);
   }
 
   public Launch withFaults(boolean on) {
-    return new Launch(store, coresPerNode, heapMb, small, on, jvm, service, security, tuning);
+    return new Launch(
+        store, coresPerNode, heapMb, small, on, recordMb, jvm, service, security, tuning);
   }
 }

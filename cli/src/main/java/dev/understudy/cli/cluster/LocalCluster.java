@@ -129,6 +129,10 @@ public final class LocalCluster implements AutoCloseable {
         Files.createDirectories(process.faultFile().getParent());
         command.add("--faults=" + process.faultFile());
       }
+      if (file.launch().recordMb() > 0) {
+        command.add("--record=" + root.resolve("logs"));
+        command.add("--record-mb=" + file.launch().recordMb());
+      }
       if (tethered) {
         command.add("--tethered");
       }

@@ -197,7 +197,7 @@ public final class Drill {
         }
         if (temporary && keepLogs && Files.exists(root.resolve("logs"))) {
           Path logs = Files.move(root.resolve("logs"), Path.of(root + "-logs"));
-          System.err.println("The processes' logs are in " + logs);
+          System.err.println("The processes' logs, and any recordings, are in " + logs);
         }
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);

@@ -1,6 +1,7 @@
 package dev.understudy.cli.options;
 
 import dev.understudy.cli.cluster.Launch;
+import dev.understudy.cli.server.ServerOptions;
 import dev.understudy.cli.support.Ranges;
 import dev.understudy.protocol.NodeIds;
 import java.util.ArrayList;
@@ -61,6 +62,17 @@ public final class LaunchOptions {
       description = "A JVM option for every process, as in --jvm=-Xmx2g.")
   public List<String> jvm = new ArrayList<>();
 
+  @Option(
+      names = "--record",
+      description = "Have each process record its inputs beside its log, for `replay`.")
+  public boolean record;
+
+  @Option(
+      names = "--record-mb",
+      paramLabel = "N",
+      description = "The same, with another limit than 1000 MB for each recording. 0 turns it off.")
+  public @Nullable Integer recordMb;
+
   @Mixin public ServiceOptions service = new ServiceOptions();
   @Mixin public SecurityOptions security = new SecurityOptions();
   @Mixin public TuningOptions tuning = new TuningOptions();
@@ -87,6 +99,12 @@ public final class LaunchOptions {
             "--heap-mb", Objects.requireNonNullElse(heapMb, earlier.heapMb()), 0, 1 << 24),
         Objects.requireNonNullElse(small, earlier.small()),
         earlier.faults(),
+        Ranges.require(
+            "--record-mb",
+            Objects.requireNonNullElse(
+                recordMb, record ? ServerOptions.DEFAULT_RECORD_MB : earlier.recordMb()),
+            0,
+            1_000_000),
         orElse(jvm, earlier.jvm()),
         service.over(earlier.service()),
         orElse(security.arguments(), earlier.security()),

@@ -6,14 +6,15 @@ import dev.understudy.manager.Manager;
 import dev.understudy.manager.ManagerOptions;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
+import org.jspecify.annotations.Nullable;
 
 /** A manager on its loop. */
 public final class ManagerRole implements Role, Observer {
   private final Manager manager;
   private long messages;
 
-  public ManagerRole(Environment env, ManagerOptions options) {
-    manager = Manager.start(env, options, this);
+  public ManagerRole(Environment env, ManagerOptions options, @Nullable Observer observer) {
+    manager = Manager.start(env, options, observer == null ? this : observer);
     manager.warmUp();
   }
 

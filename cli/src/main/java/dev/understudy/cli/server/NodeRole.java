@@ -26,9 +26,10 @@ public final class NodeRole implements Role, Observer {
       Environment env,
       NodeOptions options,
       Service service,
-      @Nullable List<? extends DiskStore> stores) {
+      @Nullable List<? extends DiskStore> stores,
+      @Nullable Observer observer) {
     loop = Integer.toString(NodeIds.loop(options.node()));
-    node = Node.start(env, options, service, stores, this);
+    node = Node.start(env, options, service, stores, observer == null ? this : observer);
     meters = new MethodMeters(Schema.decode(service.schema()));
     node.meterCalls(meters);
   }

@@ -1,5 +1,7 @@
 package dev.understudy.cli.server;
 
+import dev.understudy.cli.recording.Program;
+import dev.understudy.cli.recording.Recorder;
 import dev.understudy.cli.support.Hosts;
 import dev.understudy.cli.support.Ranges;
 import dev.understudy.cli.support.Waiting;
@@ -23,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The life of a node's or manager's process: its loops, its endpoints and its orderly stop. */
@@ -42,9 +45,9 @@ public final class Server implements Endpoints.Roles {
   private volatile boolean leaving;
   private volatile int exitCode;
 
-  /** Makes a loop's role. It runs on that loop. */
+  /** Says what a loop is to run. It is asked on that loop. */
   public interface Starter {
-    Role start(Environment env, int loop, Path directory);
+    Program prepare(Environment env, int loop, Path directory);
   }
 
   private record Hosted(RealEnvironment loop, Role role) {}
@@ -137,7 +140,15 @@ public final class Server implements Endpoints.Roles {
     RealEnvironment real = faulty == null ? RealEnvironment.start(runtime) : faulty.real();
     real.setTurnGap(turnGapNanos);
     Environment env = faulty == null ? real : faulty;
-    hosted.add(new Hosted(real, real.call(() -> starter.start(env, loop, directory)).join()));
+    Supplier<Role> start =
+        () -> {
+          Program program = starter.prepare(env, loop, directory);
+          return options.record == null
+              ? program.start(env, null)
+              : Recorder.start(
+                  program, runtime.name(), env, real, options.record, options.recordBytes());
+        };
+    hosted.add(new Hosted(real, real.call(start).join()));
   }
 
   @Override

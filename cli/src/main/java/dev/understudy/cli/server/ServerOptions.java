@@ -13,6 +13,8 @@ import picocli.CommandLine.Option;
 
 /** The options that nodes and managers share. */
 public final class ServerOptions {
+  public static final int DEFAULT_RECORD_MB = 1000;
+
   @Option(
       names = "--id",
       required = true,
@@ -68,6 +70,18 @@ public final class ServerOptions {
       description = "For testing: suffer the faults that this JSON file names, as it changes.")
   @Nullable Path faults;
 
+  @Option(
+      names = "--record",
+      paramLabel = "DIR",
+      description = "Write every input to a new file there, for `replay`. It slows a busy node.")
+  @Nullable Path record;
+
+  @Option(
+      names = "--record-mb",
+      paramLabel = "N",
+      description = "End each loop's recording at this size. Default: ${DEFAULT-VALUE}.")
+  int recordMb = DEFAULT_RECORD_MB;
+
   @Option(names = "--tethered", hidden = true, description = "Stop when standard input closes.")
   boolean tethered;
 
@@ -93,6 +107,10 @@ public final class ServerOptions {
   /** Where others reach one loop. */
   public Address address(int loop) {
     return new Address(host, Ranges.require("--port", port, 1, 65_535 - loop) + loop);
+  }
+
+  long recordBytes() {
+    return Ranges.require("--record-mb", recordMb, 1, 1_000_000) * 1_000_000L;
   }
 
   Address listening(int atPort) {
