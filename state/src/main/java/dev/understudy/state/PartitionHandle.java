@@ -160,6 +160,12 @@ final class PartitionHandle implements PartitionState {
   }
 
   @Override
+  public void startEmpty() {
+    discard();
+    durable = Position.EMPTY;
+  }
+
+  @Override
   public void shelve(long baseIndex, long baseTerm) {
     node.log.shelve(partition, baseIndex, baseTerm);
     shelved = true;
@@ -171,10 +177,13 @@ final class PartitionHandle implements PartitionState {
       return null;
     }
     PartitionLog log = ownLog();
-    Position end =
-        durable.isIn(log) ? new Position(log.lastIndex(), log.termAt(log.lastIndex())) : durable;
+    boolean inLog = durable.isIn(log);
     // Damage can cut the log back to before what has been applied, and then the two do not fit.
-    return live != null && live.appliedIndex() > end.index() ? null : end;
+    if (live != null && live.appliedIndex() > (inLog ? log.lastIndex() : durable.index())) {
+      return null;
+    }
+    long synced = log.durableIndex();
+    return inLog && synced > durable.index() ? new Position(synced, log.termAt(synced)) : durable;
   }
 
   @Override

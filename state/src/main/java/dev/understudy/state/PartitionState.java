@@ -85,6 +85,9 @@ public interface PartitionState {
   /** Drops the state, a shelved one too, and any copy in progress. */
   void discard();
 
+  /** Makes the empty state exist, for a log that starts at 0. There must be no other. */
+  void startEmpty();
+
   /**
    * Resets the log to a base beyond the state, which stops existing. It and the old log, which must
    * be durable, stay on the disk until a copy has taken their place: should every other replica be
@@ -92,14 +95,17 @@ public interface PartitionState {
    */
   void shelve(long baseIndex, long baseTerm);
 
-  /** The last entry that this node could go on from by itself, or null if it has no such state. */
+  /**
+   * The last entry that this node could go on from by itself, even after a power loss, or null if
+   * it has no such state.
+   */
   @Nullable Position recoverableEnd();
 
   /** Whether the log has, or starts at, the very entry at which the state was last made durable. */
   boolean isInLog();
 
   /**
-   * Gives up any copy, and makes the log end at {@link #recoverableEnd}: it goes back to what is
+   * Gives up any copy, and makes the log hold {@link #recoverableEnd}: it goes back to what is
    * shelved, or forward to a copy that arrived ahead of it.
    */
   void recover();

@@ -4,7 +4,6 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Appoints a primary where none can act. Safety does not rest on the choice: whoever is appointed
@@ -30,7 +29,8 @@ final class Succession {
       return;
     } else if (isBlamedForCuts(draft)) {
       replaceForCuts(draft);
-    } else if (facts.silence.hasMissed(facts.view(draft.primary()), draft.base)) {
+    } else if (facts.silence.hasMissed(facts.view(draft.primary()), draft.base)
+        || isUnableToPropose(draft)) {
       replace(draft, each -> true, "manager: a primary that cannot be told is replaced");
     } else if (!draft.isMember(draft.primary().node())) {
       replace(draft, facts::isSure, "manager: a member that is back replaces a former");
@@ -61,6 +61,7 @@ final class Succession {
         && Facts.any(staying, each -> !present.contains(each) && mayYetAnswer(each, draft))) {
       return;
     }
+    able = Facts.those(able, each -> facts.yields.count(draft, each.node()) == 0);
     if (able.isEmpty()) {
       able = otherHolders(draft);
     } else {
@@ -106,14 +107,15 @@ final class Succession {
         return List.of();
       }
     }
+    List<Member> due = facts.yields.leastTried(draft, able);
     for (int i = draft.formers().size() - 1; i >= 0; i--) {
-      Member latest = Member.on(draft.formers().get(i).node(), able);
+      Member latest = Member.on(draft.formers().get(i).node(), due);
       if (latest != null && draft.isIntactFormer(latest.node())) {
         facts.agenda.reached("manager: a former is appointed");
         return List.of(latest);
       }
     }
-    return able;
+    return Facts.prefer(due, each -> draft.base.isComplete(each.node()));
   }
 
   private static boolean keepsItsDisk(Member life, Draft draft) {
@@ -122,22 +124,19 @@ final class Succession {
 
   /**
    * One end of each cut has to go. It is the backup, whose drop needs no wait for leases, unless
-   * the primary is the one that several cuts have in common, or needs that answer to take over.
+   * the primary is the one that several cuts have in common.
    */
   private boolean isBlamedForCuts(Draft draft) {
     int primary = draft.primary().node();
     if (facts.cuts.count(primary) == 0) {
       return false;
     }
-    Member named = Member.on(primary, draft.members());
-    boolean sure = named != null && facts.isSure(named);
     List<Member> cutOff =
         Facts.those(
-            sure ? draft.members() : voters(draft, draft.primary()),
+            draft.members(),
             each -> !isGone(each, draft) && facts.isCutFromPrimary(draft, each.node()));
     return !cutOff.isEmpty()
-        && (!sure
-            || cutOff.size() > 1
+        && (cutOff.size() > 1
             || isWithoutStandIn(draft)
             || facts.cuts.count(primary) > 2 * facts.cuts.count(cutOff.get(0).node()));
   }
@@ -151,13 +150,8 @@ final class Succession {
    */
   private void replaceForCuts(Draft draft) {
     Member blamed = draft.primary();
-    Member named = Member.on(blamed.node(), draft.members());
-    boolean stuck = isWithoutStandIn(draft) || named == null || !facts.isSure(named);
-    replace(
-        draft,
-        each -> canGatherEvidence(each, draft),
-        "manager: a primary that is cut off is replaced");
-    if (!draft.hasNewTerm() && stuck) {
+    replace(draft, each -> true, "manager: a primary that is cut off is replaced");
+    if (!draft.hasNewTerm() && isWithoutStandIn(draft)) {
       Facts.those(
               otherHolders(draft),
               each ->
@@ -167,24 +161,14 @@ final class Succession {
     }
     // Whoever follows may be blamed in turn, and the role must not come straight back.
     if (draft.hasNewTerm()) {
-      facts.yields.pause(draft, blamed.node(), true);
+      facts.yields.onBlamed(draft, blamed.node());
     }
   }
 
-  /** Whether it reaches a sure member or else every voter, the blamed primary included. */
-  private boolean canGatherEvidence(Member member, Draft draft) {
-    List<Member> others = voters(draft, member);
-    return facts.isSure(member)
-        || !facts.cuts.isDoubted(member.node(), others)
-        || Facts.any(
-            draft.members(),
-            other -> facts.isSure(other) && !facts.cuts.isDoubted(member.node(), List.of(other)));
-  }
-
-  private static List<Member> voters(Draft draft, Member except) {
-    return Stream.concat(draft.members().stream(), draft.vouchers().stream())
-        .filter(each -> each.node() != except.node())
-        .toList();
+  /** Whether writes wait for a proposal that the primary cannot make. */
+  private boolean isUnableToPropose(Draft draft) {
+    return (!draft.dismissed.isEmpty() || !draft.base.allowsCommits())
+        && facts.fleet.isMute(facts.view(draft.primary()));
   }
 
   private void replace(Draft draft, Predicate<Member> better, String branch) {
@@ -198,9 +182,7 @@ final class Succession {
                     && better.test(each)
                     && facts.mayLead(draft, each.node())
                     && facts.confirm(each, draft));
-    boolean needsProposal = !draft.dismissed.isEmpty() || !draft.base.allowsCommits();
-    if (able.isEmpty() && needsProposal && facts.fleet.isMute(facts.view(draft.primary()))) {
-      // Writes wait for a proposal that this primary cannot make.
+    if (able.isEmpty() && isUnableToPropose(draft)) {
       able = Facts.those(otherHolders(draft), each -> draft.isIntactFormer(each.node()));
     }
     if (!able.isEmpty()) {

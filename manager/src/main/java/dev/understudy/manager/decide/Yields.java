@@ -27,13 +27,16 @@ final class Yields {
 
   private static final long LONGEST_NANOS = 3_600_000_000_000L;
 
+  private static final int YIELDS_PER_ALARM = 3;
+
   private final Agenda agenda;
   private final Fleet fleet;
   private final Map<Integer, Map<Integer, Pause>> byPartition = new HashMap<>();
 
   private final Set<Integer> reported = new HashSet<>();
 
-  private record Pause(Set<Member> present, long copies, long lengthNanos, long untilNanos) {}
+  private record Pause(
+      Set<Member> present, long copies, int yields, long lengthNanos, long untilNanos) {}
 
   Yields(Agenda agenda, Fleet fleet) {
     this.agenda = agenda;
@@ -45,15 +48,16 @@ final class Yields {
     boolean hopeful =
         unheard.stream().anyMatch(holder -> present.stream().anyMatch(holder::sameDisk));
     int node = draft.primary().node();
-    long length = pause(draft, node, hopeful);
+    pause(draft, node, 1, hopeful ? LONGEST_HOPEFUL_NANOS : LONGEST_NANOS);
     boolean nobodyWhole =
         !Facts.any(
             draft.completeMembers(),
             member ->
-                member.node() != node
-                    && present.stream().anyMatch(member::sameDisk)
-                    && pauseOf(draft, member.node()) == null);
-    if (length >= LONGEST_HOPEFUL_NANOS && nobodyWhole && reported.add(draft.partition)) {
+                present.stream().anyMatch(member::sameDisk) && count(draft, member.node()) == 0);
+    if (count(draft, node) >= YIELDS_PER_ALARM
+        && !hopeful
+        && nobodyWhole
+        && reported.add(draft.partition)) {
       agenda.note(
           Event.Kind.ALARM,
           node,
@@ -63,17 +67,31 @@ final class Yields {
     }
   }
 
-  /** Starts the node's next pause, and returns its length. */
-  long pause(Draft draft, int node, boolean hopeful) {
+  /** The node was replaced for its cuts, which says nothing of its copy. */
+  void onBlamed(Draft draft, int node) {
+    pause(draft, node, 0, LONGEST_HOPEFUL_NANOS);
+  }
+
+  private void pause(Draft draft, int node, int newYields, long longestNanos) {
     Pause last = pauseOf(draft, node);
-    long length =
-        last == null
-            ? FIRST_NANOS
-            : Math.min(2 * last.lengthNanos, hopeful ? LONGEST_HOPEFUL_NANOS : LONGEST_NANOS);
+    long length = last == null ? FIRST_NANOS : Math.min(2 * last.lengthNanos, longestNanos);
+    int yields = count(draft, node) + newYields;
     byPartition
         .computeIfAbsent(draft.partition, unused -> new HashMap<>())
-        .put(node, new Pause(present(draft), copiesOf(node), length, agenda.now() + length));
-    return length;
+        .put(
+            node, new Pause(present(draft), copiesOf(node), yields, length, agenda.now() + length));
+  }
+
+  /** How often the node has given up, since anything happened that could help it. */
+  int count(Draft draft, int node) {
+    Pause pause = pauseOf(draft, node);
+    return pause == null ? 0 : pause.yields;
+  }
+
+  /** Only a try shows who can take over, so everyone has a turn before anyone has another. */
+  List<Member> leastTried(Draft draft, List<Member> lives) {
+    int least = lives.stream().mapToInt(each -> count(draft, each.node())).min().orElse(0);
+    return Facts.those(lives, each -> count(draft, each.node()) == least);
   }
 
   /** When the node may next be appointed. */

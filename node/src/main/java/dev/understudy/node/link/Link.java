@@ -92,6 +92,11 @@ public final class Link implements Channel.Handler<PeerMessage> {
         && awake - heardAt <= UNSTEADY_HICCUPS * hiccupNanos;
   }
 
+  /** Whether there is nothing to complain of. */
+  public boolean isWell() {
+    return up && complaint(links.clock.awakeNanos()) == null;
+  }
+
   public boolean isSaturated() {
     return health == Health.SATURATED;
   }

@@ -373,7 +373,12 @@ final class Replica {
 
   /** Fetches the state from another replica, unless it is here or on its way. */
   void ensureState() {
-    if (!state.exists() && copy != Copy.ON_ITS_WAY) {
+    if (!state.exists() && log.baseIndex() == 0) {
+      // The log is the whole history, and the only other copy may be gone before it has been sent.
+      state.startEmpty();
+      copy = Copy.NONE;
+      applier.run();
+    } else if (!state.exists() && copy != Copy.ON_ITS_WAY) {
       copy = Copy.ON_ITS_WAY;
       state.copy(log.baseIndex(), this::copySources, config.completeMembers() < 2);
     }

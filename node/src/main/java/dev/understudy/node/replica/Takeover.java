@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * fetches what it lacks of that log from whoever has it.
  */
 final class Takeover {
-  /** For how many suspicion times a holder of missing entries may take to answer. */
+  /** For how many suspicion times a node that is needed may be out of reach. */
   private static final int PATIENCE_SUSPICIONS = 2;
 
   private final Primary primary;
@@ -26,7 +26,7 @@ final class Takeover {
   private final boolean yields;
   private @Nullable Fetch fetch;
 
-  /** Since when entries are missing that nobody has offered, on the awake clock. */
+  /** Since when it has lacked what nobody in reach can give, on the awake clock. */
   private long lackingSince = Long.MAX_VALUE;
 
   /** Where a step has led. */
@@ -34,7 +34,7 @@ final class Takeover {
     /** It waits for an answer. */
     record Waiting() implements Outcome {}
 
-    /** This node cannot complete its log, unless a holder that it did not hear can help. */
+    /** This node cannot complete its log, unless one that it did not hear can help. */
     record Stuck(List<Member> unheard) implements Outcome {}
 
     /** The log holds every committed write. That rests on a sure member, or on all the doubted. */
@@ -66,12 +66,15 @@ final class Takeover {
     if (yields || !replica.hasState() || (replica.isMember() && log.isDamaged())) {
       return new Outcome.Stuck(List.of());
     }
-    if (fetch != null && !fetch.from.isFenced()) {
+    if (fetch != null && !isAtHand(fetch.from)) {
       fetch = null;
     }
-    Verdict verdict = fetch != null || replica.state.isErasing() ? null : weighAnswers();
-    if (verdict == null) {
+    if (fetch != null || replica.state.isErasing()) {
       return new Outcome.Waiting();
+    }
+    Verdict verdict = weighAnswers();
+    if (verdict == null) {
+      return awaitVoters();
     }
     Config config = replica.config();
     if (verdict.best.lastTerm() >= config.term()) {
@@ -107,7 +110,7 @@ final class Takeover {
     boolean missing = false;
     for (Follower follower : primary.followers) {
       boolean member = follower.role == Follower.Role.MEMBER;
-      if (!member && !vouchers.contains(follower.member.node())) {
+      if (!isVoter(follower)) {
         continue;
       } else if (!follower.isFenced()) {
         missing = true;
@@ -143,7 +146,7 @@ final class Takeover {
       return new Outcome.Complete(verdict.evidence);
     }
     for (Follower holder : primary.followers) {
-      long through = holder.isFenced() ? holder.opened().log().commonIndex(history) : -1;
+      long through = isAtHand(holder) ? holder.opened().log().commonIndex(history) : -1;
       if (through > common && holder.opened().log().baseIndex() <= common) {
         replica.node.parts.env().reached("primary adopts a better log");
         fetch = new Fetch(holder, through);
@@ -172,11 +175,30 @@ final class Takeover {
     return history;
   }
 
+  private static boolean isAtHand(Follower follower) {
+    return follower.isFenced() && follower.link.isWell();
+  }
+
+  /** However slow a voter is, it is waited for. One that is out of reach may be in another's. */
+  private Outcome awaitVoters() {
+    for (Follower follower : primary.followers) {
+      if (isVoter(follower) && !follower.isFenced() && follower.link.isWell()) {
+        lackingSince = Long.MAX_VALUE;
+      }
+    }
+    return awaitHolders();
+  }
+
+  private boolean isVoter(Follower follower) {
+    return follower.role == Follower.Role.MEMBER
+        || replica.config().evidence().vouchers().contains(follower.member.node());
+  }
+
   /** The time limit only lets the managers try another node. */
   private Outcome awaitHolders() {
     List<Member> unheard = new ArrayList<>();
     for (Follower follower : primary.followers) {
-      if (!follower.isFenced()) {
+      if (!isAtHand(follower)) {
         unheard.add(follower.member);
       }
     }

@@ -58,7 +58,10 @@ final class Copies {
 
     void onApplied(long appliedIndex) {
       stateIndex = appliedIndex;
-      gapEnd = null;
+      // A state that was shelved may still finish the entries that it had been given.
+      if (gapEnd != null && (appliedIndex >= gapEnd.index() || index < gapEnd.index())) {
+        gapEnd = null;
+      }
     }
 
     /** A full copy may be ahead of the log, which then jumps to it. */
@@ -67,7 +70,8 @@ final class Copies {
     }
 
     void onRemoved() {
-      onApplied(0);
+      stateIndex = 0;
+      gapEnd = null;
     }
 
     /** Another copy has been let go, since this one is taken to be whole. */
