@@ -141,6 +141,10 @@ final class Replica {
       reportDamage();
     }
     if (newTerm && config.primary().equals(node.self)) {
+      if (!member && state.appliedIndex() > log.lastIndex()) {
+        // Its copy has outrun a log that was no longer fed. The members' logs may go on from it.
+        state.recover();
+      }
       if (state.exists() && state.appliedIndex() <= log.lastIndex()) {
         // A copy may have outrun the news of commits, which nobody is left to send.
         commitIndex = Math.max(commitIndex, state.appliedIndex());
