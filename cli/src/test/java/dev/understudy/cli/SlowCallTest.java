@@ -139,7 +139,7 @@ class SlowCallTest implements Host.Events {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCallPastItsTimeLosesItsChangesAndItsStore(boolean disk) throws InterruptedException {
-    start(disk, new CallLimits(1_000_000_000, 1 << 20));
+    start(disk, new CallLimits(1_000_000_000, 1 << 20, 64 << 20));
     write(0, "add").join();
 
     assertDropped("addAroundWait ran for over 1000 ms", write(0, "addAroundWait"));
@@ -154,7 +154,7 @@ class SlowCallTest implements Host.Events {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCallThatBreaksALimitNamesItAndLeavesNothing(boolean disk) {
-    start(disk, new CallLimits(Long.MAX_VALUE, 16 << 20));
+    start(disk, new CallLimits(Long.MAX_VALUE, 16 << 20, 64 << 20));
     write(0, "add").join();
     TypedMethod read = service.contract().method("readWithoutEnd");
     CompletableFuture<byte[]> answer = new CompletableFuture<>();

@@ -51,7 +51,9 @@ public final class Tuning {
         .withWriteBackBytes(Math.min(writeBack, usual.writeBackBytes()))
         .withCalls(
             new CallLimits(
-                settings.number("call_time", usual.calls().timeNanos()), usual.calls().readBytes()))
+                settings.number("call_time", usual.calls().timeNanos()),
+                usual.calls().readBytes(),
+                settings.number("call_memory", usual.calls().memoryBytes())))
         .withCopy(
             new CopySettings(
                 settings.flag("pacing", copy.paced()),

@@ -5,19 +5,23 @@ package dev.understudy.state.calls;
  *
  * @param readBytes the keys and values that it may read, since it may keep them all. A loop's open
  *     results and uncommitted changes together may take as much again.
+ * @param memoryBytes what it may allocate once it runs aside, beyond what its rows explain. Garbage
+ *     counts: only a collection could tell it apart, and that stops every thread for about 1 ms for
+ *     each MB that the call has kept.
  */
-public record CallLimits(long timeNanos, long readBytes) {
-  public static final CallLimits DEFAULTS = new CallLimits(5_000_000_000L, 128 << 20);
+public record CallLimits(long timeNanos, long readBytes, long memoryBytes) {
+  public static final CallLimits DEFAULTS = new CallLimits(5_000_000_000L, 128 << 20, 64 << 20);
 
   private static final long LEAST_READ_BYTES = 16 << 20;
 
   /** For a debugger. */
-  public static final CallLimits NO_TIME_LIMIT = new CallLimits(Long.MAX_VALUE, DEFAULTS.readBytes);
+  public static final CallLimits NO_TIME_LIMIT =
+      new CallLimits(Long.MAX_VALUE, DEFAULTS.readBytes, DEFAULTS.memoryBytes);
 
   /** These limits, lowered if a loop with that much heap could not meet them. */
   public CallLimits within(long heapBytes) {
     return new CallLimits(
-        timeNanos, Math.min(readBytes, Math.max(LEAST_READ_BYTES, heapBytes / 8)));
+        timeNanos, Math.min(readBytes, Math.max(LEAST_READ_BYTES, heapBytes / 8)), memoryBytes);
   }
 
   public CallLimits {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * so that later calls see their changes and their ids. It belongs to the worker.
  */
 final class Runner {
-  private static final Effect NO_ROOM = new Effect(Effect.Kind.REFUSED, new byte[0]);
+  static final Effect NO_ROOM = new Effect(Effect.Kind.REFUSED, new byte[0]);
 
   final CallHost shared;
   private final int partition;

@@ -20,6 +20,9 @@ final class StoreCall extends Invocation {
   /** What a row costs beyond its key and value, in the log or in a list. */
   private static final int ROW_BYTES = 8;
 
+  /** Covers the store's copies of the smallest rows, and the objects that they are decoded to. */
+  private static final int MEMORY_PER_ROW_BYTE = 16;
+
   private static final int CHEAP_CALL_BYTES = 2048;
   private static final int READ_STEP_BYTES = 1 << 20;
 
@@ -80,6 +83,12 @@ final class StoreCall extends Invocation {
   @Override
   protected boolean isAbandoned() {
     return runner.isAbandoned();
+  }
+
+  /** The counts may be a little old. */
+  @Override
+  protected long memoryBytes() {
+    return runner.shared.limits.memoryBytes() + MEMORY_PER_ROW_BYTE * (readBytes + changedBytes);
   }
 
   /** How many of the cheapest calls would have taken about as long. */

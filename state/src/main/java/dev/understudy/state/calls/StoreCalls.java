@@ -284,6 +284,7 @@ public final class StoreCalls {
   private abstract class Call extends Job {
     final Runner by;
     final Request request;
+    private final int mark = track.mark();
     private @Nullable StoreCall call;
     private @Nullable String warning;
     private int cost = 1;
@@ -323,7 +324,10 @@ public final class StoreCalls {
       if (by.isAbandoned()) {
         return null;
       }
-      Effect instead = by.screen(machine, request);
+      Effect instead =
+          !request.isWrite() && track.isJammedSince(mark)
+              ? Runner.NO_ROOM
+              : by.screen(machine, request);
       if (instead != null) {
         onOutcome(instead);
         return null;

@@ -305,6 +305,11 @@ public final class HeapCalls implements Rerun {
     }
 
     @Override
+    protected long memoryBytes() {
+      return host.settings().calls().memoryBytes();
+    }
+
+    @Override
     public final Track track() {
       return track;
     }
@@ -357,6 +362,12 @@ public final class HeapCalls implements Rerun {
     @Override
     protected boolean isLimited() {
       return entry.write() != null;
+    }
+
+    /** A write that has ended well elsewhere must not fail here for making more garbage. */
+    @Override
+    protected long memoryBytes() {
+      return note != null && isUnchecked(entry.index()) ? super.memoryBytes() : Long.MAX_VALUE;
     }
 
     @Override
@@ -459,7 +470,8 @@ public final class HeapCalls implements Rerun {
   private final class Read extends Job {
     private final byte[] command;
     private final Answer answer;
-    private byte[] result = NOTHING;
+    private final int mark = track.mark();
+    private byte @Nullable [] result;
 
     Read(Pass pass, byte[] command, Answer answer) {
       super(pass);
@@ -469,7 +481,7 @@ public final class HeapCalls implements Rerun {
 
     @Override
     protected void body() {
-      result = pass.read(command);
+      result = track.isJammedSince(mark) ? null : pass.read(command);
     }
 
     @Override
@@ -480,13 +492,13 @@ public final class HeapCalls implements Rerun {
     @Override
     public void finish() {
       Throwable failure = failure();
-      if (!isCurrent()) {
-        answer.accept(Status.OVERLOADED, NOTHING);
-      } else if (failure != null) {
+      if (isCurrent() && failure != null) {
         shared.warn(name() + " was dropped: it " + describe(failure));
         answer.accept(Status.OK, Dropped.result(call() + " " + causeOf(failure)));
-      } else {
+      } else if (isCurrent() && result != null) {
         answer.accept(Status.OK, result);
+      } else {
+        answer.accept(Status.OVERLOADED, NOTHING);
       }
     }
   }

@@ -55,6 +55,9 @@ public abstract class Invocation {
     return true;
   }
 
+  /** What it may allocate once it runs aside. It is asked on the loop. */
+  protected abstract long memoryBytes();
+
   /** Runs on the loop when the call is left to its thread. */
   protected void onSetAside() {}
 

@@ -2,6 +2,7 @@ package dev.understudy.state.work;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The order of one partition's tasks, and its share of the worker. */
@@ -18,6 +19,9 @@ public final class Track {
   /** The tasks behind a call that runs aside, or null if none does. It belongs to the worker. */
   @Nullable List<WorkQueue.Task> parked;
 
+  /** How many of its calls have been revoked. Only the loop adds to it. */
+  private final AtomicInteger revocations = new AtomicInteger();
+
   // The rest belongs to the loop.
   private @Nullable ArrayDeque<WorkQueue.Task> surplus;
   @Nullable List<WorkQueue.Task> gathered;
@@ -30,6 +34,23 @@ public final class Track {
    */
   public boolean isAside() {
     return parked != null;
+  }
+
+  void onRevoked() {
+    revocations.incrementAndGet();
+  }
+
+  /** For {@link #isJammedSince}, when a read is queued. */
+  public int mark() {
+    return revocations.get();
+  }
+
+  /**
+   * Whether a read should give up its place. Otherwise a caller that keeps sending reads that run
+   * out of time would hold the partition's writes back for the sum of their times.
+   */
+  public boolean isJammedSince(int mark) {
+    return revocations.get() - mark >= 2;
   }
 
   /** Returns whether the task may go to the worker now. If not, it is kept for {@link #next}. */

@@ -131,6 +131,7 @@ final class Watchdog {
         each.stage = Stage.REVOKED;
         each.stuckInStateNanos = 0;
         each.interrupt.run();
+        Objects.requireNonNull(each.running.task().track()).onRevoked();
         queue.resume(each.running);
       }
       return;

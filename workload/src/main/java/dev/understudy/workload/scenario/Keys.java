@@ -132,6 +132,7 @@ final class Keys {
               Map.entry("mixed_settings", FLAG),
               Map.entry("misbehaving", FLAG),
               Map.entry("call_time", time(100 * MILLISECOND)),
+              Map.entry("call_memory", size(32 << 20, 1L << 40)),
               Map.entry("recover", FLAG),
               Map.entry("max_events", whole(1, 1L << 50)),
               Map.entry(
