@@ -11,6 +11,7 @@ import dev.understudy.api.Rows;
 import dev.understudy.api.ServiceException;
 import dev.understudy.api.Store;
 import dev.understudy.env.Address;
+import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
@@ -30,11 +31,15 @@ import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.memory.MemoryEngine;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
@@ -69,13 +74,20 @@ class SlowCallTest implements Host.Events {
     @dev.understudy.api.Write
     byte[] addAndReturnTooMuch(@Key String key);
 
+    @dev.understudy.api.Write
+    long addAndLitter(@Key String key);
+
     @Read
     long readWithoutEnd(@Key String key);
+
+    @Read
+    long sleep(@Key String key);
   }
 
   public static final class Counter implements Counting {
     private final Store store;
     private long cached = -1;
+    private volatile byte[] litter = {};
 
     public Counter(Store store) {
       this.store = store;
@@ -112,6 +124,23 @@ class SlowCallTest implements Host.Events {
     public byte[] addAndReturnTooMuch(String key) {
       add(key);
       return new byte[5 << 20];
+    }
+
+    @Override
+    public long addAndLitter(String key) {
+      add(key);
+      while (!Thread.currentThread().isInterrupted()) {
+        litter = new byte[10_000];
+      }
+      return litter.length;
+    }
+
+    @Override
+    public long sleep(String key) {
+      while (!Thread.currentThread().isInterrupted()) {
+        LockSupport.park();
+      }
+      return 0;
     }
 
     @Override
@@ -165,7 +194,31 @@ class SlowCallTest implements Host.Events {
     assertDropped("readWithoutEnd read over 16 MiB", answer.thenApply(read::decode));
     assertDropped("recurse overflowed its stack", write(0, "recurse"));
     assertDropped("returned over 4 MiB", write(0, "addAndReturnTooMuch"));
+    assertDropped("addAndLitter allocated over 64 MiB", write(0, "addAndLitter"));
     assertEquals(2L, write(0, "add").join());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteWaitsForAtMostTwoOfTheReadsThatRunOutOfTime(boolean disk) {
+    start(disk, new CallLimits(200_000_000, 1 << 20, 64 << 20));
+    TypedMethod sleep = service.contract().method("sleep");
+    List<Status> outcomes = new ArrayList<>();
+    env.execute(
+        () ->
+            IntStream.range(0, 20)
+                .forEach(
+                    key ->
+                        partitions
+                            .get(0)
+                            .read(
+                                sleep.encode("k" + key),
+                                (status, result) -> outcomes.add(status))));
+
+    assertEquals(1L, write(0, "add").join());
+
+    assertEquals(2, Collections.frequency(outcomes, Status.OK));
+    assertEquals(18, Collections.frequency(outcomes, Status.OVERLOADED));
   }
 
   private static void assertDropped(String cause, CompletableFuture<Object> call) {

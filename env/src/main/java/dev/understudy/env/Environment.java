@@ -59,10 +59,8 @@ public interface Environment {
   /**
    * Leaves the work that is running to finish by itself, and goes on with the rest on a new thread.
    * The caller must keep that work from returning meanwhile. Emulated work is never seen running.
-   *
-   * @return what interrupts the thread that was left
    */
-  default Runnable replaceWorker(int worker) {
+  default LeftThread replaceWorker(int worker) {
     throw new UnsupportedOperationException();
   }
 

@@ -12,7 +12,7 @@ public record OnWorker(Environment loop, int first) implements Environment {
   }
 
   @Override
-  public Runnable replaceWorker(int worker) {
+  public LeftThread replaceWorker(int worker) {
     return loop.replaceWorker(first + worker);
   }
 

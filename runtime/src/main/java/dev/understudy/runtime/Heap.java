@@ -1,12 +1,19 @@
 package dev.understudy.runtime;
 
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 
-/** Tells how full the heap is. */
+/** Tells how full the heap is, and who fills it. */
 final class Heap {
   private Heap() {}
+
+  @SuppressWarnings("deprecation") // Java 17 has no threadId.
+  static long allocatedBy(Thread thread) {
+    return ((ThreadMXBean) ManagementFactory.getThreadMXBean())
+        .getThreadAllocatedBytes(thread.getId());
+  }
 
   /** Pools of young objects fill up all the time, which is why they support no threshold. */
   static double longLivedShare() {

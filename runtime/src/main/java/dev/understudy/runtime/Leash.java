@@ -1,7 +1,11 @@
 package dev.understudy.runtime;
 
+import dev.understudy.env.LeftThread;
+
 /** A thread whose work can be told to end, if that work calls {@link #check} now and then. */
-public final class Leash extends Thread {
+public final class Leash extends Thread implements LeftThread {
+  private static final long LARGEST_ARRAY_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
   private volatile boolean pulled;
 
   /** Unwinds the work. A service that catches it meets it again at its next check. */
@@ -24,8 +28,22 @@ public final class Leash extends Thread {
     }
   }
 
-  /** Also ends a sleep or a wait. */
-  void pull() {
+  /** Comes before an array is made. The JVM would stop every thread before it gave up on one. */
+  public static void checkArray(int length, int elementBytes) {
+    long bytes = (long) length * elementBytes;
+    if (bytes > LARGEST_ARRAY_BYTES) {
+      throw new OutOfMemoryError(
+          "an array of " + (bytes >> 20) + " MiB is over a quarter of the heap");
+    }
+  }
+
+  @Override
+  public long allocatedBytes() {
+    return Heap.allocatedBy(this);
+  }
+
+  @Override
+  public void pull() {
     pulled = true;
     interrupt();
   }

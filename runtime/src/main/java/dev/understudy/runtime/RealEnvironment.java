@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.env.BootMemory;
 import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
+import dev.understudy.env.LeftThread;
 import dev.understudy.env.Network;
 import dev.understudy.env.Pacing;
 import dev.understudy.env.Timer;
@@ -173,8 +174,8 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   }
 
   @Override
-  public Runnable replaceWorker(int number) {
-    return workers.get(number).replaceThread()::pull;
+  public LeftThread replaceWorker(int number) {
+    return workers.get(number).replaceThread();
   }
 
   @Override

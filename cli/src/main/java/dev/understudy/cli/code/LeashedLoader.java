@@ -24,7 +24,7 @@ import org.objectweb.asm.Type;
 /**
  * Loads a service's classes with a look at the {@link Leash} in each method and each loop. Java
  * cannot stop a thread, but a call that spins or allocates in its own code then ends when it is
- * dropped.
+ * dropped. The size of each new array is checked too.
  */
 public final class LeashedLoader extends URLClassLoader {
   public LeashedLoader(List<Path> classpath) {
@@ -67,8 +67,10 @@ public final class LeashedLoader extends URLClassLoader {
     return writer.toByteArray();
   }
 
-  /** The check takes and leaves nothing on the stack, so the method's frames stay as they are. */
+  /** A check leaves the stack as it found it, so the method's frames stay as they are. */
   private static final class Checks extends MethodVisitor {
+    private static final int REFERENCE_BYTES = 4;
+
     private final Set<Label> passed = new HashSet<>();
 
     Checks(MethodVisitor next) {
@@ -93,6 +95,35 @@ public final class LeashedLoader extends URLClassLoader {
         check();
       }
       super.visitJumpInsn(opcode, target);
+    }
+
+    @Override
+    public void visitIntInsn(int opcode, int operand) {
+      if (opcode == Opcodes.NEWARRAY) {
+        // The two lowest bits of a primitive's code give its size.
+        checkArray(1 << (operand & 3));
+      }
+      super.visitIntInsn(opcode, operand);
+    }
+
+    @Override
+    public void visitTypeInsn(int opcode, String type) {
+      if (opcode == Opcodes.ANEWARRAY) {
+        checkArray(REFERENCE_BYTES);
+      }
+      super.visitTypeInsn(opcode, type);
+    }
+
+    @Override
+    public void visitMaxs(int maxStack, int maxLocals) {
+      super.visitMaxs(maxStack + 2, maxLocals);
+    }
+
+    private void checkArray(int elementBytes) {
+      super.visitInsn(Opcodes.DUP);
+      super.visitIntInsn(Opcodes.BIPUSH, elementBytes);
+      visitMethodInsn(
+          Opcodes.INVOKESTATIC, Type.getInternalName(Leash.class), "checkArray", "(II)V", false);
     }
 
     private void check() {

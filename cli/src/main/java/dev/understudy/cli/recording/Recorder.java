@@ -3,6 +3,7 @@ package dev.understudy.cli.recording;
 import dev.understudy.cli.server.Role;
 import dev.understudy.client.Callback;
 import dev.understudy.env.Environment;
+import dev.understudy.env.LeftThread;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.io.IOException;
@@ -335,7 +336,7 @@ public final class Recorder implements Tape {
     }
 
     @Override
-    public Runnable replaceWorker(int worker) {
+    public LeftThread replaceWorker(int worker) {
       end("a slow call was left to run beside the others");
       return world.replaceWorker(worker);
     }

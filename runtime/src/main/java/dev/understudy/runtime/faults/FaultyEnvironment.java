@@ -3,6 +3,7 @@ package dev.understudy.runtime.faults;
 import dev.understudy.env.BootMemory;
 import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
+import dev.understudy.env.LeftThread;
 import dev.understudy.env.Network;
 import dev.understudy.env.Timer;
 import dev.understudy.runtime.RealEnvironment;
@@ -127,7 +128,7 @@ public final class FaultyEnvironment implements Environment {
   }
 
   @Override
-  public Runnable replaceWorker(int worker) {
+  public LeftThread replaceWorker(int worker) {
     return real.replaceWorker(worker);
   }
 

@@ -1,6 +1,7 @@
 package dev.understudy.state.work;
 
 import dev.understudy.env.Environment;
+import dev.understudy.env.LeftThread;
 import dev.understudy.state.work.Agenda.Running;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,8 +9,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sets a slow call aside on its thread, so that other partitions go on, and revokes it at its time
- * limit. It belongs to the loop, and counts time in its own ticks, which leaves out pauses.
+ * Sets a slow call aside on its thread, so that other partitions go on, and revokes it at its
+ * limits. It belongs to the loop, and counts time in its own ticks, which leaves out pauses.
  */
 final class Watchdog {
   /** A call that is seen at two ticks in a row is set aside. */
@@ -23,6 +24,9 @@ final class Watchdog {
 
   /** A call is stopped once this share of the heap's free room has gone while it ran aside. */
   private static final double GREEDY_SHARE = 0.5;
+
+  /** A call that has allocated less is not blamed for that. */
+  private static final long INNOCENT_BYTES = 32 << 20;
 
   /** Time for a revoked call to notice, or to run out of memory and so give it back. */
   private static final long STRAY_NANOS = 2_000_000_000L;
@@ -50,7 +54,8 @@ final class Watchdog {
 
   private static final class Aside {
     final Running running;
-    final Runnable interrupt;
+    final LeftThread thread;
+    final long allocatedAtStart;
     final double heapShareAtStart;
     Stage stage = Stage.RUNNING;
     long ranNanos;
@@ -58,9 +63,10 @@ final class Watchdog {
     long stuckInStateNanos;
     int entries;
 
-    Aside(Running running, Runnable interrupt, long ranNanos, double heapShareAtStart) {
+    Aside(Running running, LeftThread thread, long ranNanos, double heapShareAtStart) {
       this.running = running;
-      this.interrupt = interrupt;
+      this.thread = thread;
+      allocatedAtStart = thread.allocatedBytes();
       this.ranNanos = ranNanos;
       this.heapShareAtStart = heapShareAtStart;
     }
@@ -104,7 +110,7 @@ final class Watchdog {
     if (now == null || seenNanos == 0 || (aside.size() >= MOST_ASIDE && seenNanos < limitNanos)) {
       return;
     }
-    Runnable interrupt;
+    LeftThread thread;
     synchronized (now) {
       if (!now.call().trySettle()) {
         return;
@@ -112,9 +118,9 @@ final class Watchdog {
       now.park();
       anyAside = true;
       agenda.running.set(null);
-      interrupt = env.replaceWorker(0);
+      thread = env.replaceWorker(0);
     }
-    aside.add(new Aside(now, interrupt, seenNanos, env.heapShare()));
+    aside.add(new Aside(now, thread, seenNanos, env.heapShare()));
     now.call().onSetAside();
     queue.onSetAside();
   }
@@ -130,7 +136,7 @@ final class Watchdog {
       if (why != null && call.tryRevoke(why)) {
         each.stage = Stage.REVOKED;
         each.stuckInStateNanos = 0;
-        each.interrupt.run();
+        each.thread.pull();
         Objects.requireNonNull(each.running.task().track()).onRevoked();
         queue.resume(each.running);
       }
@@ -145,11 +151,14 @@ final class Watchdog {
 
   private @Nullable String reasonToRevoke(Aside each, double heapShare) {
     Invocation call = each.running.call();
+    long allocatedBytes = each.thread.allocatedBytes() - each.allocatedAtStart;
     if (!call.isLimited()) {
       return null;
     } else if (each.ranNanos > limitNanos) {
       return "ran for over " + limitNanos / 1_000_000 + " ms";
-    } else if (each.hasFilled(heapShare)) {
+    } else if (allocatedBytes > call.memoryBytes()) {
+      return "allocated over " + (call.memoryBytes() >> 20) + " MiB (see call_memory)";
+    } else if (allocatedBytes > INNOCENT_BYTES && each.hasFilled(heapShare)) {
       return "was filling the heap";
     }
     return call.isAbandoned() || call.failure != null ? "outlasted its primary" : null;
