@@ -2,6 +2,7 @@ package dev.understudy.protocol;
 
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,6 +40,21 @@ public record Entries(long term, long firstIndex, int count, byte[] bytes) {
     return runs;
   }
 
+  /** Takes the bytes of a run from another node, refusing whatever could not be applied. */
+  public static Entries parse(byte[] bytes) {
+    Decoder head = new Decoder(bytes);
+    long term = head.getLong();
+    long firstIndex = head.getVar();
+    int count = 0;
+    for (Decoder in = new Decoder(bytes); in.remaining() > 0; count++) {
+      if (in.getLong() != term || in.getVar() != firstIndex + count) {
+        throw new MalformedException("the entries of a run do not follow one another");
+      }
+      Entry.skipAfterIndex(in);
+    }
+    return new Entries(term, firstIndex, count, bytes);
+  }
+
   public long lastIndex() {
     return firstIndex + count - 1;
   }
@@ -68,17 +84,25 @@ public record Entries(long term, long firstIndex, int count, byte[] bytes) {
 
   /** The part that ends with an index in this run. */
   public Entries through(long index) {
+    if (index == lastIndex()) {
+      return this;
+    }
     byte[] start = Arrays.copyOf(bytes, at(index + 1).position());
     return new Entries(term, firstIndex, (int) (index - firstIndex + 1), start);
   }
 
+  /** The entries, whose commands and changes stay in the run's bytes. */
+  public Entry[] decode() {
+    Decoder in = new Decoder(bytes);
+    Entry[] entries = new Entry[count];
+    for (int i = 0; i < count; i++) {
+      entries[i] = Entry.view(in);
+    }
+    return entries;
+  }
+
   @Override
   public String toString() {
-    Decoder in = new Decoder(bytes);
-    List<Entry> entries = new ArrayList<>();
-    while (in.remaining() > 0) {
-      entries.add(Entry.view(in));
-    }
-    return entries.toString();
+    return Arrays.toString(decode());
   }
 }

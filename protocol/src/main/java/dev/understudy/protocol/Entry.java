@@ -91,6 +91,11 @@ public record Entry(
   public static int skip(Decoder in) {
     int start = in.skip(Long.BYTES);
     in.getVar();
+    skipAfterIndex(in);
+    return in.position() - start;
+  }
+
+  static void skipAfterIndex(Decoder in) {
     in.skip(Long.BYTES);
     in.getVar();
     int parts = readParts(in);
@@ -103,7 +108,6 @@ public record Entry(
     if ((parts & HAS_NOTE) != 0) {
       in.skip(in.getCount());
     }
-    return in.position() - start;
   }
 
   private static int readParts(Decoder in) {

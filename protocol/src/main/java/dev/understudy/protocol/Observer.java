@@ -36,6 +36,18 @@ public interface Observer {
   /** A replica applied an entry. The result is empty for an entry with no write. */
   default void onApplied(int partition, Entry entry, CallMessage.Status status, byte[] result) {}
 
+  /** The same for a run whose writes all have their effects. */
+  default void onApplied(int partition, Entries run) {
+    for (Entry entry : run.decode()) {
+      Effect effect = entry.effect();
+      if (effect == null) {
+        onApplied(partition, entry, CallMessage.Status.OK, new byte[0]);
+      } else {
+        onApplied(partition, entry, effect.status(), effect.result());
+      }
+    }
+  }
+
   /** The node's role in a partition changed. */
   default void onRole(int partition, long term, Activity role) {}
 

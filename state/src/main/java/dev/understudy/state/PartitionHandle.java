@@ -2,6 +2,7 @@ package dev.understudy.state;
 
 import dev.understudy.env.Address;
 import dev.understudy.log.PartitionLog;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.copy.Snapshots;
@@ -73,6 +74,11 @@ final class PartitionHandle implements PartitionState {
     if (entry.write() == null) {
       saveCalls();
     }
+  }
+
+  @Override
+  public void apply(Entries run) {
+    live().apply(run);
   }
 
   /** The managers may only now have named the version that runs logged calls. */

@@ -2,6 +2,7 @@ package dev.understudy.state;
 
 import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.machine.Position;
 import java.util.List;
@@ -37,6 +38,12 @@ public interface PartitionState {
    * result, and one that is too old gets {@code EXPIRED}.
    */
   void apply(Entry entry, @Nullable Answer answer);
+
+  /**
+   * The same for a run whose writes all have their effects. It is not decoded here, and the work
+   * may wait for a while, or for the next call.
+   */
+  void apply(Entries run);
 
   /** Whether a term whose entries follow that index may give its writes to {@link #run} now. */
   boolean canRunAfter(long index);

@@ -5,6 +5,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.node.Node;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.node.NodeStats;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.service.Schema;
@@ -33,6 +34,10 @@ public final class NodeRole implements Role, Observer {
     meters = new MethodMeters(Schema.decode(service.schema()));
     node.meterCalls(meters);
   }
+
+  /** Nothing here needs the entries, so they are not decoded. */
+  @Override
+  public void onApplied(int partition, Entries run) {}
 
   @Override
   public void onCopied(int partition, long bytes) {

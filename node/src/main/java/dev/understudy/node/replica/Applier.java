@@ -1,25 +1,29 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.log.PartitionLog;
-import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.state.PartitionState;
 import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Feeds one partition's committed entries to its state, from memory or back from the disk. */
+/**
+ * Feeds one partition's committed entries to its state, from memory or back from the disk. A
+ * store's runs pass through as they are, so the loop's work does not grow with their length.
+ */
 final class Applier {
   private static final int READ_BYTES = 128 << 10;
 
   private final Replica replica;
   private final PartitionLog log;
   private final PartitionState state;
-  private List<Entry> readBack = List.of();
+  private List<Entries> readBack = List.of();
   private boolean reading;
 
-  /** How many committed entries wait in {@link BackupApplies}. */
-  long putOffEntries;
+  /** The last term in which a write was seen to have its effect. Then all of that term's do. */
+  private long termWithEffects;
 
   Applier(Replica replica) {
     this.replica = replica;
@@ -27,25 +31,15 @@ final class Applier {
     this.state = replica.state;
   }
 
-  /** Applies as much as is committed and at hand. */
-  void run() {
-    if (replica.isRemoved()) {
-      return;
-    }
-    long commitIndex = replica.commitIndex();
-    if (!state.exists()) {
+  /**
+   * Applies as much as is committed and at hand.
+   *
+   * @param callers gives, by its index, who waits for the result of a write that has yet to run
+   */
+  void run(LongFunction<PartitionState.@Nullable Answer> callers) {
+    while (canApply() && applyNext(callers)) {}
+    if (!readBack.isEmpty() && (!state.exists() || state.appliedIndex() >= replica.commitIndex())) {
       readBack = List.of();
-      replica.uncacheThrough(commitIndex);
-      return;
-    }
-    while (canApply() && applyNext()) {}
-    if (state.appliedIndex() >= commitIndex) {
-      readBack = List.of();
-    }
-    replica.uncacheThrough(Math.min(state.appliedIndex(), commitIndex));
-    Primary primary = replica.primary();
-    if (primary != null) {
-      primary.writes.runWaiting();
     }
   }
 
@@ -67,44 +61,47 @@ final class Applier {
   }
 
   /** Applies from the next entry on, if that is at hand. Otherwise it has the log read it. */
-  private boolean applyNext() {
+  private boolean applyNext(LongFunction<PartitionState.@Nullable Answer> callers) {
     long index = state.appliedIndex() + 1;
-    long offset = readBack.isEmpty() ? -1 : index - readBack.get(0).index();
-    if (offset >= 0 && offset < readBack.size()) {
-      apply(readBack.get((int) offset));
+    Entries run = runWith(index);
+    if (run == null) {
+      if (!reading && index > log.baseIndex()) {
+        reading = true;
+        log.read(index, READ_BYTES, this::onRead);
+      }
+      return false;
+    }
+    if (run.term() == termWithEffects) {
+      state.apply(run.from(index).through(Math.min(run.lastIndex(), replica.commitIndex())));
       return true;
     }
-    Entries run = log.cached(index);
-    if (run != null) {
-      replica.node.warmer.warm(run.bytes());
-      Decoder in = run.at(index);
-      do {
-        apply(Entry.view(in));
-        // Applying can call back, and so apply further entries from within.
-      } while (in.remaining() > 0 && state.appliedIndex() == index++ && canApply());
-    } else if (!reading && index > log.baseIndex()) {
-      reading = true;
-      log.read(index, READ_BYTES, this::onRead);
-    }
-    return run != null;
+    Decoder in = run.at(index);
+    do {
+      Entry entry = Entry.view(in);
+      if (entry.effect() != null) {
+        termWithEffects = run.term();
+        return true;
+      }
+      state.apply(entry, callers.apply(index));
+    } while (in.remaining() > 0 && state.appliedIndex() == index++ && canApply());
+    return true;
   }
 
-  /**
-   * The outcome of a write that has run is in its entry, so its caller need not wait for the rows.
-   */
-  private void apply(Entry entry) {
-    PartitionState.Answer answer = replica.answerFor(entry.index());
-    Effect effect = entry.effect();
-    state.apply(entry, effect == null ? answer : null);
-    if (effect != null && answer != null) {
-      answer.accept(effect.status(), effect.result());
+  private @Nullable Entries runWith(long index) {
+    for (int i = 0; i < readBack.size(); i++) {
+      if (readBack.get(i).firstIndex() <= index && index <= readBack.get(i).lastIndex()) {
+        return readBack.get(i);
+      }
     }
+    return log.cached(index);
   }
 
   private void onRead(List<Entry> entries) {
     reading = false;
     // An entry past the commit point could still be replaced.
-    readBack = entries.stream().filter(entry -> entry.index() <= replica.commitIndex()).toList();
+    readBack =
+        Entries.of(
+            entries.stream().filter(entry -> entry.index() <= replica.commitIndex()).toList());
     replica.onReady();
   }
 }

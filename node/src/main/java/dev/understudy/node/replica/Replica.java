@@ -82,7 +82,7 @@ final class Replica {
 
   /** See {@link Warmer}. */
   long warm() {
-    long sum = commitIndex + applier.putOffEntries + state.appliedIndex();
+    long sum = commitIndex + state.appliedIndex();
     return role instanceof Backup backup ? sum + backup.warm() : sum;
   }
 
@@ -281,8 +281,7 @@ final class Replica {
 
   /** Raises the commit point to an index at which this log is known to match the primary's. */
   void commit(long index) {
-    long entries = index - commitIndex;
-    if (entries > 0) {
+    if (index > commitIndex) {
       Invariant.COMMIT_WITHIN_LOG.require(index <= log.lastIndex(), config);
       commitIndex = index;
       log.committed(index);
@@ -294,11 +293,18 @@ final class Replica {
           && log.termAt(index) == config.term()) {
         owesGraceOfEarlierBoot = false;
       }
-      if (role instanceof Backup) {
-        node.backupApplies.add(this, entries);
-      } else {
-        applier.run();
-      }
+      applyCommitted();
+    }
+  }
+
+  private void applyCommitted() {
+    Primary primary = primary();
+    applier.run(primary == null ? index -> null : primary.writes.callers);
+    long applied = state.exists() ? Math.min(state.appliedIndex(), commitIndex) : commitIndex;
+    log.uncacheThrough(
+        primary == null ? applied : Math.min(applied, primary.followers.neededAfter()));
+    if (primary != null && state.exists()) {
+      primary.writes.onApplied(applied);
     }
   }
 
@@ -381,7 +387,7 @@ final class Replica {
       // The log is the whole history, and the only other copy may be gone before it has been sent.
       state.startEmpty();
       copy = Copy.NONE;
-      applier.run();
+      applyCommitted();
     } else if (!state.exists() && copy != Copy.ON_ITS_WAY) {
       copy = Copy.ON_ITS_WAY;
       state.copy(log.baseIndex(), this::copySources, config.completeMembers() < 2);
@@ -451,7 +457,7 @@ final class Replica {
     if (role instanceof Primary primary) {
       primary.serveReads();
     }
-    applier.run();
+    applyCommitted();
     node.stops.review(this);
     if (role instanceof Primary primary) {
       primary.serveReads();
@@ -501,15 +507,6 @@ final class Replica {
 
   boolean isDamageUnheard() {
     return damageUnheard;
-  }
-
-  PartitionState.@Nullable Answer answerFor(long index) {
-    return role instanceof Primary primary ? primary.writes.answerFor(index) : null;
-  }
-
-  void uncacheThrough(long index) {
-    log.uncacheThrough(
-        role instanceof Primary primary ? Math.min(index, primary.followers.neededAfter()) : index);
   }
 
   /** The configuration, in a form that another node can act on. */

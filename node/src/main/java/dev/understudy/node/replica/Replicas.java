@@ -54,7 +54,6 @@ public final class Replicas implements Links.Listener {
   final Admission admission = new Admission();
   final Warmer warmer = new Warmer();
   final CatchUps catchUps;
-  final BackupApplies backupApplies;
   final Stops stops = new Stops(this);
 
   /** The version of a heap service's code that the managers have enabled, if it has versions. */
@@ -101,7 +100,6 @@ public final class Replicas implements Links.Listener {
     this.registeredVersion = registeredVersion;
     this.onRouteChanged = onRouteChanged;
     this.catchUps = new CatchUps(parts.env());
-    this.backupApplies = new BackupApplies(parts.env(), warmer);
     this.links = new Links(parts, this);
     this.loadSinceNanos = parts.env().nanos();
   }

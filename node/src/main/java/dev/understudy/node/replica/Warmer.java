@@ -8,22 +8,8 @@ package dev.understudy.node.replica;
  * Each {@code warm} method returns a sum of what it read, as the compiler would drop unused reads.
  */
 final class Warmer {
-  private static final int LINE_BYTES = 64;
-
-  /** The processor finds longer streams by itself. */
-  private static final int MAX_BYTES = 4096;
-
   @SuppressWarnings("UnusedVariable")
   private long warmth;
-
-  /** Decoding finds each entry from the one before, so it could not overlap these misses. */
-  void warm(byte[] run) {
-    long sum = 0;
-    for (int at = Math.min(run.length, MAX_BYTES) - 1; at >= 0; at -= LINE_BYTES) {
-      sum += run[at];
-    }
-    warmth += sum;
-  }
 
   void warm(Replica[] replicas, int count) {
     long sum = 0;

@@ -3,6 +3,7 @@ package dev.understudy.node.replica;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.CallMessage.WriteRequest;
+import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that a primary has taken and not yet answered. */
@@ -22,6 +24,9 @@ final class Writes {
    * patience is the suspicion time, and grows where syncs are slow.
    */
   private static final int STUCK_PATIENCES = 3;
+
+  /** Gives, by its index, who waits for the result of a write that runs when it is applied. */
+  final LongFunction<PartitionState.@Nullable Answer> callers = this::callerOf;
 
   private final Primary primary;
   private final Replica replica;
@@ -86,14 +91,14 @@ final class Writes {
   }
 
   /** Runs the writes that came while the term was starting, once earlier terms' are applied. */
-  void runWaiting() {
+  private void runWaiting() {
     if (firstUnnumbered == null || !canRun()) {
       return;
     }
     while (firstUnnumbered != null) {
       Taken taken = firstUnnumbered;
       firstUnnumbered = taken.next;
-      run(taken.numbered(lastNumberedIndex + 1));
+      run(taken.numbered(lastNumberedIndex + 1), taken);
     }
   }
 
@@ -116,14 +121,14 @@ final class Writes {
       replica.state.run(
           Entry.opening(primary.term, ++lastNumberedIndex, clock.wallMillis(), millis), onRan);
       // Ids age only by logged time, and an idle partition would keep them all.
-      run(null);
+      run(null, onRan);
       mayHoldIds = !allAreOld;
       replica.node.watch(primary);
     }
     return idWindowMillis;
   }
 
-  private void run(@Nullable Write write) {
+  private void run(@Nullable Write write, Consumer<Entry> then) {
     NodeClock clock = replica.node.parts.clock();
     long nowMillis = clock.turnNanos() / 1_000_000;
     long elapsedMillis = nowMillis - lastNumberedMillis;
@@ -131,7 +136,7 @@ final class Writes {
     mayHoldIds = true;
     replica.state.run(
         new Entry(primary.term, ++lastNumberedIndex, clock.wallMillis(), elapsedMillis, write),
-        onRan);
+        then);
   }
 
   /** The last entry that is logged, or about to be. */
@@ -182,7 +187,16 @@ final class Writes {
     return oldest == null || oldest.index == 0 ? 0 : oldest.takenNanos;
   }
 
-  PartitionState.@Nullable Answer answerFor(long index) {
+  /** Answers the writes that ran before they were logged, as far as the state has been given. */
+  void onApplied(long index) {
+    while (oldest != null && oldest.result != null && oldest.index <= index) {
+      Taken taken = remove(oldest);
+      taken.accept(taken.status, Objects.requireNonNull(taken.result));
+    }
+    runWaiting();
+  }
+
+  private PartitionState.@Nullable Answer callerOf(long index) {
     return oldest != null && oldest.index == index
         ? primary.attester.holdWrite(remove(oldest))
         : null;
@@ -209,7 +223,7 @@ final class Writes {
     return first;
   }
 
-  private final class Taken implements PartitionState.Answer {
+  private final class Taken implements PartitionState.Answer, Consumer<Entry> {
     private final Caller caller;
     private final long tag;
     private final int weight;
@@ -219,6 +233,11 @@ final class Writes {
 
     /** 0 until it is numbered. */
     private long index;
+
+    /** Null unless it has run. */
+    private byte @Nullable [] result;
+
+    private Status status = Status.OK;
 
     Taken(Caller caller, WriteRequest request, int weight, long takenNanos) {
       this.caller = caller;
@@ -237,15 +256,25 @@ final class Writes {
     }
 
     @Override
-    public void accept(Status status, byte[] result) {
-      primary.share.giveBack(weight);
-      replica.node.writes++;
-      caller.answer(tag, status, result);
+    public void accept(Entry completed) {
+      Effect effect = completed.effect();
+      if (effect != null) {
+        status = effect.status();
+        result = effect.result();
+      }
+      onRan(completed);
     }
 
-    void redirect(Status status) {
+    @Override
+    public void accept(Status outcome, byte[] body) {
       primary.share.giveBack(weight);
-      caller.redirect(tag, replica.partition, status);
+      replica.node.writes++;
+      caller.answer(tag, outcome, body);
+    }
+
+    void redirect(Status reason) {
+      primary.share.giveBack(weight);
+      caller.redirect(tag, replica.partition, reason);
     }
   }
 }

@@ -57,22 +57,22 @@ final class Instance {
   /** A handle on one group, which a service may keep from call to call. */
   final class CallRows implements Rows {
     final byte[] name;
-    final long bit;
+    final long bits;
     private @Nullable Rows applied;
 
     private CallRows(byte[] name) {
       this.name = name;
-      bit = Uncommitted.bitOf(name);
+      bits = Uncommitted.bitsOf(name);
     }
 
     /** Only for a call that has entered the state. */
     Rows latest() {
-      return rows.latest(name, bit, applied());
+      return rows.latest(name, bits, applied());
     }
 
     /** The same for one row. */
     byte @Nullable [] latest(byte[] key) {
-      return rows.get(name, bit, applied(), key);
+      return rows.get(name, bits, applied(), key);
     }
 
     private Rows applied() {

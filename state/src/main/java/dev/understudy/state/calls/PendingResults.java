@@ -3,7 +3,6 @@ package dev.understudy.state.calls;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingResults {
   private static final int SLOTS = 16;
 
-  private final Collection<Entry> pending;
+  private final Pending pending;
 
   /** No pending write of a client that hashes to a slot has a higher number. */
   private final long[] highest = new long[SLOTS];
@@ -30,7 +29,7 @@ final class PendingResults {
   }
 
   /** It must be told of each change to the entries, after that is made. */
-  PendingResults(Collection<Entry> pending) {
+  PendingResults(Pending pending) {
     this.pending = pending;
   }
 
@@ -40,7 +39,9 @@ final class PendingResults {
     }
     if (index == null) {
       index = new HashMap<>();
-      pending.forEach(this::onAdded);
+      for (int place = 0; place < pending.size(); place++) {
+        onAdded(pending.entry(place));
+      }
     }
     return index.get(new Id(write));
   }

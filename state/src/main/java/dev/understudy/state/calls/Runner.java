@@ -9,8 +9,6 @@ import dev.understudy.state.machine.Machine;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.Restoring;
 import dev.understudy.state.work.Invocation;
-import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +21,7 @@ final class Runner {
 
   final CallHost shared;
   private final int partition;
-  private final ArrayDeque<Entry> pending = new ArrayDeque<>(0);
+  private final Pending pending = new Pending();
   private final PendingResults pendingResults = new PendingResults(pending);
 
   /** This partition's part of the host's. The loop takes off the results that it sends. */
@@ -128,11 +126,13 @@ final class Runner {
       shared.chains.onTaken(partition, entry.term(), place);
     }
     if (effect.kind() == Effect.Kind.RAN) {
-      pending.add(entry);
+      int bytes = effect.length() + effect.result().length;
+      pending.add(
+          entry, instance == null ? Uncommitted.ALL_GROUPS : instance.rows.runningGroups(), bytes);
       pendingResults.onAdded(entry);
-      open(sizeOf(entry));
+      open(bytes);
       if (instance != null) {
-        instance.rows.onRan(entry);
+        instance.rows.onRan();
       }
     }
     return entry;
@@ -140,25 +140,29 @@ final class Runner {
 
   /** The index of the last write that a call could see and that is not yet applied, or 0. */
   long lastPendingIndex() {
-    return pending.isEmpty() ? 0 : pending.getLast().index();
+    return pending.isEmpty() ? 0 : pending.index(pending.size() - 1);
   }
 
   /** An entry whose write ran here has been applied. */
   void onApplied(long index) {
-    Entry oldest = pending.remove();
-    stepIsPending = false;
-    if (oldest.index() != index) {
-      throw new IllegalStateException("entry " + index + " was applied before " + oldest.index());
+    if (pending.isEmpty() || pending.index(0) != index) {
+      throw new IllegalStateException("entry " + index + " is not the oldest that is pending");
     }
+    Entry oldest = pending.entry(0);
+    int bytes = pending.bytes(0);
+    pending.removeOldest();
+    stepIsPending = false;
     pendingResults.onRemoved(oldest);
-    close(sizeOf(oldest));
+    close(bytes);
     if (instance != null) {
-      instance.rows.onApplied();
+      instance.rows.onApplied(oldest);
     }
   }
 
   void end() {
-    pending.forEach(entry -> close(sizeOf(entry)));
+    for (int place = 0; place < pending.size(); place++) {
+      close(pending.bytes(place));
+    }
   }
 
   /** Counts a result or a change that stays in memory until {@link #close}. */
@@ -175,11 +179,6 @@ final class Runner {
       openBytes.addAndGet(-bytes);
       shared.openBytes.addAndGet(-bytes);
     }
-  }
-
-  private static int sizeOf(Entry entry) {
-    Effect effect = Objects.requireNonNull(entry.effect());
-    return effect.length() + effect.result().length;
   }
 
   /** Any thread may call it. */

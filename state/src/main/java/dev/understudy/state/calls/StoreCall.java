@@ -191,7 +191,7 @@ final class StoreCall extends Invocation {
     if (changedBytes > Effect.MAX_CHANGE_BYTES) {
       throw new Breach("changed over " + (Effect.MAX_CHANGE_BYTES >> 20) + " MiB of rows");
     }
-    instance.rows.onChanged(made, group.bit);
+    instance.rows.onChanged(made, group.bits);
     return made;
   }
 

@@ -2,6 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.DiskStore;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class StoreCalls {
   private static final byte[] NOTHING = {};
   private static final int JOB_BYTES = 256;
+  private static final int LINE_BYTES = 64;
+  private static final int WARMED_BYTES = 4096;
 
   public final Track track;
   private final CallHost shared;
@@ -70,23 +73,34 @@ public final class StoreCalls {
     this.backing = backing;
   }
 
-  /** As {@link PartitionState#apply}. */
+  /** As {@link PartitionState#apply(Entry, Answer)}. */
   public void apply(Entry entry, @Nullable Answer answer) {
     appliedIndex = entry.index();
     if (entry.write() != null && entry.term() != runnerTerm) {
       dismissRunner();
     }
-    if (answer == null) {
-      shared.queue.addLater(new Apply(entry, null));
-    } else {
-      shared.queue.add(new Apply(entry, answer));
-    }
+    shared.queue.add(new Apply(entry, answer));
     Effect effect = entry.effect();
     if (effect != null) {
       shared.host.observer().onApplied(partition, entry, effect.status(), effect.result());
     } else if (entry.write() == null) {
       shared.host.observer().onApplied(partition, entry, Status.OK, NOTHING);
     }
+    sendHeld();
+  }
+
+  /** As {@link PartitionState#apply(Entries)}. */
+  public void apply(Entries run) {
+    appliedIndex = run.lastIndex();
+    if (run.term() != runnerTerm) {
+      dismissRunner();
+    }
+    shared.queue.addLater(new ApplyRun(run));
+    shared.host.observer().onApplied(partition, run);
+    sendHeld();
+  }
+
+  private void sendHeld() {
     while (!held.isEmpty() && held.element().sawIndex <= appliedIndex) {
       held.remove().send();
     }
@@ -145,6 +159,29 @@ public final class StoreCalls {
     runnerTerm = 0;
   }
 
+  /** Hears what jobs will need. */
+  public interface Foresight {
+    /** Takes the client whose ids will be used, and a guess at the first group. */
+    void expect(Backing backing, long client, byte[] group);
+  }
+
+  /** The loop wrote them, on another core. The processor finds longer streams by itself. */
+  private static int warmBytes(byte[] bytes, int offset, int length) {
+    int sum = 0;
+    for (int at = offset + Math.min(length, WARMED_BYTES) - 1; at >= offset; at -= LINE_BYTES) {
+      sum += bytes[at];
+    }
+    return sum;
+  }
+
+  private void afterApplying(Entry entry, @Nullable Runner ranBy) {
+    backing.afterApplying(entry);
+    Effect effect = entry.effect();
+    if (ranBy != null && effect != null && effect.kind() == Effect.Kind.RAN) {
+      ranBy.onApplied(entry.index());
+    }
+  }
+
   /** Work on this partition's state. What is public is for fetching ahead. */
   public abstract class Job implements WorkQueue.Task {
     private @Nullable String damage;
@@ -158,8 +195,19 @@ public final class StoreCalls {
       return !closed && !track.isAside();
     }
 
-    /** The write that it applies or runs, if any. */
-    public abstract @Nullable Write write();
+    /** Reads its bytes into the processor's cache. The caller must keep the sum. */
+    public int warm() {
+      Request request = request();
+      return request == null ? 0 : warmBytes(request.bytes(), request.offset(), request.length());
+    }
+
+    /** Tells of each write or call in it. */
+    public void foresee(Foresight sight) {
+      Request request = request();
+      if (request != null) {
+        sight.expect(backing, request.isWrite() ? request.write().client() : 0, likelyGroup());
+      }
+    }
 
     /** What the service will run, if anything. */
     public abstract @Nullable Request request();
@@ -191,7 +239,10 @@ public final class StoreCalls {
         backing.onFailure(failure);
         return null;
       } finally {
-        damage = backing.damage();
+        // A needless store would take the job's cache line from the loop's core.
+        if (backing.damage() != null) {
+          damage = backing.damage();
+        }
       }
     }
 
@@ -226,22 +277,11 @@ public final class StoreCalls {
       this.answer = answer;
     }
 
-    @Override
-    public @Nullable Write write() {
-      return entry.write();
-    }
-
     /** Only the logs of the first release hold writes that have yet to run. */
     @Override
     public @Nullable Request request() {
       Write write = entry.write();
       return write == null || entry.effect() != null ? null : Request.toWrite(entry, write);
-    }
-
-    @Override
-    public byte[] likelyGroup() {
-      Effect effect = entry.effect();
-      return effect == null ? super.likelyGroup() : Changes.firstGroup(effect);
     }
 
     @Override
@@ -254,11 +294,7 @@ public final class StoreCalls {
       if (request != null) {
         backing.afterCall(false);
       }
-      backing.afterApplying(entry);
-      Effect effect = entry.effect();
-      if (ranBy != null && effect != null && effect.kind() == Effect.Kind.RAN) {
-        ranBy.onApplied(entry.index());
-      }
+      afterApplying(entry, ranBy);
       status = machine.status();
       return null;
     }
@@ -278,6 +314,67 @@ public final class StoreCalls {
     @Override
     public int weightBytes() {
       return JOB_BYTES + entry.weightBytes();
+    }
+  }
+
+  private final class ApplyRun extends Job {
+    private final Entries run;
+    private final int count;
+    private final int weightBytes;
+    private final @Nullable Runner ranBy = runner;
+    private Entry @Nullable [] decoded;
+
+    ApplyRun(Entries run) {
+      this.run = run;
+      count = run.count();
+      weightBytes = JOB_BYTES * count + run.weightBytes();
+    }
+
+    @Override
+    public @Nullable Request request() {
+      return null;
+    }
+
+    @Override
+    public int warm() {
+      return warmBytes(run.bytes(), 0, run.bytes().length);
+    }
+
+    @Override
+    public void foresee(Foresight sight) {
+      decoded = run.decode();
+      for (Entry entry : decoded) {
+        Write write = entry.write();
+        Effect effect = entry.effect();
+        if (write != null && effect != null) {
+          sight.expect(backing, write.client(), Changes.firstGroup(effect));
+        }
+      }
+    }
+
+    @Override
+    @Nullable Invocation begin(Machine machine) {
+      for (Entry entry : decoded == null ? run.decode() : decoded) {
+        if (entry.write() != null && entry.effect() == null) {
+          throw new IllegalStateException("entry " + entry.index() + " lacks its effect");
+        }
+        machine.apply(entry);
+        afterApplying(entry, ranBy);
+      }
+      return null;
+    }
+
+    @Override
+    void report() {}
+
+    @Override
+    public int cost() {
+      return count;
+    }
+
+    @Override
+    public int weightBytes() {
+      return weightBytes;
     }
   }
 
@@ -307,11 +404,6 @@ public final class StoreCalls {
     @Override
     public final boolean isCall() {
       return true;
-    }
-
-    @Override
-    public final @Nullable Write write() {
-      return request.isWrite() ? request.write() : null;
     }
 
     @Override

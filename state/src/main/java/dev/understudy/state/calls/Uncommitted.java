@@ -6,10 +6,8 @@ import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.Layer;
 import dev.understudy.state.rows.LayeredRows;
-import java.util.ArrayDeque;
+import dev.understudy.state.rows.Slot;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Iterator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,19 +15,22 @@ import org.jspecify.annotations.Nullable;
  * A partition's rows with the changes of the writes that have run and are not yet applied.
  *
  * <p>Most calls read no group that such a write has changed. So changes stay as they are logged,
- * and go into a {@link Layer} only when a read may need them. A bit for each group tells.
+ * and go into a {@link Layer} only when a read may need them. Two bits for each group tell.
  */
 final class Uncommitted {
-  private static final long ALL_GROUPS = -1;
+  static final long ALL_GROUPS = -1;
   private static final int KEPT_APPLIED_BYTES = 64 << 10;
 
   /** What a get may spend on searching, in bytes of changes. Beyond it the layer is cheaper. */
   private static final int SEARCHED_BYTES = 1024;
 
   private final Groups applied;
+  private final Pending pending;
   private final long tableSeed;
-  private final ArrayDeque<Ran> layered = new ArrayDeque<>(0);
-  private final ArrayDeque<Ran> unlayered = new ArrayDeque<>(0);
+
+  /** How many of the oldest pending writes are in the layer. */
+  private int layered;
+
   private long layeredGroups;
   private long unlayeredGroups;
   private long layeredBytes;
@@ -42,18 +43,21 @@ final class Uncommitted {
   private long runningGroups;
   private boolean runningIsLayered;
 
-  /** A write, with the bits of the groups that it changed. */
-  private record Ran(Entry entry, long groups) {}
-
-  Uncommitted(Groups applied, Collection<Entry> pending, long tableSeed) {
+  /** It must be told of each change to the pending writes, after that is made. */
+  Uncommitted(Groups applied, Pending pending, long tableSeed) {
     this.applied = applied;
+    this.pending = pending;
     this.tableSeed = tableSeed;
-    pending.forEach(entry -> unlayered.add(new Ran(entry, ALL_GROUPS)));
     unlayeredGroups = pending.isEmpty() ? 0 : ALL_GROUPS;
   }
 
-  static long bitOf(byte[] name) {
-    return 1L << ((Arrays.hashCode(name) * 0x9E3779B9) >>> 26);
+  static long bitsOf(byte[] name) {
+    int hash = Arrays.hashCode(name) * 0x9E3779B9;
+    return 1L << (hash >>> 26) | 1L << (hash >>> 20);
+  }
+
+  private static boolean mayHold(long groups, long bits) {
+    return (groups & bits) == bits;
   }
 
   Rows appliedRows(byte[] name) {
@@ -61,55 +65,56 @@ final class Uncommitted {
   }
 
   /** A group's rows for reading, given those that are applied. */
-  Rows latest(byte[] name, long bit, Rows below) {
-    if ((unlayeredGroups & bit) != 0) {
+  Rows latest(byte[] name, long bits, Rows below) {
+    if (mayHold(unlayeredGroups, bits)) {
       catchUp();
     }
-    return throughLayer(name, bit, below);
+    return throughLayer(name, bits, below);
   }
 
-  private Rows throughLayer(byte[] name, long bit, Rows below) {
-    return (layeredGroups & bit) == 0 ? below : new Over(name, below);
+  private Rows throughLayer(byte[] name, long bits, Rows below) {
+    return mayHold(layeredGroups, bits) ? new Over(name, below) : below;
   }
 
   /** One row. A busy group's summary is in its newest write, and is read there without a layer. */
-  byte @Nullable [] get(byte[] name, long bit, Rows below, byte[] key) {
-    if ((unlayeredGroups & bit) == 0 || (runningGroups & bit) != 0) {
-      return latest(name, bit, below).get(key);
+  byte @Nullable [] get(byte[] name, long bits, Rows below, byte[] key) {
+    if (!mayHold(unlayeredGroups, bits) || mayHold(runningGroups, bits)) {
+      return latest(name, bits, below).get(key);
     }
     int bytesLeft = SEARCHED_BYTES;
-    for (Iterator<Ran> newest = unlayered.descendingIterator(); newest.hasNext(); ) {
-      Ran ran = newest.next();
-      boolean mayHaveIt = (ran.groups & bit) != 0;
-      bytesLeft -= mayHaveIt ? Objects.requireNonNull(ran.entry.effect()).length() + 1 : 4;
+    for (int place = pending.size() - 1; place >= layered; place--) {
+      boolean mayHaveIt = mayHold(pending.groups(place), bits);
+      bytesLeft -= mayHaveIt ? pending.bytes(place) + 1 : 1;
       if (bytesLeft < 0) {
-        return latest(name, bit, below).get(key);
-      } else if (mayHaveIt) {
-        LastChange change = new LastChange(name, key);
-        if (change.isIn(ran.entry)) {
-          return change.value();
-        }
+        return latest(name, bits, below).get(key);
+      }
+      byte[] slot = mayHaveIt ? Changes.lastSlot(pending.entry(place), name, key) : null;
+      if (slot != null) {
+        return Slot.value(slot);
       }
     }
-    return throughLayer(name, bit, below).get(key);
+    return throughLayer(name, bits, below).get(key);
   }
 
-  /** The running write has added to its changes, in the group with that bit. */
-  void onChanged(Changes changes, long bit) {
-    running = changes;
-    runningGroups |= bit;
-    unlayeredGroups |= bit;
+  /** The running write has added to its changes, in the group with those bits. */
+  void onChanged(Changes changes, long bits) {
+    if (running != changes) {
+      running = changes;
+    }
+    runningGroups |= bits;
+    unlayeredGroups |= bits;
   }
 
-  /** The running write has ended, and its changes stay. */
-  void onRan(Entry entry) {
-    Ran ran = new Ran(entry, runningGroups);
+  long runningGroups() {
+    return runningGroups;
+  }
+
+  /** The running write has ended, and is the newest that is pending. */
+  void onRan() {
     if (runningIsLayered) {
+      // All before it went into the layer with its first changes.
+      layeredBytes += pending.entry(layered++).weightBytes();
       catchUp();
-      layered.add(ran);
-      layeredBytes += entry.weightBytes();
-    } else {
-      unlayered.add(ran);
     }
     running = null;
     runningGroups = 0;
@@ -117,21 +122,18 @@ final class Uncommitted {
   }
 
   /** The oldest write has been applied. */
-  void onApplied() {
-    if (layered.isEmpty()) {
-      unlayered.remove();
-      unlayeredGroups = unlayered.isEmpty() ? 0 : unlayeredGroups;
+  void onApplied(Entry oldest) {
+    if (layered == 0) {
+      unlayeredGroups = pending.isEmpty() ? 0 : unlayeredGroups;
       return;
     }
-    int bytes = layered.remove().entry.weightBytes();
-    layeredBytes -= bytes;
-    appliedBytes += bytes;
+    layered--;
+    layeredBytes -= oldest.weightBytes();
+    appliedBytes += oldest.weightBytes();
     // The next write to be applied must be in the layer, or the layer would hide it.
-    if (layered.isEmpty() || appliedBytes > KEPT_APPLIED_BYTES + layeredBytes) {
-      unlayeredGroups |= layered.isEmpty() ? 0 : layeredGroups;
-      while (!layered.isEmpty()) {
-        unlayered.addFirst(layered.removeLast());
-      }
+    if (layered == 0 || appliedBytes > KEPT_APPLIED_BYTES + layeredBytes) {
+      unlayeredGroups |= layered == 0 ? 0 : layeredGroups;
+      layered = 0;
       layer = null;
       layeredGroups = 0;
       layeredBytes = 0;
@@ -141,10 +143,9 @@ final class Uncommitted {
 
   private void catchUp() {
     Groups target = name -> new Over(name, null);
-    for (Ran ran = unlayered.poll(); ran != null; ran = unlayered.poll()) {
-      Changes.apply(ran.entry, target);
-      layered.add(ran);
-      layeredBytes += ran.entry.weightBytes();
+    for (; layered < pending.size(); layered++) {
+      Changes.apply(pending.entry(layered), target);
+      layeredBytes += pending.entry(layered).weightBytes();
     }
     if (running != null) {
       running.giveNewTo(target);

@@ -1,5 +1,6 @@
 package dev.understudy.state.disk;
 
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.calls.StoreCalls;
@@ -52,6 +53,12 @@ final class DiskState implements LiveState {
   public void apply(Entry entry, @Nullable Answer answer) {
     appliedIndex = entry.index();
     calls.apply(entry, answer);
+  }
+
+  @Override
+  public void apply(Entries run) {
+    appliedIndex = run.lastIndex();
+    calls.apply(run);
   }
 
   @Override

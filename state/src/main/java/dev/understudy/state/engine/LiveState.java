@@ -1,5 +1,6 @@
 package dev.understudy.state.engine;
 
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.Rerun;
@@ -21,6 +22,8 @@ public interface LiveState {
   }
 
   void apply(Entry entry, @Nullable Answer answer);
+
+  void apply(Entries run);
 
   default boolean canRunAfter(long index) {
     return true;

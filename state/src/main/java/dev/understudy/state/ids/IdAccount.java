@@ -13,9 +13,9 @@ public final class IdAccount {
     this.total = total;
   }
 
-  /** A steady client's ids keep their weight, and so take no lock. */
+  /** The total may be off by an eighth, so that most writes take no lock. */
   public void set(long weightBytes) {
-    if (weightBytes != bytes) {
+    if (Math.abs(weightBytes - bytes) > bytes / 8) {
       change(weightBytes);
     }
   }

@@ -2,6 +2,7 @@ package dev.understudy.state.memory;
 
 import dev.understudy.env.Completion;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.Rerun;
@@ -136,6 +137,19 @@ final class MemoryState implements LiveState {
       held.add(() -> applyNow(entry, answer));
     } else {
       applyNow(entry, answer);
+    }
+  }
+
+  @Override
+  public void apply(Entries run) {
+    if (calls == null) {
+      for (Entry entry : run.decode()) {
+        apply(entry, null);
+      }
+    } else {
+      appliedIndex = run.lastIndex();
+      unsavedBytes += run.weightBytes();
+      calls.apply(run);
     }
   }
 

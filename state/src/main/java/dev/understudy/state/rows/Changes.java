@@ -24,6 +24,9 @@ public final class Changes {
 
   private static final int SHORTEST_QUOTE = 24;
 
+  /** Less than this is logged sooner than it is searched for. */
+  private static final int SHORTEST_SEARCHED = 64;
+
   /** How often the command may be searched in vain, which keeps many large puts linear. */
   private static final int SEARCHES = 4;
 
@@ -74,6 +77,34 @@ public final class Changes {
     Effect effect = Objects.requireNonNull(entry.effect());
     Decoder in = new Decoder(effect.bytes(), effect.offset(), effect.length());
     apply(Objects.requireNonNull(entry.write()), in, new byte[0], target);
+  }
+
+  /** The {@link Slot} that an entry's write left in one row, or null if it did not change that. */
+  public static byte @Nullable [] lastSlot(Entry entry, byte[] name, byte[] key) {
+    Effect effect = Objects.requireNonNull(entry.effect());
+    Write write = Objects.requireNonNull(entry.write());
+    Decoder in = new Decoder(effect.bytes(), effect.offset(), effect.length());
+    boolean inGroup = name.length == 0;
+    byte[] slot = null;
+    while (in.remaining() > 0) {
+      int kind = in.getByte();
+      int order = compareNext(in, kind == GROUP ? name : key);
+      switch (kind) {
+        case GROUP -> inGroup = order == 0;
+        case PUT -> {
+          Text value = readValue(write, in);
+          slot = inGroup && order == 0 ? Slot.ofText(value) : slot;
+        }
+        case DELETE -> slot = inGroup && order == 0 ? Slot.of(null) : slot;
+        default -> slot = compareNext(in, key) >= 0 && inGroup && order <= 0 ? Slot.of(null) : slot;
+      }
+    }
+    return slot;
+  }
+
+  private static int compareNext(Decoder in, byte[] other) {
+    int from = in.skip(in.getCount());
+    return Arrays.compareUnsigned(in.array(), from, in.position(), other, 0, other.length);
   }
 
   /** The first group that an effect changes, or an empty name. */
@@ -142,7 +173,7 @@ public final class Changes {
   /** Quotes what surrounds the middle of that part of a value, and then tries either side. */
   private void putPieces(byte[] value, int from, int to) {
     int middle = (from + to - SHORTEST_QUOTE) / 2;
-    int found = to - from < SHORTEST_QUOTE ? -1 : find(value, middle, to);
+    int found = to - from < SHORTEST_QUOTE ? -1 : find(value, middle, to, to - from);
     if (found < 0) {
       out.putVar((long) (to - from) << 1).putRaw(value, from, to - from);
       return;
@@ -175,8 +206,8 @@ public final class Changes {
   }
 
   /** Where the command's array has the shortest quote from a place in a value, or -1. */
-  private int find(byte[] value, int at, int to) {
-    int places = write.length() - SHORTEST_QUOTE + 1;
+  private int find(byte[] value, int at, int to, int partBytes) {
+    int places = partBytes < SHORTEST_SEARCHED ? 0 : write.length() - SHORTEST_QUOTE + 1;
     // Most often a body ends both the command and the value.
     int likely = write.length() - (to - at);
     if (likely >= 0 && matches(value, at, likely)) {

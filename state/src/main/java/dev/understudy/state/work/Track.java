@@ -24,7 +24,11 @@ public final class Track {
 
   // The rest belongs to the loop.
   private @Nullable ArrayDeque<WorkQueue.Task> surplus;
-  @Nullable List<WorkQueue.Task> gathered;
+
+  /** The number of its list in the {@link Gathering}, or 0. */
+  long gatheredAt;
+
+  int gatheredCost;
   int calls;
   private int callsOut;
   private int usualCost = 1;

@@ -3,7 +3,6 @@ package dev.understudy.state.work;
 import dev.understudy.env.Environment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -18,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkQueue {
   private static final int BATCHES_AT_ONCE = 3;
-  private static final int BATCH_TASKS = 1024;
+  private static final int BATCH_COST = 1024;
   private static final int SLICES_AT_ONCE = 2;
 
   /** A millisecond or two, which is what a call may find ahead of it in each slice. */
-  private static final int LEAST_SLICE_TASKS = 128;
+  private static final int LEAST_SLICE_COST = 128;
 
   /** As a divisor of what has gathered. Slices grow with it, so the worker keeps up in the end. */
   private static final int SLICE_SHARE = 8;
@@ -37,7 +36,8 @@ public final class WorkQueue {
   private final ArrayDeque<Task> waiting = new ArrayDeque<>();
   private final Runnable send = this::send;
   private final Runnable onGathered = this::onGathered;
-  private final ArrayDeque<Track> gathering = new ArrayDeque<>(0);
+  private final Gathering gathering = new Gathering();
+  private final Consumer<Task> enqueue = this::enqueue;
   private final long fullBytes;
   private int batchesOut;
 
@@ -47,10 +47,6 @@ public final class WorkQueue {
   private long bytes;
   private long progressNanos;
   private long unripeBytes;
-  private int gatheredTasks;
-
-  /** How many of the first gathering tracks have waited for long enough. */
-  private int ripeTracks;
 
   private int slicesOut;
   private boolean gatheringEnds;
@@ -69,7 +65,7 @@ public final class WorkQueue {
       return false;
     }
 
-    /** What a call that has ended took, where the cheapest takes 1. It is asked on the loop. */
+    /** What it takes, or as a call has taken, where the cheapest call takes 1. */
     default int cost() {
       return 1;
     }
@@ -104,7 +100,7 @@ public final class WorkQueue {
   public void add(Task task) {
     Track track = task.track();
     if (track != null) {
-      release(track);
+      gathering.release(track, enqueue);
     }
     enqueue(task);
     bytes += task.weightBytes();
@@ -121,14 +117,8 @@ public final class WorkQueue {
    * slices, so that after a stall no call waits behind all of them.
    */
   public void addLater(Task task) {
-    Track track = Objects.requireNonNull(task.track());
-    if (track.gathered == null) {
-      track.gathered = new ArrayList<>();
-      gathering.add(track);
-    }
-    track.gathered.add(task);
+    gathering.add(Objects.requireNonNull(task.track()), task);
     bytes += task.weightBytes();
-    gatheredTasks++;
     unripeBytes += task.weightBytes();
     if (unripeBytes > fullBytes / 32) {
       ripenAll();
@@ -144,17 +134,9 @@ public final class WorkQueue {
   }
 
   private void ripenAll() {
-    ripeTracks = gathering.size();
+    gathering.ripenAll();
     unripeBytes = 0;
     sendSoon();
-  }
-
-  private void release(Track track) {
-    if (track.gathered != null) {
-      gatheredTasks -= track.gathered.size();
-      track.gathered.forEach(this::enqueue);
-      track.gathered = null;
-    }
   }
 
   private void enqueue(Task task) {
@@ -260,7 +242,7 @@ public final class WorkQueue {
   }
 
   private boolean maySendSlice() {
-    return ripeTracks > 0 && slicesOut < SLICES_AT_ONCE;
+    return gathering.hasRipe() && slicesOut < SLICES_AT_ONCE;
   }
 
   private void send() {
@@ -269,10 +251,10 @@ public final class WorkQueue {
       sendBatch(this::finish);
     }
     if (maySendSlice()) {
-      int sliceTasks = Math.max(LEAST_SLICE_TASKS, gatheredTasks / SLICE_SHARE);
-      int leave = gatheredTasks - Math.min(BATCH_TASKS, sliceTasks);
-      for (; ripeTracks > 0 && gatheredTasks > leave; ripeTracks--) {
-        release(gathering.remove());
+      int sliceCost = Math.max(LEAST_SLICE_COST, gathering.cost() / SLICE_SHARE);
+      int leave = gathering.cost() - Math.min(BATCH_COST, sliceCost);
+      while (gathering.hasRipe() && gathering.cost() > leave) {
+        gathering.releaseOldest(enqueue);
       }
       if (!waiting.isEmpty()) {
         slicesOut++;
@@ -289,14 +271,17 @@ public final class WorkQueue {
   }
 
   private void sendBatch(Consumer<Agenda.Outcome> then) {
-    Task[] batch = new Task[Math.min(waiting.size(), BATCH_TASKS)];
-    Arrays.setAll(batch, unused -> waiting.remove());
+    List<Task> batch = new ArrayList<>(Math.min(waiting.size(), BATCH_COST));
+    for (int cost = 0; cost < BATCH_COST && !waiting.isEmpty(); ) {
+      cost += waiting.element().cost();
+      batch.add(waiting.remove());
+    }
     long now = env.nanos();
     if (batchesOut++ == 0) {
       progressNanos = now;
     }
     boolean delaying = hasCalls() && env.rarely("a call is set aside as slow");
-    env.offload(() -> agenda.run(Arrays.asList(batch), now, delaying), then);
+    env.offload(() -> agenda.run(batch, now, delaying), then);
   }
 
   private void onCallEnded(Task call) {

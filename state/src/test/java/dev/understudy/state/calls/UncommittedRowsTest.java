@@ -7,7 +7,6 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.GroupTable;
-import java.util.ArrayDeque;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UncommittedRowsTest {
   private final GroupTable applied = new GroupTable(1);
   private final GroupTable expected = new GroupTable(2);
-  private final ArrayDeque<Entry> pending = new ArrayDeque<>();
+  private final Pending pending = new Pending();
   private final PendingResults results = new PendingResults(pending);
   private Uncommitted rows = new Uncommitted(applied, pending, 3);
 
@@ -33,9 +32,9 @@ class UncommittedRowsTest {
         takeStep(random, Rows.key(random.nextInt(groups)), changes);
       }
       Entry entry = new Entry(1, index, 0, 0, write).withEffect(changes.toEffect(Rows.key(index)));
-      pending.add(entry);
+      pending.add(entry, rows.runningGroups(), changes.toEffect(new byte[0]).length());
       results.onAdded(entry);
-      rows.onRan(entry);
+      rows.onRan();
       if (random.nextInt(30) == 0) {
         assertArrayEquals(Rows.key(index), results.of(write));
       }
@@ -49,7 +48,7 @@ class UncommittedRowsTest {
   }
 
   private void takeStep(Random random, byte[] name, Changes changes) {
-    long bit = Uncommitted.bitOf(name);
+    long bit = Uncommitted.bitsOf(name);
     byte[] key = Rows.key(random.nextInt(4));
     Rows model = expected.rows(name);
     switch (random.nextInt(8)) {
@@ -77,10 +76,11 @@ class UncommittedRowsTest {
 
   private void applyOldest(int count) {
     for (int done = 0; done < count; done++) {
-      Entry oldest = pending.remove();
+      Entry oldest = pending.entry(0);
+      pending.removeOldest();
       Changes.apply(oldest, applied);
       results.onRemoved(oldest);
-      rows.onApplied();
+      rows.onApplied(oldest);
     }
   }
 }
