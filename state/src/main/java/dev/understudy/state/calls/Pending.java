@@ -1,6 +1,7 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +16,22 @@ final class Pending {
   private static final int INDEX = 0;
   private static final int GROUPS = 1;
   private static final int BYTES = 2;
-  private static final int FACTS = 3;
+  private static final int ID_HASH = 3;
+
+  /** The number of the newest earlier write in the same bucket. */
+  private static final int EARLIER = 4;
+
+  /** The number of the newest write whose id hashes to this slot. */
+  private static final int BUCKET = 5;
+
+  private static final int FACTS = 6;
 
   private @Nullable Entry[] entries = new Entry[SMALL];
   private long[] facts = new long[SMALL * FACTS];
-  private int head;
+
+  /** Writes are numbered from 1, so a link to one that has left needs no clearing. */
+  private long first = 1;
+
   private int size;
 
   int size() {
@@ -31,55 +43,89 @@ final class Pending {
   }
 
   Entry entry(int place) {
-    return Objects.requireNonNull(entries[slot(place)]);
+    return Objects.requireNonNull(entries[slot(first + place)]);
   }
 
   long index(int place) {
-    return facts[slot(place) * FACTS + INDEX];
+    return fact(first + place, INDEX);
   }
 
   /** The {@link Uncommitted#bitsOf bits} of the groups that it changed. */
   long groups(int place) {
-    return facts[slot(place) * FACTS + GROUPS];
+    return fact(first + place, GROUPS);
   }
 
   /** The size of its changes and its result. */
   int bytes(int place) {
-    return (int) facts[slot(place) * FACTS + BYTES];
+    return (int) fact(first + place, BYTES);
+  }
+
+  /** The result of the pending write that has the same id, if there is one. */
+  byte @Nullable [] resultOf(Write write) {
+    long hash = hashOf(write);
+    long number = size == 0 ? 0 : fact(hash, BUCKET);
+    for (; number >= first; number = fact(number, EARLIER)) {
+      if (fact(number, ID_HASH) == hash) {
+        Entry entry = entry((int) (number - first));
+        Write other = Objects.requireNonNull(entry.write());
+        if (other.client() == write.client() && other.sequence() == write.sequence()) {
+          return Objects.requireNonNull(entry.effect()).result();
+        }
+      }
+    }
+    return null;
   }
 
   void add(Entry entry, long groups, int bytes) {
     if (size == entries.length) {
       resize(2 * size);
     }
-    int slot = slot(size++);
-    entries[slot] = entry;
-    facts[slot * FACTS + INDEX] = entry.index();
-    facts[slot * FACTS + GROUPS] = groups;
-    facts[slot * FACTS + BYTES] = bytes;
+    long number = first + size++;
+    int at = slot(number) * FACTS;
+    entries[slot(number)] = entry;
+    facts[at + INDEX] = entry.index();
+    facts[at + GROUPS] = groups;
+    facts[at + BYTES] = bytes;
+    facts[at + ID_HASH] = hashOf(Objects.requireNonNull(entry.write()));
+    link(number);
   }
 
   void removeOldest() {
-    entries[head] = null;
-    head = --size == 0 ? 0 : slot(1);
-    if (size == 0 && entries.length > WORTH_SHRINKING) {
+    entries[slot(first++)] = null;
+    if (--size == 0 && entries.length > WORTH_SHRINKING) {
       resize(SMALL);
     }
   }
 
-  private void resize(int slots) {
-    @Nullable Entry[] movedEntries = new Entry[slots];
-    long[] movedFacts = new long[slots * FACTS];
-    for (int place = 0; place < size; place++) {
-      movedEntries[place] = entries[slot(place)];
-      System.arraycopy(facts, slot(place) * FACTS, movedFacts, place * FACTS, FACTS);
-    }
-    entries = movedEntries;
-    facts = movedFacts;
-    head = 0;
+  private void link(long number) {
+    int bucket = slot(fact(number, ID_HASH)) * FACTS + BUCKET;
+    facts[slot(number) * FACTS + EARLIER] = facts[bucket];
+    facts[bucket] = number;
   }
 
-  private int slot(int place) {
-    return (head + place) & (entries.length - 1);
+  private void resize(int slots) {
+    @Nullable Entry[] oldEntries = entries;
+    long[] oldFacts = facts;
+    entries = new Entry[slots];
+    facts = new long[slots * FACTS];
+    for (long number = first; number < first + size; number++) {
+      int old = (int) number & (oldEntries.length - 1);
+      entries[slot(number)] = oldEntries[old];
+      System.arraycopy(oldFacts, old * FACTS, facts, slot(number) * FACTS, EARLIER);
+      link(number);
+    }
+  }
+
+  private long fact(long number, int which) {
+    return facts[slot(number) * FACTS + which];
+  }
+
+  private int slot(long number) {
+    return (int) number & (entries.length - 1);
+  }
+
+  private static long hashOf(Write write) {
+    long mixed = (write.client() * 0xBF58476D1CE4E5B9L + write.sequence()) * 0x9E3779B97F4A7C15L;
+    return Long.rotateLeft(mixed, Integer.SIZE);
   }
 }

@@ -22,7 +22,6 @@ final class Runner {
   final CallHost shared;
   private final int partition;
   private final Pending pending = new Pending();
-  private final PendingResults pendingResults = new PendingResults(pending);
 
   /** This partition's part of the host's. The loop takes off the results that it sends. */
   private final AtomicLong openBytes = new AtomicLong();
@@ -60,7 +59,7 @@ final class Runner {
       if (place != null && !shared.chains.isNext(partition, request.entry().term(), place)) {
         return NO_ROOM;
       }
-      byte[] first = pendingResults.of(request.write());
+      byte[] first = pending.resultOf(request.write());
       Effect known =
           first != null
               ? new Effect(Effect.Kind.REPEATED, first)
@@ -129,7 +128,6 @@ final class Runner {
       int bytes = effect.length() + effect.result().length;
       pending.add(
           entry, instance == null ? Uncommitted.ALL_GROUPS : instance.rows.runningGroups(), bytes);
-      pendingResults.onAdded(entry);
       open(bytes);
       if (instance != null) {
         instance.rows.onRan();
@@ -152,7 +150,6 @@ final class Runner {
     int bytes = pending.bytes(0);
     pending.removeOldest();
     stepIsPending = false;
-    pendingResults.onRemoved(oldest);
     close(bytes);
     if (instance != null) {
       instance.rows.onApplied(oldest);

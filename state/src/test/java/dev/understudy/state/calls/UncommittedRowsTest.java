@@ -16,7 +16,6 @@ class UncommittedRowsTest {
   private final GroupTable applied = new GroupTable(1);
   private final GroupTable expected = new GroupTable(2);
   private final Pending pending = new Pending();
-  private final PendingResults results = new PendingResults(pending);
   private Uncommitted rows = new Uncommitted(applied, pending, 3);
 
   @ParameterizedTest
@@ -26,17 +25,18 @@ class UncommittedRowsTest {
     for (long index = 1; index <= 30_000; index++) {
       long sequence = random.nextInt(20) == 0 ? -index : index;
       Write write = new Write(random.nextInt(groups), sequence, 0, 0, new byte[0]);
-      assertArrayEquals(null, results.of(write));
+      assertArrayEquals(null, pending.resultOf(write));
       Changes changes = new Changes(write);
       for (int step = random.nextInt(5); step > 0; step--) {
         takeStep(random, Rows.key(random.nextInt(groups)), changes);
       }
       Entry entry = new Entry(1, index, 0, 0, write).withEffect(changes.toEffect(Rows.key(index)));
       pending.add(entry, rows.runningGroups(), changes.toEffect(new byte[0]).length());
-      results.onAdded(entry);
       rows.onRan();
       if (random.nextInt(30) == 0) {
-        assertArrayEquals(Rows.key(index), results.of(write));
+        Entry any = pending.entry(random.nextInt(pending.size()));
+        assertArrayEquals(Rows.key(any.index()), pending.resultOf(any.write()));
+        assertArrayEquals(Rows.key(index), pending.resultOf(write));
       }
       if (random.nextInt(10) == 0) {
         applyOldest(random.nextInt(pending.size() + 1));
@@ -79,7 +79,6 @@ class UncommittedRowsTest {
       Entry oldest = pending.entry(0);
       pending.removeOldest();
       Changes.apply(oldest, applied);
-      results.onRemoved(oldest);
       rows.onApplied(oldest);
     }
   }
