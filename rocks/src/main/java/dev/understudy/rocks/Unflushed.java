@@ -22,6 +22,7 @@ final class Unflushed implements AutoCloseable {
   static final byte[] STAMP = {};
 
   private final ArrayDeque<WriteBatch> batches = new ArrayDeque<>();
+  private final RocksBatch gathered = new RocksBatch();
   private long lastNumber;
   private long bytes;
 
@@ -40,17 +41,15 @@ final class Unflushed implements AutoCloseable {
 
   void write(RocksDB db, WriteOptions options, Consumer<DiskStore.Batch> changes)
       throws RocksDBException {
-    WriteBatch batch = new WriteBatch();
-    boolean written = false;
+    gathered.begin();
+    changes.accept(gathered);
+    gathered.put(STAMP, Rows.key(lastNumber + 1));
+    WriteBatch batch = gathered.finish();
     try {
-      changes.accept(new RocksBatch(batch));
-      batch.put(STAMP, Rows.key(lastNumber + 1));
       db.write(options, batch);
-      written = true;
-    } finally {
-      if (!written) {
-        batch.close();
-      }
+    } catch (RocksDBException e) {
+      batch.close();
+      throw e;
     }
     batches.add(batch);
     bytes += batch.getDataSize();

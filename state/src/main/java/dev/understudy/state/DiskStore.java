@@ -70,9 +70,18 @@ public interface DiskStore extends AutoCloseable {
 
   /** Changes that apply in order. The arrays are copied. */
   interface Batch {
-    void put(byte[] key, byte[] value);
+    /** The key is the start of its array, and the value a part of its own. */
+    void put(byte[] key, int keyLength, byte[] values, int start, int length);
 
-    void delete(byte[] key);
+    default void put(byte[] key, byte[] value) {
+      put(key, key.length, value, 0, value.length);
+    }
+
+    void delete(byte[] key, int keyLength);
+
+    default void delete(byte[] key) {
+      delete(key, key.length);
+    }
 
     /** Deletes the keys with {@code from <= key < to}. */
     void deleteRange(byte[] from, byte[] to);

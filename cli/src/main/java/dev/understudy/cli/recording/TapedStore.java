@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -226,15 +227,15 @@ final class TapedStore implements DiskStore {
     long digest;
 
     @Override
-    public void put(byte[] key, byte[] value) {
-      byte[] keptKey = keep(1, key);
-      byte[] keptValue = keep(1, value);
+    public void put(byte[] key, int keyLength, byte[] values, int start, int length) {
+      byte[] keptKey = keep(1, Arrays.copyOf(key, keyLength));
+      byte[] keptValue = keep(1, Arrays.copyOfRange(values, start, start + length));
       changes.add(batch -> batch.put(keptKey, keptValue));
     }
 
     @Override
-    public void delete(byte[] key) {
-      byte[] keptKey = keep(2, key);
+    public void delete(byte[] key, int keyLength) {
+      byte[] keptKey = keep(2, Arrays.copyOf(key, keyLength));
       changes.add(batch -> batch.delete(keptKey));
     }
 

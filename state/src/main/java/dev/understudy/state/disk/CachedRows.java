@@ -131,8 +131,12 @@ final class CachedRows implements Groups {
 
   private final class Writer implements RowSource.Taker {
     private final DiskStore.Batch batch;
-    private byte[] prefix = NO_KEY;
     private GroupTable.Group hotGroup = hot.group(NO_KEY);
+
+    /** Starts with the group's part of a key, and has room for a row's. */
+    private byte[] stored = NO_KEY;
+
+    private int groupLength;
 
     Writer(DiskStore.Batch batch) {
       this.batch = batch;
@@ -140,22 +144,32 @@ final class CachedRows implements Groups {
 
     @Override
     public void group(byte[] name) {
-      prefix = Keys.group(area, name);
+      stored = Keys.group(area, name);
+      groupLength = stored.length;
       hotGroup = hot.group(name);
     }
 
     @Override
     public void row(byte[] keys, int keyStart, int keyLength, byte[] slots, int start, int length) {
-      byte[] key = Arrays.copyOfRange(keys, keyStart, keyStart + keyLength);
-      byte[] value = Slot.value(slots, start, length);
-      if (value == null) {
-        batch.delete(Keys.row(prefix, key));
-      } else {
-        batch.put(Keys.row(prefix, key), value);
+      int storedLength = groupLength + keyLength;
+      if (storedLength > stored.length) {
+        stored = Arrays.copyOf(stored, storedLength);
       }
-      // If the batch fails, the caller clears the hot rows.
+      System.arraycopy(keys, keyStart, stored, groupLength, keyLength);
+      if (length == 0) {
+        batch.delete(stored, storedLength);
+      } else {
+        batch.put(stored, storedLength, slots, start, length - 1);
+      }
+      if (!hot.isEmpty()) {
+        keepHot(Arrays.copyOfRange(keys, keyStart, keyStart + keyLength), slots, start, length);
+      }
+    }
+
+    /** If the batch fails, the caller clears the hot rows. */
+    private void keepHot(byte[] key, byte[] slots, int start, int length) {
       if (hotGroup.contains(key)) {
-        HotRows.keep(hotGroup, key, Slot.of(value));
+        HotRows.keep(hotGroup, key, Arrays.copyOfRange(slots, start, start + length));
       }
     }
 

@@ -246,13 +246,17 @@ public final class EmulatedStore implements DiskStore {
     changes.accept(
         new Batch() {
           @Override
-          public void put(byte[] key, byte[] value) {
-            batch.add(new Change(PUT, key.clone(), value.clone()));
+          public void put(byte[] key, int keyLength, byte[] values, int start, int length) {
+            batch.add(
+                new Change(
+                    PUT,
+                    Arrays.copyOf(key, keyLength),
+                    Arrays.copyOfRange(values, start, start + length)));
           }
 
           @Override
-          public void delete(byte[] key) {
-            batch.add(new Change(DELETE, key.clone(), new byte[0]));
+          public void delete(byte[] key, int keyLength) {
+            batch.add(new Change(DELETE, Arrays.copyOf(key, keyLength), new byte[0]));
           }
 
           @Override

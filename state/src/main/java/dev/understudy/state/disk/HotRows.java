@@ -10,6 +10,7 @@ import dev.understudy.state.rows.Slot;
  */
 final class HotRows {
   private static final int MAX_ROW_BYTES = 128;
+  private static final long EMPTY_BYTES = new GroupTable(0).memoryBytes();
 
   private final long tableSeed;
   private GroupTable rows;
@@ -21,6 +22,11 @@ final class HotRows {
 
   long memoryBytes() {
     return rows.memoryBytes();
+  }
+
+  /** A backup reads nothing. */
+  boolean isEmpty() {
+    return rows.memoryBytes() == EMPTY_BYTES;
   }
 
   GroupTable.Group group(byte[] name) {
