@@ -108,6 +108,16 @@ final class AcceptedLosses {
   }
 
   /**
+   * A recovered history can be read before it has applied an entry of its own. That shows which
+   * writes it lacks, and only those after the named entry may be among them.
+   */
+  void onRead(long term, long index) {
+    if (term >= firstForcedAt && !hasOpened && !hasForked()) {
+      giveUp(from(Math.max(index, keptIndex) + 1));
+    }
+  }
+
+  /**
    * Says whether the history forks at this entry. That may be before the named one, where the
    * source ends in entries that were never committed.
    */
@@ -140,16 +150,20 @@ final class AcceptedLosses {
     forkTerm = first.term();
     forkIndex = index;
     firstLostTerm = replacedTerm(index);
-    for (Applied lost : from(index)) {
+    giveUp(from(index));
+    from(index).clear();
+    List<Applied> kept = history.stream().filter(each -> each.id() != null).toList();
+    kept.forEach(each -> lostIds.remove(undated(Objects.requireNonNull(each.id()))));
+    return kept;
+  }
+
+  private void giveUp(List<Applied> entries) {
+    for (Applied lost : entries) {
       if (lost.id() != null) {
         lostIds.add(undated(lost.id()));
         firstLostNanos = Math.min(firstLostNanos, lost.nanos());
       }
     }
-    from(index).clear();
-    List<Applied> kept = history.stream().filter(each -> each.id() != null).toList();
-    kept.forEach(each -> lostIds.remove(undated(Objects.requireNonNull(each.id()))));
-    return kept;
   }
 
   boolean hasLostUndated(String id) {

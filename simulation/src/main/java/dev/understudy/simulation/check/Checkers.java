@@ -317,6 +317,9 @@ public final class Checkers {
       if (leased) {
         judge(partition, () -> primaries.onLeasedRead(node, partition, term));
       }
+      if (!accepted.isEmpty()) {
+        judge(partition, () -> accepted.get(partition).onRead(term, index));
+      }
     }
 
     @Override

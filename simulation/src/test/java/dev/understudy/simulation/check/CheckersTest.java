@@ -310,6 +310,23 @@ class CheckersTest {
     assertBroken("P3");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 3, 5", "9, 2, 3", "9, 3, 3", "9, 4, 4"})
+  void aReadOfARecoveredHistoryGivesUpOnlyWhatItLacksBeyondTheNamedEntry(
+      long term, long index, long lastKept) {
+    AcceptedLosses losses = new AcceptedLosses(0, verdicts);
+    for (int i = 1; i <= 5; i++) {
+      losses.onFirstApplied(new AcceptedLosses.Applied(i, 1, i, i + "-0", i, i));
+    }
+    losses.onAccepted(3);
+    forcedAt = 9;
+    losses.onConfigured(configure(9, 0), 6);
+    losses.onRead(term, index);
+    for (int i = 1; i <= 5; i++) {
+      assertEquals(i > lastKept, losses.hasLost(i + "-0"), "write " + i);
+    }
+  }
+
   /** Five writes of term 1, and then a recovery in term 9. */
   private void recoverAfter(long keptIndex) {
     checkers.expectRecoveries();
