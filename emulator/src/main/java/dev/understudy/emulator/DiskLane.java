@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one lane's operations in order, sharing the drive's bandwidth with the other lane. */
+/** Runs one lane's operations in order, sharing the drive's bandwidth with the others. */
 final class DiskLane extends Event {
   /** Long transfers take turns on the drive in slices of this size. */
   private static final int SLICE_BYTES = 256 << 10;

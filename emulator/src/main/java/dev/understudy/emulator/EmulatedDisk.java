@@ -14,6 +14,7 @@ final class EmulatedDisk implements Disk {
   private final Drive drive;
   private final TreeMap<String, Long> filesAtStart;
   private final DiskLane log;
+  private final DiskLane reads;
   private final DiskLane bulk;
 
   EmulatedDisk(EmulatedProcess process) {
@@ -21,6 +22,7 @@ final class EmulatedDisk implements Disk {
     drive = machine.drive();
     filesAtStart = drive.list();
     log = new DiskLane(process);
+    reads = new DiskLane(process);
     bulk = new DiskLane(process);
   }
 
@@ -97,7 +99,11 @@ final class EmulatedDisk implements Disk {
   }
 
   private DiskLane lane(Lane lane) {
-    return lane == Lane.LOG ? log : bulk;
+    return switch (lane) {
+      case LOG -> log;
+      case READ -> reads;
+      case BULK -> bulk;
+    };
   }
 
   private final class Handle implements DiskFile {

@@ -40,9 +40,11 @@ public interface Disk {
     throw new UnsupportedOperationException("only the emulator models ballast");
   }
 
-  /** Keeps bulk work from queueing ahead of the syncs that writers wait for. */
+  /** Keeps bulk work from queueing ahead of what callers wait for. */
   enum Lane {
     LOG,
+    /** For reading the log back. Nothing here syncs. */
+    READ,
     BULK
   }
 }

@@ -38,6 +38,7 @@ final class EntryReader {
 
   private final SharedLog log;
   private List<Request> waiting = new ArrayList<>();
+  private List<Runnable> afterReads = new ArrayList<>();
   private boolean busy;
   private int rounds;
   private int failures;
@@ -89,6 +90,15 @@ final class EntryReader {
       enqueue(request);
     } else {
       log.env.atEndOfTurn(() -> answerFromMemory(request));
+    }
+  }
+
+  /** Runs a task once the reads that have begun are over, so that it may reuse their files. */
+  void afterOpenReads(Runnable task) {
+    if (openReads == 0) {
+      task.run();
+    } else {
+      afterReads.add(task);
     }
   }
 
@@ -172,7 +182,7 @@ final class EntryReader {
     pieces.sort(Comparator.comparingLong(piece -> piece.address));
     for (int next = 0; next < pieces.size(); ) {
       Segment segment = log.segments.containing(pieces.get(next).address);
-      DiskFile file = log.env.disk().open(segment.name(), Disk.Lane.BULK);
+      DiskFile file = log.env.disk().open(segment.name(), Disk.Lane.READ);
       while (next < pieces.size() && pieces.get(next).address < segment.end()) {
         List<Piece> span = pieces.subList(next, endOfSpan(pieces, next, segment));
         readSpan(file, segment, span, jobs);
@@ -241,6 +251,9 @@ final class EntryReader {
     if (--openReads > 0) {
       return;
     }
+    List<Runnable> due = afterReads;
+    afterReads = new ArrayList<>();
+    due.forEach(Runnable::run);
     IOException failed = failure;
     failure = null;
     if (failed != null && ++failures < MAX_FAILURES) {

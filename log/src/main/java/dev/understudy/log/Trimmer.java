@@ -76,7 +76,7 @@ final class Trimmer {
       }
       holders.forEach(each -> each.raiseBase(each.sections().lastIndexBelow(end)));
       Segment dropped = segments.detachOldest();
-      log.writer.saveManifest(() -> segments.retire(dropped));
+      log.writer.saveManifest(() -> log.reader.afterOpenReads(() -> segments.retire(dropped)));
     }
   }
 

@@ -5,6 +5,9 @@ import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -22,8 +25,7 @@ final class LaneDisk implements Disk {
 
   private final Loop loop;
   private final Storage storage;
-  private final ExecutorService logLane;
-  private final ExecutorService bulkLane;
+  private final Map<Lane, ExecutorService> lanes = new EnumMap<>(Lane.class);
 
   private interface Operation {
     void run() throws IOException;
@@ -32,8 +34,9 @@ final class LaneDisk implements Disk {
   LaneDisk(Loop loop, Storage storage) {
     this.loop = loop;
     this.storage = storage;
-    logLane = loop.newHelper("log");
-    bulkLane = loop.newHelper("bulk");
+    for (Lane lane : Lane.values()) {
+      lanes.put(lane, loop.newHelper(lane.name().toLowerCase(Locale.ROOT)));
+    }
   }
 
   @Override
@@ -84,12 +87,11 @@ final class LaneDisk implements Disk {
   }
 
   private void onLane(Lane lane, Runnable task) {
-    (lane == Lane.LOG ? logLane : bulkLane).execute(() -> loop.guard(task));
+    Objects.requireNonNull(lanes.get(lane)).execute(() -> loop.guard(task));
   }
 
   void close() {
-    logLane.shutdown();
-    bulkLane.shutdown();
+    lanes.values().forEach(ExecutorService::shutdown);
     try {
       storage.close();
     } catch (IOException failure) {
