@@ -57,6 +57,7 @@ final class Leadership implements NodeLinks.Listener {
     judges = Judges.of(fleet);
     pusher = new Pusher(state, agenda, fleet, raft.cluster(), raft.term());
     planner = new Planner(state, agenda, judges, raft::propose, options.policy(), pusher);
+    planner.expectCommitsToTake(raft.syncNanos());
     departures = new Departures(state, agenda, fleet);
     operations = new Operations(state, agenda, fleet, planner, raft);
     statuses = new StatusQueue(agenda, status);

@@ -130,6 +130,7 @@ final class Leader {
     feeds.values().forEach(Feed::tick);
     Membership membership = log.membership();
     if (!membership.isMajority(this::isInTouch)) {
+      replica.noise.onSilenceGivenUpOn();
       replica.stepDown("a majority of the managers has stopped answering, or has been rebooted");
       return;
     }

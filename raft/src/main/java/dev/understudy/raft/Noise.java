@@ -27,10 +27,19 @@ final class Noise {
     long now = env.nanos();
     if (silentNanos >= GAP_NANOS
         && (gapEndsNanos.isEmpty() || gapEndsNanos.getLast() < now - silentNanos)) {
-      gapEndsNanos.add(now);
-      if (gapEndsNanos.size() > GAPS) {
-        gapEndsNanos.remove();
-      }
+      noteGap();
+    }
+  }
+
+  /** A leader that steps down never hears the end of that silence, so it counts at once. */
+  void onSilenceGivenUpOn() {
+    noteGap();
+  }
+
+  private void noteGap() {
+    gapEndsNanos.add(env.nanos());
+    if (gapEndsNanos.size() > GAPS) {
+      gapEndsNanos.remove();
     }
   }
 

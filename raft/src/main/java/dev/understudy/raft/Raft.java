@@ -34,6 +34,9 @@ public interface Raft {
 
   long term();
 
+  /** How long a write to this manager's log takes at present. */
+  long syncNanos();
+
   /** The manager believed to lead, which may be this one. */
   @Nullable Seat leader();
 

@@ -58,6 +58,11 @@ final class RaftNode implements Raft {
   }
 
   @Override
+  public long syncNanos() {
+    return replica == null ? 0 : replica.storage.syncNanos();
+  }
+
+  @Override
   public @Nullable Seat leader() {
     if (replica == null) {
       return null;

@@ -46,6 +46,16 @@ public final class Planner {
 
   private static final int MAX_ERRANDS = 100_000;
   private static final long MARKS_PERIOD_NANOS = 250_000_000L;
+
+  /** Nothing waits for marks, so they may hold a decision up for one part in this many. */
+  private static final int COMMITS_PER_MARKS = 16;
+
+  private static final long SLOW_COMMIT_NANOS = 100_000_000L;
+  private static final int GATHERINGS_PER_COMMIT = 8;
+
+  /** Answers from before it are still fresh after it. */
+  private static final long LONGEST_GATHERING_NANOS = 100_000_000L;
+
   private static final long REFUSED_PAUSE_NANOS = 20_000_000L;
 
   private final ClusterState state;
@@ -74,7 +84,18 @@ public final class Planner {
   private @Nullable Round inFlight;
   private List<Member> askedAhead = List.of();
   private long inFlightIndex;
+  private long inFlightSinceNanos;
+  private long commitNanos;
+  private long marksStoredNanos;
   private boolean marksDue;
+  private Gathering gathering = Gathering.NOT_BEGUN;
+
+  /** The short wait before a slow commit, for what would otherwise need the next one. */
+  private enum Gathering {
+    NOT_BEGUN,
+    UNDER_WAY,
+    OVER
+  }
 
   /** Answers to nodes that ask to register. */
   public interface Replies {
@@ -114,12 +135,18 @@ public final class Planner {
       slots.track(new Draft(state.config(partition), state.notes(partition)));
       agenda.review(partition);
     }
+    marksStoredNanos = agenda.now();
     agenda.onWork(this::decide);
     agenda.every(MARKS_PERIOD_NANOS, this::storeMarks);
   }
 
   public CopySlots slots() {
     return slots;
+  }
+
+  /** Says how long a commit is likely to take, until one has shown it. */
+  public void expectCommitsToTake(long nanos) {
+    commitNanos = nanos;
   }
 
   public void create(ClusterPlan plan) {
@@ -212,6 +239,7 @@ public final class Planner {
     Round round = inFlight;
     if (round != null && index == inFlightIndex) {
       inFlight = null;
+      commitNanos = agenda.now() - inFlightSinceNanos;
       round.afterCommit.forEach(Runnable::run);
       agenda.wake();
     }
@@ -232,8 +260,10 @@ public final class Planner {
   }
 
   private void storeMarks() {
-    marksDue = true;
-    agenda.wake();
+    if (agenda.now() - marksStoredNanos >= COMMITS_PER_MARKS * commitNanos) {
+      marksDue = true;
+      agenda.wake();
+    }
   }
 
   /** A full queue drops the errand; whoever asked will ask again. */
@@ -245,9 +275,13 @@ public final class Planner {
   }
 
   private void decide() {
-    if (inFlight != null) {
+    if (inFlight != null || gathering == Gathering.UNDER_WAY) {
+      return;
+    } else if (gathering == Gathering.NOT_BEGUN && commitNanos >= SLOW_COMMIT_NANOS) {
+      gather();
       return;
     }
+    gathering = Gathering.NOT_BEGUN;
     Round round = new Round(state);
     // Proposals go first, so that what is learnt of their subjects in this batch has the last word.
     take(proposed, MAX_REVIEWS, round);
@@ -264,6 +298,18 @@ public final class Planner {
       reviewPartitions(round);
     }
     commit(round);
+  }
+
+  /** Lets a verdict share its commit with the appointments that wait for signs of life. */
+  private void gather() {
+    gathering = Gathering.UNDER_WAY;
+    askAhead();
+    agenda.after(
+        Math.min(commitNanos / GATHERINGS_PER_COMMIT, LONGEST_GATHERING_NANOS),
+        () -> {
+          gathering = Gathering.OVER;
+          agenda.wake();
+        });
   }
 
   private void take(Map<Integer, Proposal> waiting, int limit, Round round) {
@@ -308,8 +354,7 @@ public final class Planner {
     int room = Math.max(MIN_FOLLOW_UPS, MAX_FOLLOW_UPS - agenda.urgentWork());
     agenda.takeFollowUps(room, round::draft);
     // Otherwise each partition of a backlog is reviewed twice: to ask its members, and to decide.
-    askedAhead = List.of();
-    agenda.peekDue(MAX_REVIEWS, this::askMembersAhead);
+    askAhead();
     round.drafts.values().forEach(this::review);
     for (int waiting = slots.nextToTry(); waiting >= 0; waiting = slots.nextToTry()) {
       review(round.draft(waiting));
@@ -317,6 +362,11 @@ public final class Planner {
     if (policy.rebalance() && !agenda.isRushed()) {
       balancer.act(round, this::track);
     }
+  }
+
+  private void askAhead() {
+    askedAhead = List.of();
+    agenda.peekDue(MAX_REVIEWS, this::askMembersAhead);
   }
 
   private void askMembersAhead(int partition) {
@@ -373,6 +423,8 @@ public final class Planner {
       // One change can open the way for the next, such as a drop after a handover.
       round.afterCommit.add(() -> round.drafts.keySet().forEach(agenda::followUp));
       inFlight = round;
+      inFlightSinceNanos = agenda.now();
+      marksStoredNanos = inFlightSinceNanos;
       append(batch.encode());
     }
   }

@@ -20,6 +20,9 @@ public final class Hearing {
   private static final long HANDOVER_NANOS = 800_000_000L;
   private static final long OFFER_EVERY_NANOS = 400_000_000L;
 
+  /** For so many syncs a handover stops all decisions, so a shorter outage is better sat out. */
+  private static final int HANDOVER_SYNCS = 2;
+
   /** Patience doubles with each recent leader, so that a lossy link cannot keep moving it. */
   private static final int MAX_DOUBLINGS = 5;
 
@@ -113,6 +116,6 @@ public final class Hearing {
 
   private long patienceNanos() {
     long recent = leaderChangesNanos.stream().filter(at -> env.nanos() - at < RECENT_NANOS).count();
-    return FIRST_PATIENCE_NANOS << recent;
+    return (FIRST_PATIENCE_NANOS << recent) + HANDOVER_SYNCS * raft.syncNanos();
   }
 }
