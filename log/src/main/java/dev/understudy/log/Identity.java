@@ -81,18 +81,13 @@ record Identity(int node, long cluster, long salt, int newestSegment, long epoch
   }
 
   /** Replaces the file atomically. */
-  void save(Disk disk, Completion done) {
+  void save(Disk disk, Disk.Lane lane, Completion done) {
     byte[] bytes = toBytes(FORMAT);
     // A draft left by a crash may be longer, and its tail would fail the checksum.
-    disk.delete(DRAFT, Disk.Lane.BULK, absentIsFine -> {});
-    DiskFile draft = disk.open(DRAFT, Disk.Lane.BULK);
+    disk.delete(DRAFT, lane, absentIsFine -> {});
+    DiskFile draft = disk.open(DRAFT, lane);
     Runnable publish =
-        () ->
-            disk.rename(
-                DRAFT,
-                FILE,
-                Disk.Lane.BULK,
-                orFail(() -> disk.syncDirectory(Disk.Lane.BULK, done), done));
+        () -> disk.rename(DRAFT, FILE, lane, orFail(() -> disk.syncDirectory(lane, done), done));
     draft.writeAndSync(0, bytes, bytes.length, orFail(publish, done));
     draft.close();
   }

@@ -1,5 +1,6 @@
 package dev.understudy.log;
 
+import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Mark;
@@ -296,6 +297,10 @@ public final class SharedLog implements NodeLog {
     if (segment.usedBytes > 0) {
       newestSynced = segment.number;
       saveIdentity();
+      if (whenOpen != null && env.disk().filesAtStart().containsKey(Identity.FILE)) {
+        // As at any other roll, writes need not wait for the file to name the new segment.
+        env.atEndOfTurn(this::announceOpen);
+      }
       trimmer.onStep();
     }
   }
@@ -393,8 +398,10 @@ public final class SharedLog implements NodeLog {
     identityStale = savingIdentity;
     if (!savingIdentity) {
       savingIdentity = true;
+      // A starting node has no write to hold up yet, and opens its state on the other lane.
+      Disk.Lane lane = whenOpen == null ? Disk.Lane.BULK : Disk.Lane.LOG;
       new Identity(self.node(), cluster, salt, newestSynced, epoch)
-          .save(env.disk(), this::onIdentitySaved);
+          .save(env.disk(), lane, this::onIdentitySaved);
     }
   }
 
@@ -407,6 +414,10 @@ public final class SharedLog implements NodeLog {
     if (identityStale) {
       saveIdentity();
     }
+    announceOpen();
+  }
+
+  private void announceOpen() {
     Runnable open = whenOpen;
     whenOpen = null;
     if (open != null) {

@@ -52,6 +52,7 @@ public final class DiskEngine implements Engine {
   private int storeLife;
   private boolean full;
   private long fullSinceNanos;
+  private long flushedErasures;
   private boolean recovering;
   private boolean failing;
 
@@ -150,12 +151,18 @@ public final class DiskEngine implements Engine {
   @Override
   public void syncErasures(Completion done) {
     queue.add(
-        () -> writeBack.write(batch -> {}),
-        written -> {
-          if (written) {
-            flusher.flush(done);
-          } else {
+        () -> writeBack.write(batch -> {}) ? writeBack.erasures() : -1,
+        erasures -> {
+          if (erasures < 0) {
             done.onComplete(new IOException("the disk store takes no writes"));
+          } else if (erasures == flushedErasures) {
+            done.onComplete(null);
+          } else {
+            flusher.flush(
+                failure -> {
+                  flushedErasures = failure == null ? erasures : flushedErasures;
+                  done.onComplete(failure);
+                });
           }
         });
   }

@@ -42,6 +42,7 @@ final class WriteBack {
   private final WindowBudget windows;
   private long hotBytes;
   private long memoryBytes;
+  private long erasures;
   private long nowNanos;
   private long appliedBytes;
   private long appliedBytesAtFlush;
@@ -166,8 +167,14 @@ final class WriteBack {
   }
 
   void erase(int area) {
+    erasures++;
     toErase.add(area);
     write(batch -> {});
+  }
+
+  /** How often states have been erased in this boot. */
+  long erasures() {
+    return erasures;
   }
 
   /** Writes a batch, after any erasures that had failed. Returns whether it could. */
@@ -223,6 +230,7 @@ final class WriteBack {
 
   /** Replaces a damaged store with an empty one. Every partition has been erased. */
   void startOver() {
+    erasures++;
     store.startOver();
     toErase.clear();
     failure = null;

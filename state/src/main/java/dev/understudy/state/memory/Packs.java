@@ -34,6 +34,8 @@ final class Packs {
   private final Consumer<Checkpoint> forget;
   private final Set<Pack> inUse = new LinkedHashSet<>();
   private final List<Pack> spares = new ArrayList<>(0);
+  private List<Completion> awaitingSync = new ArrayList<>(0);
+  private boolean syncing;
   private long nextNumber;
 
   /** The heads that still list a removed checkpoint, because rewriting them has failed. */
@@ -117,14 +119,31 @@ final class Packs {
 
   /** Completes once no start can find a checkpoint that has been removed so far. */
   void syncRemovals(Completion done) {
-    env.disk()
-        .syncDirectory(
-            Lane.BULK,
-            failure ->
-                done.onComplete(
+    awaitingSync.add(done);
+    if (!syncing) {
+      syncing = true;
+      env.atEndOfTurn(this::syncForAll);
+    }
+  }
+
+  /** Many partitions ask at once, and one sync serves them all. */
+  private void syncForAll() {
+    List<Completion> served = awaitingSync;
+    awaitingSync = new ArrayList<>(0);
+    syncing = !served.isEmpty();
+    if (syncing) {
+      env.disk()
+          .syncDirectory(
+              Lane.BULK,
+              failure -> {
+                IOException outcome =
                     staleHeads > 0
                         ? new IOException("a file of checkpoints cannot be changed")
-                        : failure));
+                        : failure;
+                served.forEach(done -> done.onComplete(outcome));
+                syncForAll();
+              });
+    }
   }
 
   private void rewriteHead(Pack pack) {
