@@ -93,6 +93,8 @@ class DamageTest {
           rig.apply(EngineRig.entry(rig.state.appliedIndex() + 1));
         }
         byte[] right = rig.readEverything();
+        rig.engine.attach(EngineRig.PARTITION + 1, Position.EMPTY);
+        rig.engine.erase(EngineRig.PARTITION + 1);
         Files.move(store, parent.resolve("away"));
         IOException failure = rig.await(then -> rig.engine.syncErasures(then::accept));
         assertNotNull(failure);
