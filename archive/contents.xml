@@ -4,6 +4,9 @@
   <formats><format>tar.gz</format></formats>
   <files>
     <file><source>../bin/understudy</source><outputDirectory>bin</outputDirectory><fileMode>0755</fileMode></file>
+    <file><source>../examples/install</source><outputDirectory>examples</outputDirectory><fileMode>0755</fileMode></file>
+    <file><source>../examples/run</source><outputDirectory>examples</outputDirectory><fileMode>0755</fileMode></file>
+    <file><source>../pom.xml</source><outputDirectory>lib</outputDirectory><destName>parent.pom</destName></file>
   </files>
   <fileSets>
     <fileSet>
@@ -14,6 +17,8 @@
         <include>LICENSE</include>
         <include>bin/*.options</include>
         <include>docs/**</include>
+        <include>examples/wallet/pom.xml</include>
+        <include>examples/wallet/src/**</include>
         <include>scenarios/**</include>
       </includes>
     </fileSet>

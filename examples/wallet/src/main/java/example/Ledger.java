@@ -30,7 +30,7 @@ public class Ledger implements Wallet, HeapState<Ledger.State> {
     return balances.getOrDefault(account, 0L);
   }
 
-  private static long checked(long cents) {
+  static long checked(long cents) {
     if (cents < 0) {
       throw new IllegalArgumentException("an amount cannot be negative");
     }

@@ -8,4 +8,9 @@ class LedgerTest {
   void keepsEveryPromise(Trial trial) {
     trial.run();
   }
+
+  @UnderFaults(service = StoredLedger.class, seeds = 3)
+  void soDoesTheStoredOne(Trial trial) {
+    trial.run();
+  }
 }

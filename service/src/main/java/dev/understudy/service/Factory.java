@@ -1,9 +1,11 @@
 package dev.understudy.service;
 
+import dev.understudy.api.Codec;
 import dev.understudy.api.Setting;
 import dev.understudy.api.Store;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
@@ -66,6 +68,10 @@ final class Factory {
     } else if (wanted == Store.class) {
       usesStore = true;
       return (store, context) -> store;
+    } else if (wanted == Codec.class
+        && parameter.getAnnotatedType() instanceof AnnotatedParameterizedType generic) {
+      ValueCodec codec = new ValueCodec(JavaTypes.of(generic.getAnnotatedActualTypeArguments()[0]));
+      return (store, context) -> codec;
     } else if (wanted == Clock.class || wanted == InstantSource.class) {
       usesContext = true;
       return (store, context) -> context.clock();
@@ -76,7 +82,7 @@ final class Factory {
     throw mistake(
         "asks for a "
             + wanted.getName()
-            + ". Its constructor may take a Store, a Clock, a"
+            + ". Its constructor may take a Store, a Codec<T>, a Clock, a"
             + " RandomGenerator and values marked @Setting; a nested class must be static");
   }
 

@@ -6,6 +6,7 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.ForwardingMachine;
 import dev.understudy.service.Schemas;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
@@ -18,9 +19,6 @@ import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.ScenarioException;
 import dev.understudy.workload.scenario.Target;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -129,27 +127,11 @@ final class Deployment implements Reruns {
   }
 
   private StateMachine recorded(int version, Store store) {
-    StateMachine machine = versions.get(version).open(store);
-    return new StateMachine() {
+    return new ForwardingMachine(versions.get(version).open(store)) {
       @Override
       public byte[] write(byte[] command, long wallMillis, long seed) {
         bySeed.putIfAbsent(seed, new Inputs(wallMillis, seed, version));
-        return machine.write(command, wallMillis, seed);
-      }
-
-      @Override
-      public byte[] read(byte[] command) {
-        return machine.read(command);
-      }
-
-      @Override
-      public void save(DataOutput out) throws IOException {
-        machine.save(out);
-      }
-
-      @Override
-      public void load(DataInput in) throws IOException {
-        machine.load(in);
+        return super.write(command, wallMillis, seed);
       }
     };
   }

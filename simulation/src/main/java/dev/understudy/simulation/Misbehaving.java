@@ -3,17 +3,15 @@ package dev.understudy.simulation;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.emulator.SeededRandom;
+import dev.understudy.service.ForwardingMachine;
 import dev.understudy.service.Service;
-import dev.understudy.service.StateMachine;
 import dev.understudy.service.WrappedService;
-import java.io.DataInput;
-import java.io.DataOutput;
 
 /**
  * Makes some calls of a store service fail badly once they have done their work. The history counts
  * such a call as refused, so its check finds any trace that one leaves.
  */
-final class Misbehaving implements StateMachine {
+final class Misbehaving extends ForwardingMachine {
   private static final int ONE_CALL_IN = 30;
 
   /** Filling a limit takes real time. */
@@ -22,13 +20,12 @@ final class Misbehaving implements StateMachine {
   private static final byte[] FILLER = new byte[1 << 20];
 
   private final Store store;
-  private final StateMachine machine;
   private long luck = 1;
   private boolean failed;
 
   private Misbehaving(Service service, Store store) {
+    super(service.open(store));
     this.store = store;
-    machine = service.open(store);
   }
 
   static Service of(Service service) {
@@ -39,12 +36,12 @@ final class Misbehaving implements StateMachine {
   @Override
   public byte[] write(byte[] command, long wallMillis, long seed) {
     luck = seed;
-    return afterwards(machine.write(command, wallMillis, seed), true);
+    return afterwards(super.write(command, wallMillis, seed), true);
   }
 
   @Override
   public byte[] read(byte[] command) {
-    return afterwards(machine.read(command), false);
+    return afterwards(super.read(command), false);
   }
 
   private byte[] afterwards(byte[] result, boolean writing) {
@@ -72,10 +69,4 @@ final class Misbehaving implements StateMachine {
       // The call is dropped all the same.
     }
   }
-
-  @Override
-  public void save(DataOutput out) {}
-
-  @Override
-  public void load(DataInput in) {}
 }

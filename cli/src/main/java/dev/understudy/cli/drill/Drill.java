@@ -13,6 +13,7 @@ import dev.understudy.cli.load.LoadRun;
 import dev.understudy.cli.options.LaunchOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
+import dev.understudy.client.ClientSettings;
 import dev.understudy.env.Rights;
 import dev.understudy.runtime.BootFiles;
 import dev.understudy.simulation.Tuning;
@@ -114,7 +115,8 @@ public final class Drill {
                   seed,
                   shape.managerAddresses(),
                   cluster.security(Rights.CLIENT),
-                  Limits.needsFaultyClients(scenario) ? injector::addClient : null)) {
+                  Limits.needsFaultyClients(scenario) ? injector::addClient : null,
+                  ClientSettings.DEFAULTS)) {
         load.preload();
         long startNanos = System.nanoTime();
         injector.start(startNanos + scenario.workload().warmupNanos(), watch);

@@ -61,19 +61,8 @@ public final class LoadRun implements AutoCloseable {
    * Connects the clients.
    *
    * @param faulty if given, each client gets a machine of its own that can suffer faults
+   * @param settings may name the cluster. Their time-out is ignored.
    */
-  public LoadRun(
-      Scenario scenario,
-      Source source,
-      Part part,
-      long seed,
-      List<Address> managers,
-      Security security,
-      @Nullable BiConsumer<Integer, FaultyEnvironment> faulty) {
-    this(scenario, source, part, seed, managers, security, faulty, ClientSettings.DEFAULTS);
-  }
-
-  /** The same, with settings that may name the cluster. Their time-out is ignored. */
   public LoadRun(
       Scenario scenario,
       Source source,

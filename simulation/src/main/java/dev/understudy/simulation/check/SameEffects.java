@@ -3,11 +3,9 @@ package dev.understudy.simulation.check;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.emulator.SeededRandom;
+import dev.understudy.service.ForwardingMachine;
 import dev.understudy.service.Service;
-import dev.understudy.service.StateMachine;
 import dev.understudy.service.WrappedService;
-import java.io.DataInput;
-import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -38,7 +36,8 @@ public final class SameEffects {
 
   /** The service for one process. The judge runs an action on the world's thread. */
   public Service watched(Service service, String process, Consumer<Runnable> judge) {
-    return new WrappedService(service, store -> new Watched(service, store, process, judge));
+    return new WrappedService(
+        service, store -> new Watched(service, new WatchedStore(store), process, judge));
   }
 
   private void compare(String process, byte[] command, long write, long effect) {
@@ -67,26 +66,26 @@ public final class SameEffects {
     }
   }
 
-  private final class Watched implements StateMachine {
-    private final StateMachine machine;
+  private final class Watched extends ForwardingMachine {
+    private final WatchedStore store;
     private final String process;
     private final Consumer<Runnable> judge;
-    private long changes;
     private long savedBytes;
 
-    Watched(Service service, Store store, String process, Consumer<Runnable> judge) {
-      machine = service.open(group -> new WatchedRows(store.rows(group), group.hashCode()));
+    Watched(Service service, WatchedStore store, String process, Consumer<Runnable> judge) {
+      super(service.open(store));
+      this.store = store;
       this.process = process;
       this.judge = judge;
     }
 
     @Override
     public byte[] write(byte[] command, long wallMillis, long seed) {
-      changes = 0;
-      byte[] result = machine.write(command, wallMillis, seed);
+      store.changes = 0;
+      byte[] result = super.write(command, wallMillis, seed);
       long write = SeededRandom.mix(SeededRandom.mix(seed, wallMillis), Arrays.hashCode(command));
       if (write % (1 + savedBytes / SAVED_BYTES_PER_WRITE) == 0) {
-        long effect = changes + heapDigest();
+        long effect = store.changes + heapDigest();
         judge.accept(() -> compare(process, command, write, effect));
       }
       return result;
@@ -95,27 +94,27 @@ public final class SameEffects {
     private long heapDigest() {
       Digest digest = new Digest();
       try {
-        machine.save(new DataOutputStream(digest));
+        save(new DataOutputStream(digest));
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
       savedBytes = digest.bytes;
       return digest.sum;
     }
+  }
 
-    @Override
-    public byte[] read(byte[] command) {
-      return machine.read(command);
+  /** Sums the changes that pass through it. */
+  private static final class WatchedStore implements Store {
+    private final Store store;
+    long changes;
+
+    WatchedStore(Store store) {
+      this.store = store;
     }
 
     @Override
-    public void save(DataOutput out) throws IOException {
-      machine.save(out);
-    }
-
-    @Override
-    public void load(DataInput in) throws IOException {
-      machine.load(in);
+    public Rows rows(String group) {
+      return new WatchedRows(store.rows(group), group.hashCode());
     }
 
     private final class WatchedRows implements Rows {
@@ -143,6 +142,13 @@ public final class SameEffects {
       public void delete(byte[] key) {
         changes += SeededRandom.mix(group, Arrays.hashCode(key));
         rows.delete(key);
+      }
+
+      @Override
+      public void deleteRange(byte[] from, byte[] to) {
+        changes -=
+            SeededRandom.mix(SeededRandom.mix(group, Arrays.hashCode(from)), Arrays.hashCode(to));
+        rows.deleteRange(from, to);
       }
 
       @Override

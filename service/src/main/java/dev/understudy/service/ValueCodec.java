@@ -1,0 +1,30 @@
+package dev.understudy.service;
+
+import dev.understudy.api.Codec;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/** Offers a service the encoding that its calls have. */
+record ValueCodec(JavaType type) implements Codec<@Nullable Object> {
+  @Override
+  public byte[] encode(@Nullable Object value) {
+    Encoder out = new Encoder(64);
+    type.writer().write(value, out);
+    return out.toBytes();
+  }
+
+  @Override
+  public @Nullable Object decode(byte[] bytes) {
+    try {
+      Decoder in = new Decoder(bytes);
+      Object value = type.reader().read(in);
+      Tuples.checkEnd(in, bytes.length);
+      return value;
+    } catch (MalformedException bad) {
+      throw new IllegalArgumentException(
+          "those bytes are not a " + type.shape() + ": " + bad.getMessage(), bad);
+    }
+  }
+}

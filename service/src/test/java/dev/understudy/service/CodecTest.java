@@ -1,0 +1,81 @@
+package dev.understudy.service;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.api.Codec;
+import dev.understudy.api.Key;
+import dev.understudy.api.ServiceException;
+import dev.understudy.api.Store;
+import dev.understudy.api.Write;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class CodecTest {
+  record Before(long cents, List<String> tags) {}
+
+  record After(long cents, List<String> tags, Optional<String> owner) {}
+
+  interface Converter {
+    @Write
+    byte[] store(@Key String key, After value);
+
+    @Write
+    After readNew(@Key String key, byte[] row);
+
+    @Write
+    Before readOld(@Key String key, byte[] row);
+  }
+
+  record Both(Store store, Codec<Before> before, Codec<After> after) implements Converter {
+    @Override
+    public byte[] store(String key, After value) {
+      return after.encode(value);
+    }
+
+    @Override
+    public After readNew(String key, byte[] row) {
+      return after.decode(row);
+    }
+
+    @Override
+    public Before readOld(String key, byte[] row) {
+      return before.decode(row);
+    }
+  }
+
+  private final BoundService service = Services.bind(Both.class);
+
+  private Object call(String name, Object argument) {
+    TypedMethod method = service.contract().method(name);
+    return method.decode(
+        service.open(BindingTest.NO_STORE).write(method.encode("k", argument), 0, 0));
+  }
+
+  @Test
+  void storedBytesStayAsTheyAre() {
+    After value = new After(5, List.of("a"), Optional.empty());
+    byte[] row = (byte[]) call("store", value);
+
+    assertEquals("040000000a010161", HexFormat.of().formatHex(row));
+    assertEquals(value, call("readNew", row));
+  }
+
+  @Test
+  void anEarlierVersionPassesOverANewField() {
+    Object row = call("store", new After(5, List.of("a"), Optional.of("ann")));
+
+    assertEquals(new Before(5, List.of("a")), call("readOld", row));
+  }
+
+  @Test
+  void otherBytesAreRefused() {
+    ServiceException thrown =
+        assertThrows(ServiceException.class, () -> call("readOld", new byte[] {1, 2, 3, 4, 5}));
+
+    assertTrue(thrown.getMessage().contains("those bytes are not a "), thrown.getMessage());
+  }
+}
