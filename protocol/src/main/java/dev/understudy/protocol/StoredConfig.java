@@ -5,14 +5,9 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
-import java.util.List;
 
-/**
- * What a node keeps of a configuration on its disk, from which lost managers can be rebuilt.
- *
- * @param proposed the members that it has proposed as the primary, or none
- */
-public record StoredConfig(Config config, List<Member> proposed) {
+/** What a node keeps of a configuration on its disk, from which lost managers can be rebuilt. */
+public record StoredConfig(Config config) {
   private static final int FORMAT = 1;
   private static final Codec<StoredConfig> BODY = Records.codec(StoredConfig.class);
 

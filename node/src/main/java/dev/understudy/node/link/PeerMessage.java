@@ -79,8 +79,12 @@ public sealed interface PeerMessage {
     }
   }
 
-  /** Fences the receiver with the configuration's term, and asks it to follow. */
-  record Open(Configure news, long ticket) implements ToReplica {
+  /**
+   * Fences the receiver with the configuration's term, and asks it to follow.
+   *
+   * @param forEvidence whether a takeover may rest on the answer
+   */
+  record Open(Configure news, long ticket, boolean forEvidence) implements ToReplica {
     @Override
     public int partition() {
       return news.partition();

@@ -23,25 +23,31 @@ final class Backup implements Role {
   private final Replica replica;
   private final PartitionLog log;
   private final long ticket;
+  private final boolean forEvidence;
   private Stage stage = Stage.STORING;
+
+  /** Whether the configuration is on the disk, which every ack waits for (rule 3). */
+  private boolean stored;
+
   private boolean fetching;
   private long wholeAtIndex;
   private long ackedIndex = -1;
   private Fitness ackedFitness = Fitness.DAMAGED;
 
   private enum Stage {
-    /** The configuration is on its way to the disk, and the fence is answered only after it. */
+    /** The configuration is on its way to the disk, and a takeover is answered only after it. */
     STORING,
     FENCED,
     /** The log is a prefix of the primary's, and takes its entries. */
     ALIGNED
   }
 
-  Backup(Replica replica, Link link, long ticket) {
+  Backup(Replica replica, Link link, PeerMessage.Open open) {
     this.replica = replica;
     this.log = replica.log;
     this.link = link;
-    this.ticket = ticket;
+    this.ticket = open.ticket();
+    this.forEvidence = open.forEvidence();
   }
 
   long warm() {
@@ -130,7 +136,9 @@ final class Backup implements Role {
 
   @Override
   public void onDurable() {
-    if (stage == Stage.STORING && log.isNoteDurable()) {
+    stored = stored || log.isNoteDurable();
+    // Where the answer only says what to send, the configuration shares a sync with those entries.
+    if (stage == Stage.STORING && (stored || !forEvidence)) {
       stage = Stage.FENCED;
       long graceNanos = Math.max(0, replica.graceEndNanos() - replica.node.parts.env().nanos());
       link.send(
@@ -149,7 +157,7 @@ final class Backup implements Role {
   /** Tells the primary what is durable, if that has changed. */
   void acknowledge() {
     long durableIndex = log.durableIndex();
-    if (stage != Stage.ALIGNED || durableIndex < 0 || replica.state.isErasing()) {
+    if (stage != Stage.ALIGNED || !stored || durableIndex < 0 || replica.state.isErasing()) {
       return;
     }
     if (log.isDamaged() && durableIndex >= wholeAtIndex) {

@@ -156,7 +156,7 @@ final class Follower {
     if (stage == Stage.DETACHED && link.isUp() && link.remote().sameDisk(member)) {
       stage = Stage.OPENING;
       ticket = replica.node.nextTicket();
-      link.send(new PeerMessage.Open(replica.news(), ticket));
+      link.send(new PeerMessage.Open(replica.news(), ticket, primary.needsEvidence()));
     }
   }
 

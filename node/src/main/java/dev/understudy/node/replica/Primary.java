@@ -109,6 +109,11 @@ final class Primary implements Role {
     return phase == Phase.LEADING || phase == Phase.SERVING;
   }
 
+  /** Whether it has yet to learn from others where the log ends (rule 4). */
+  boolean needsEvidence() {
+    return phase == Phase.FENCING && replica.standing() != Standing.SURE;
+  }
+
   boolean isServing() {
     return phase == Phase.SERVING;
   }
@@ -188,7 +193,7 @@ final class Primary implements Role {
             && config.filling().isEmpty()
             && config.dismissed().isEmpty()
             && config.evidence().vouchers().isEmpty();
-    followers.configure(config, phase == Phase.FENCING && replica.standing() != Standing.SURE);
+    followers.configure(config, needsEvidence());
     if (isLeading()) {
       followers.forEach(Follower::align);
     }

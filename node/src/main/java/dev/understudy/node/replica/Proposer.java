@@ -33,10 +33,6 @@ final class Proposer {
   private final Replica replica;
   private final Member self;
   private @Nullable Proposal outstanding;
-
-  /** The outstanding proposal, while it waits for the disk. */
-  private @Nullable Proposal unsent;
-
   private @Nullable Proposal previous;
   private long pausedUntilNanos;
 
@@ -54,7 +50,6 @@ final class Proposer {
   void onConfigured() {
     Proposal settled = outstanding;
     outstanding = null;
-    unsent = null;
     if (replica.config().evidence().doubtedOpenings().containsAll(doubtedOpenings)) {
       doubtedOpenings = List.of();
     }
@@ -93,7 +88,6 @@ final class Proposer {
   /** Asks for the end of the term, whatever else has been asked. */
   void insist(Kind kind, List<Member> subjects) {
     if (outstanding == null || outstanding.kind() != kind) {
-      unsent = null;
       outstanding =
           new Proposal(replica.partition, replica.config().version(), kind, subjects, null);
       replica.node.parts.managers().propose(outstanding);
@@ -104,10 +98,6 @@ final class Proposer {
    * Proposes the members that the partition should have, once each has synced through the floor.
    */
   void considerMembers() {
-    if (unsent != null && replica.log.isNoteDurable()) {
-      replica.node.parts.managers().propose(unsent);
-      unsent = null;
-    }
     List<Follower> chosen = outstanding == null && !replica.isDamageUnheard() ? choose() : null;
     if (chosen == null) {
       return;
@@ -219,10 +209,9 @@ final class Proposer {
             Kind.MEMBERS,
             members,
             new Proposal.Basis(floor, filling, doubtedOpenings));
-    if (members.stream().anyMatch(member -> config.member(member.node()) == null)) {
-      replica.store(members);
-      unsent = outstanding;
-    } else if (outstanding.isRoutineFor(config)) {
+    // Commits already wait for a candidate, so its admission is not put off.
+    boolean admits = members.stream().anyMatch(member -> config.member(member.node()) == null);
+    if (!admits && outstanding.isRoutineFor(config)) {
       replica.node.parts.managers().proposeAtLeisure(outstanding);
     } else {
       replica.node.parts.managers().propose(outstanding);

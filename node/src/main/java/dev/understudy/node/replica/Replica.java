@@ -16,7 +16,6 @@ import dev.understudy.protocol.Standing;
 import dev.understudy.protocol.StoredConfig;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.machine.Position;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -134,7 +133,7 @@ final class Replica {
   private void onConfigured(boolean newTerm) {
     member = config.member(node.self.node()) != null;
     complete = config.isComplete(node.self.node());
-    store(List.of());
+    log.setNote(new StoredConfig(config).toBytes());
     node.checkForLostWrites(config, commitIndex);
     updateRetention();
     if (hasLostWhatIsCountedOn()) {
@@ -156,14 +155,6 @@ final class Replica {
     }
     if (role instanceof Primary primary) {
       primary.onConfigured();
-    }
-  }
-
-  /** Puts the configuration on the disk, with the members that this node proposes for the next. */
-  void store(List<Member> proposed) {
-    byte[] note = new StoredConfig(config, proposed).toBytes();
-    if (!Arrays.equals(note, log.note())) {
-      log.setNote(note);
     }
   }
 
@@ -224,7 +215,7 @@ final class Replica {
       return;
     }
     followedTerm = config.term();
-    Backup backup = new Backup(this, link, open.ticket());
+    Backup backup = new Backup(this, link, open);
     become(backup);
     backup.onDurable();
   }

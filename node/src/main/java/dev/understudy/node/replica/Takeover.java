@@ -205,7 +205,7 @@ final class Takeover {
     long awake = replica.node.parts.clock().awakeNanos();
     lackingSince = Math.min(lackingSince, awake);
     boolean patient =
-        awake - lackingSince < PATIENCE_SUSPICIONS * replica.node.parts.timing().suspicionNanos();
+        awake - lackingSince < PATIENCE_SUSPICIONS * replica.node.links.patienceNanos();
     return patient && !unheard.isEmpty() ? new Outcome.Waiting() : new Outcome.Stuck(unheard);
   }
 
