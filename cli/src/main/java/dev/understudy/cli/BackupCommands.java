@@ -16,6 +16,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -78,18 +79,34 @@ final class BackupCommands {
             "Finish an interrupted backup as of its own beginning, and keep all it saved.")
     private boolean resume;
 
+    @Option(
+        names = "--archive",
+        paramLabel = "SECONDS",
+        description =
+            "Also archive the log, from the start until this long after the last partition is saved.")
+    private @Nullable Integer archiveSeconds;
+
     @Option(names = "--json", description = "Print the outcome as JSON.")
     private boolean json;
 
     @Override
     public Integer call() throws IOException {
+      if (resume && archiveSeconds != null) {
+        throw new IllegalArgumentException(
+            "an archive cannot be resumed: leave out --resume or --archive");
+      }
+      Duration archiving =
+          archiveSeconds == null
+              ? null
+              : Duration.ofSeconds(Ranges.require("--archive", archiveSeconds, 0, 31 * 86_400));
       try (Partitions partitions = connect()) {
-        Saver.Report saved = new Saver(partitions, directory, copiesAtOnce()).save(resume);
+        Saver.Report saved =
+            new Saver(partitions, directory, copiesAtOnce()).save(resume, archiving);
         System.out.println(
             json
                 ? Json.line(saved)
                 : "Saved %d partitions (%d were there already), %,d bytes, with every write from before %s."
-                    .formatted(saved.partitions(), saved.kept(), saved.bytes(), saved.began()));
+                    .formatted(saved.partitions(), saved.kept(), saved.bytes(), saved.through()));
         return 0;
       }
     }
@@ -105,25 +122,26 @@ final class BackupCommands {
     @Option(names = "--from", required = true, paramLabel = "DIR", description = "The backup.")
     private Path directory = Path.of("");
 
-    @Option(names = "--at", paramLabel = "TIME", hidden = true)
-    private @Nullable String time;
+    @Option(
+        names = "--at",
+        paramLabel = "TIME",
+        description =
+            "Leave out the archive's writes after this time, such as 2027-01-06T14:30:00Z.")
+    private @Nullable Instant time;
 
     @Option(names = "--json", description = "Print the outcome as JSON.")
     private boolean json;
 
     @Override
     public Integer call() throws IOException {
-      if (time != null) {
-        throw new IllegalArgumentException(
-            "--at is not supported: a backup holds one state of each partition, and no log");
-      }
+
       try (Partitions partitions = connect()) {
-        Restorer.Report restored = new Restorer(partitions, directory, atOnce(16)).restore();
+        Restorer.Report restored = new Restorer(partitions, directory, time, atOnce(16)).restore();
         System.out.println(
             json
                 ? Json.line(restored)
                 : "Restored %d partitions, %,d bytes, with every write from before %s."
-                    .formatted(restored.partitions(), restored.bytes(), restored.began()));
+                    .formatted(restored.partitions(), restored.bytes(), restored.through()));
         return 0;
       }
     }

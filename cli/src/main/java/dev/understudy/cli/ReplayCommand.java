@@ -2,6 +2,7 @@ package dev.understudy.cli;
 
 import dev.understudy.api.ServiceException;
 import dev.understudy.cli.options.ServiceOptions;
+import dev.understudy.cli.replay.ArchivedStretch;
 import dev.understudy.cli.replay.NodeStretch;
 import dev.understudy.cli.replay.Outcome;
 import dev.understudy.cli.replay.Replay;
@@ -48,6 +49,9 @@ final class ReplayCommand implements Callable<Integer> {
   static final class Source {
     @Option(names = "--dir", paramLabel = "D", description = "A stopped node's directory.")
     @Nullable Path directory;
+
+    @Option(names = "--backup", paramLabel = "DIR", description = "A backup with an archive.")
+    @Nullable Path backup;
 
     @ArgGroup(exclusive = false)
     @Nullable RecordingReplay recordings;
@@ -107,7 +111,9 @@ final class ReplayCommand implements Callable<Integer> {
     }
     byte[] command = read == null ? new byte[0] : read.encodeText(words.subList(1, words.size()));
     try (Stretch stretch =
-        new NodeStretch(Objects.requireNonNull(source.directory), loop, partition)) {
+        source.backup != null
+            ? new ArchivedStretch(source.backup, partition)
+            : new NodeStretch(Objects.requireNonNull(source.directory), loop, partition)) {
       Replay replay = new Replay(stretch, service);
       String range =
           "the state is at index %d, and the log ends at %d"

@@ -8,10 +8,14 @@ import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
 import dev.understudy.cli.backup.Interruptions;
+import dev.understudy.cli.support.Waiting;
+import dev.understudy.protocol.Partitioning;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -63,13 +67,13 @@ class BackupTest {
 
   private void replaceCluster(String store, int nodes) throws Exception {
     stop();
-    clusters.add(scratch.resolve(store));
+    clusters.add(scratch.resolve(store + nodes));
     address =
         Run.start(
                 scratch,
                 "cluster",
                 "up",
-                "--dir=" + scratch.resolve(store),
+                "--dir=" + scratch.resolve(store + nodes),
                 "--store=" + store,
                 "--nodes=" + nodes,
                 "--racks=" + nodes,
@@ -89,6 +93,60 @@ class BackupTest {
 
   private List<String> export() throws Exception {
     return run("export").exits(0).lines().sorted().toList();
+  }
+
+  @Test
+  void anArchiveBringsBackEveryWriteOrThoseUpToAChosenTime() throws Exception {
+    Path backup = scratch.resolve("backup");
+    replaceCluster("memory", 2);
+    run("call", "add", "alice", 1).exits(0);
+    String id = run("call", "--new-id").exits(0);
+    Instant between;
+    List<String> earlier;
+    List<String> later;
+    try (Run archiving =
+        run("backup", "--to", backup, "--archive=600").awaitOutput("The archive goes on")) {
+      assertEquals("2", run("call", "--id", id, "add", "alice", 2).exits(0));
+      between = Instant.now();
+      earlier = export();
+      assertEquals("3", run("call", "add", "alice", 3).exits(0));
+      Instant last = Instant.now();
+      later = export();
+      while (!Interruptions.reach(backup).isAfter(last)) {
+        assertTrue(archiving.process().isAlive());
+        Waiting.millis(50);
+      }
+    }
+
+    replaceCluster("disk", 2);
+    int partition = Partitioning.partitionOf("alice", 4);
+    Run replay =
+        Run.start(
+            scratch,
+            "replay",
+            "--backup",
+            backup,
+            "--partition",
+            partition,
+            "--service=" + StoredBlobs.class.getName());
+    assertEquals(3, replay.json().get("result").asInt());
+    Path archive;
+    try (Stream<Path> files = Files.list(backup)) {
+      archive = files.filter(file -> file.toString().endsWith(".archive")).findAny().orElseThrow();
+    }
+    byte[] whole = Files.readAllBytes(archive);
+    Files.write(archive, Arrays.copyOf(whole, whole.length - 1));
+    run("restore", "--from", backup).refuses(2, archive + " is damaged");
+    Files.write(archive, whole);
+    run("restore", "--from", backup, "--at", between.plusSeconds(3600))
+        .refuses(2, "where the archive ends");
+    run("restore", "--from", backup, "--at", between).exits(0);
+    assertEquals(earlier, export());
+    assertEquals("2", run("call", "--id", id, "add", "alice", 2).exits(0));
+
+    replaceCluster("memory", 3);
+    run("restore", "--from", backup).exits(0);
+    assertEquals(later, export());
   }
 
   @Test

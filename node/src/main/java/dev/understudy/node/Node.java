@@ -5,6 +5,7 @@ import dev.understudy.log.NodeLog;
 import dev.understudy.log.SharedLog;
 import dev.understudy.node.calls.CallMeter;
 import dev.understudy.node.calls.Calls;
+import dev.understudy.node.calls.LogCalls;
 import dev.understudy.node.calls.RestoreCalls;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
@@ -40,6 +41,7 @@ public final class Node {
   private @Nullable NodeLog openLog;
   private @Nullable Running running;
   private @Nullable CallMeter meter;
+  private String description = "";
 
   private Node(Environment env, NodeOptions options, Service service, Observer observer) {
     this.env = env;
@@ -118,6 +120,11 @@ public final class Node {
   /** Has every request timed. It must be asked for in the turn that started the node. */
   public void meterCalls(CallMeter listener) {
     meter = listener;
+  }
+
+  /** Sets what operators are told of how it was started. It too is for the first turn. */
+  public void describeAs(String text) {
+    description = text;
   }
 
   public NodeStats stats() {
@@ -206,6 +213,7 @@ public final class Node {
       parts.clock().onTick(options.timing().tickNanos());
       replicas = new Replicas(parts, bootNanos, version, provenBoots, this::onRouteChanged);
       calls = new Calls(parts, replicas, service.gate(schema, partitions));
+      LogCalls.accept(parts, replicas, service.usesStore(), description);
       if (service.usesStore()) {
         RestoreCalls.accept(parts.switchboard(), replicas);
       }

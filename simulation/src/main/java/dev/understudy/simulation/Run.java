@@ -104,6 +104,9 @@ final class Run implements Injector.Listener {
     if (finished) {
       judgeWaits(reach.overdue());
     }
+    if (finished && watch.archive != null) {
+      watch.archive.onEnd();
+    }
     if (watch.checkers.hasExcusedLoss() && harms.sparesDisks()) {
       watch.verdicts.broken("P1", -1, Result.EXCUSED_LOSS + ", although one was to be spared");
     }
@@ -203,6 +206,9 @@ final class Run implements Injector.Listener {
     }
     if (recovers()) {
       new Rescuer(world, cluster, watch, injector, harms, this::onDisturbance).start();
+    }
+    if (watch.archive != null) {
+      new Backups(world, cluster, watch.archive, scenario.fleet().partitions()).start();
     }
     clients.begin((driver, done) -> driver.run(start, done));
     world.runUntil(

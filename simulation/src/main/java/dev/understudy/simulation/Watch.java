@@ -12,6 +12,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
+import dev.understudy.simulation.check.ArchiveCheck;
 import dev.understudy.simulation.check.Checkers;
 import dev.understudy.simulation.check.Rules;
 import dev.understudy.simulation.check.SameEffects;
@@ -35,6 +36,10 @@ final class Watch {
   final Verdicts verdicts;
   final Checkers checkers;
   final Deployment deployment;
+
+  /** Null unless the run makes backups. */
+  final @Nullable ArchiveCheck archive;
+
   final LongAdder copies = new LongAdder();
   final LongAdder copiedBytes = new LongAdder();
   final LongAdder managerMessages = new LongAdder();
@@ -79,6 +84,10 @@ final class Watch {
             this::describe,
             world::nanos,
             verdicts);
+    archive =
+        scenario.settings().flag("backup", false) && service.usesStore()
+            ? new ArchiveCheck(fleet.partitions(), checkers, verdicts)
+            : null;
     deployment =
         new Deployment(service, checkEffects ? new SameEffects(this::describe, verdicts) : null);
   }
@@ -135,6 +144,7 @@ final class Watch {
 
   private final class Relay extends Narrator {
     private final Observer checks;
+    private final Machine machine;
     private final Environment env;
     private final Boots boots;
 
@@ -146,6 +156,7 @@ final class Watch {
           timeline == null ? null : drawing -> draw(machine, drawing),
           env::nanos);
       this.checks = checks;
+      this.machine = machine;
       this.env = env;
       boots = boots(machine);
       boots.bootNanos = machine.trueNanos();
@@ -192,6 +203,10 @@ final class Watch {
     public void onCommitted(Config config, long index, long entryTerm) {
       super.onCommitted(config, index, entryTerm);
       checks.onCommitted(config, index, entryTerm);
+      if (archive != null) {
+        long nanos = machine.trueNanos();
+        machine.tell(() -> archive.onCommitted(config.partition(), index, nanos));
+      }
     }
 
     @Override
@@ -206,6 +221,9 @@ final class Watch {
       env.did(Work.WRITE);
       deployment.onApplied(entry);
       checks.onApplied(partition, entry, status, result);
+      if (archive != null) {
+        machine.tell(() -> archive.onApplied(partition, entry));
+      }
     }
 
     @Override

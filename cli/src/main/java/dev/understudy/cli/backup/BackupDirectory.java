@@ -4,6 +4,7 @@ import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -23,6 +24,24 @@ record BackupDirectory(Path path) {
   /** The manifest of a later one that is not. */
   Path unfinished() {
     return path.resolve("unfinished.json");
+  }
+
+  Path archive(Manifest backup) {
+    return path.resolve("log-" + Instant.parse(backup.began()).toEpochMilli() + ".archive");
+  }
+
+  Path archiveEnd(Manifest backup) {
+    return Path.of(archive(backup) + "-end");
+  }
+
+  /** The files of every other backup's archive. */
+  List<Path> otherArchives(Manifest backup) throws IOException {
+    try (Stream<Path> all = Files.list(path)) {
+      return all.filter(
+              file -> file.getFileName().toString().matches("log-[0-9]+\\.archive(-end)?"))
+          .filter(file -> !file.equals(archive(backup)) && !file.equals(archiveEnd(backup)))
+          .toList();
+    }
   }
 
   Path incoming() {

@@ -16,9 +16,11 @@ import java.util.List;
  * @param began every write that was acknowledged before this time is in the backup
  * @param schema the service's, encoded
  * @param parts one for each partition, in their order
+ * @param starts the position after which each partition is archived, or none without an archive
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Manifest(String cluster, String began, byte[] schema, List<Part> parts) {
+record Manifest(
+    String cluster, String began, byte[] schema, List<Part> parts, List<Position> starts) {
   /** It also fixes how {@link Steps} cuts a file, on which a resumed restore relies. */
   private static final int FORMAT = 1;
 
@@ -51,6 +53,10 @@ record Manifest(String cluster, String began, byte[] schema, List<Part> parts) {
   /** Tells this backup from others, and is never 0. */
   long id() {
     return HexFormat.fromHexDigitsToLong(checksum(), 0, 16) | 1;
+  }
+
+  boolean archived() {
+    return !starts.isEmpty();
   }
 
   long bytes() {

@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's way to a cluster's partitions. Its calls block, and any thread may make them. */
@@ -68,7 +69,14 @@ public final class Partitions implements AutoCloseable {
   private long lastTag;
 
   /** Where a partition's members are, as far as the managers know. */
-  record Route(@Nullable Address primary, List<Address> backups) {}
+  record Route(@Nullable Address primary, List<Address> backups) {
+    /** Empty without a primary. */
+    List<Address> primaryFirst() {
+      return primary == null
+          ? List.of()
+          : Stream.concat(Stream.of(primary), backups.stream()).toList();
+    }
+  }
 
   public Partitions(ClusterOptions options, Duration patience) {
     this.patience = patience;

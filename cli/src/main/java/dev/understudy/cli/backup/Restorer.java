@@ -8,61 +8,66 @@ import dev.understudy.state.machine.RestoreStep.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a backup into a new cluster. The partitions remember how far they have come, so it keeps
  * nothing of its own, and can be run again from anywhere.
  */
 public final class Restorer {
-  private final BackupDirectory directory;
+  private final Backup source;
   private final Manifest backup;
+  private final @Nullable Instant time;
   private final long id;
   private final Partitions partitions;
   private final int atOnce;
   private final Sweep sweep;
 
-  /** What the cluster now holds: the backup of that cluster, which began at that time. */
-  public record Report(String cluster, String began, int partitions, long bytes) {}
+  /**
+   * What the cluster now holds: the backup of that cluster, with its writes from before that time.
+   */
+  public record Report(String cluster, String began, String through, int partitions, long bytes) {}
 
-  public Restorer(Partitions partitions, Path from, int atOnce) throws IOException {
+  /** Without a time, it restores all that is archived. */
+  public Restorer(Partitions partitions, Path from, @Nullable Instant time, int atOnce)
+      throws IOException {
     this.partitions = partitions;
+    this.time = time;
     this.atOnce = atOnce;
-    directory = new BackupDirectory(from);
-    if (!Files.exists(directory.finished())) {
-      throw new IllegalArgumentException(
-          Files.exists(directory.unfinished())
-              ? "the backup in " + from + " is incomplete: it was interrupted, or is still running"
-              : "there is no complete backup in "
-                  + from
-                  + ": "
-                  + directory.finished()
-                  + " is missing");
-    }
-    backup = Manifest.read(directory.finished());
-    id = backup.id();
+    source = new Backup(from);
+    backup = source.manifest;
+    id = source.id(time);
     sweep = new Sweep(backup.parts().size());
   }
 
   public Report restore() {
     requireSameShape();
-    if (Files.exists(directory.unfinished())) {
+    if (Files.exists(source.directory.unfinished())) {
       System.err.println(
           "A later backup here is unfinished. Using that of " + backup.began() + ".");
     }
     List<Standing> found =
         sweep.run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::standing);
     requireEmpty(found);
-    sweep.run("checking the backup", atOnce, this::check);
+    List<Long> cuts = sweep.run("checking the backup", atOnce, this::check);
     // No partition serves until all are loaded, so that no caller builds on a restore that fails.
     List<Standing> closed =
         sweep.run("closing the partitions", atOnce, at -> take(at, RestoreStep.bare(id, 0, false)));
-    List<Long> lastSteps = sweep.run("loading", atOnce, at -> load(at, closed.get(at)));
+    List<Long> lastSteps =
+        sweep.run("loading", atOnce, at -> load(at, cuts.get(at), closed.get(at)));
     sweep.run(
         "opening the partitions",
         atOnce,
         at -> take(at, RestoreStep.bare(id, lastSteps.get(at), true)));
-    return new Report(backup.cluster(), backup.began(), partitions.count, backup.bytes());
+    return new Report(
+        backup.cluster(),
+        backup.began(),
+        Objects.requireNonNullElse(time, source.through()).toString(),
+        partitions.count,
+        backup.bytes());
   }
 
   private void requireSameShape() {
@@ -98,32 +103,16 @@ public final class Restorer {
             .formatted(partition, what, consequence));
   }
 
-  private SnapshotFile fileOf(int partition) {
-    return directory.file(partition, backup.parts().get(partition).position());
-  }
-
-  private Manifest.Part check(int partition) throws IOException {
-    SnapshotFile file = fileOf(partition);
-    if (!Files.exists(file.path())) {
-      throw new IllegalArgumentException(
-          "the backup is incomplete: " + file.path() + " is missing");
-    }
-    Manifest.Part part = requireListed(file, file.check());
-    sweep.moved(part.bytes());
-    return part;
-  }
-
-  private Manifest.Part requireListed(SnapshotFile file, Manifest.Part read) {
-    if (!read.equals(backup.parts().get(file.partition()))) {
-      throw new SnapshotFile.Damaged(file.path(), "it is not the file that the manifest lists");
-    }
-    return read;
+  /** Returns the last entry to restore. */
+  private long check(int partition) throws IOException {
+    sweep.moved(source.read(partition, (group, key, value) -> {}).part().bytes());
+    return source.cut(partition, time);
   }
 
   /**
    * Sends the steps that the partition lacks, and returns the number of the last, which opens it.
    */
-  private long load(int partition, Standing standing) throws IOException {
+  private long load(int partition, long cut, Standing standing) throws IOException {
     if (standing.stage() != Stage.LOADING) {
       return standing.steps() - 1;
     }
@@ -136,10 +125,7 @@ public final class Restorer {
               }
               sweep.moved(bytes);
             });
-    SnapshotFile file = fileOf(partition);
-    SnapshotFile.Contents contents = file.read(steps);
-    requireListed(file, contents.part());
-    return steps.end(contents.ids());
+    return steps.end(source.readThrough(partition, cut, steps));
   }
 
   /** Returns once the step is committed, whether by this call or an earlier one. */

@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a backup. The one before it in the directory stays whole until this one is. */
 public final class Saver {
@@ -24,9 +26,11 @@ public final class Saver {
   /**
    * What was saved.
    *
+   * @param through every write that was acknowledged before this time is saved
    * @param kept how many partitions were in the directory already
    */
-  public record Report(String cluster, String began, int partitions, int kept, long bytes) {}
+  public record Report(
+      String cluster, String began, String through, int partitions, int kept, long bytes) {}
 
   public Saver(Partitions partitions, Path directory, int atOnce) {
     this.partitions = partitions;
@@ -39,29 +43,47 @@ public final class Saver {
    * Saves every partition.
    *
    * @param resume whether to finish an interrupted backup as of its own beginning, if there is one
+   * @param archiving for how long to go on archiving the log afterwards, if at all
    */
-  public Report save(boolean resume) throws IOException {
+  public Report save(boolean resume, @Nullable Duration archiving) throws IOException {
     try (Fetcher fetcher = new Fetcher(partitions, directory.incoming(), atOnce, sweep)) {
       List<SnapshotFile> earlier = directory.files();
       requireSameCluster(earlier);
       boolean resumed = resume && Files.exists(directory.unfinished());
-      Manifest plan = resumed ? Manifest.read(directory.unfinished()) : plan();
+      Manifest plan = resumed ? Manifest.read(directory.unfinished()) : plan(archiving != null);
       plan.write(directory.unfinished());
       Map<Integer, List<SnapshotFile>> candidates =
           earlier.stream()
               .filter(file -> fits(file, plan, resumed))
               .collect(Collectors.groupingBy(SnapshotFile::partition));
-      List<Manifest.Part> parts =
-          sweep.run(
-              "saving",
-              atOnce,
-              partition ->
-                  save(fetcher, partition, plan, candidates.getOrDefault(partition, List.of())));
-      Manifest backup = new Manifest(plan.cluster(), plan.began(), plan.schema(), parts);
-      DurableFiles.sync(directory.path());
-      backup.write(directory.finished());
-      deleteAllBut(backup);
-      return new Report(backup.cluster(), backup.began(), parts.size(), kept.get(), backup.bytes());
+      try (Archiver archiver =
+          archiving == null ? null : new Archiver(partitions, directory, plan)) {
+        List<Manifest.Part> parts =
+            sweep.run(
+                "saving",
+                atOnce,
+                at -> save(fetcher, at, plan, candidates.getOrDefault(at, List.of())));
+        Manifest backup =
+            new Manifest(
+                plan.cluster(),
+                plan.began(),
+                plan.schema(),
+                parts,
+                archiver == null ? List.of() : plan.starts());
+        DurableFiles.sync(directory.path());
+        backup.write(directory.finished());
+        deleteAllBut(backup);
+        String through = backup.began();
+        if (archiver != null && archiving != null) {
+          System.err.println(
+              "The partitions were saved by "
+                  + Instant.now().truncatedTo(ChronoUnit.MILLIS)
+                  + ". The archive goes on.");
+          through = archiver.follow(archiving).toString();
+        }
+        return new Report(
+            backup.cluster(), backup.began(), through, parts.size(), kept.get(), backup.bytes());
+      }
     }
   }
 
@@ -87,14 +109,19 @@ public final class Saver {
     }
   }
 
-  private Manifest plan() {
+  private Manifest plan(boolean archived) {
     String began = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString();
     List<Manifest.Part> ends =
         sweep.run(
             "asking the primaries",
             Sweep.QUESTIONS_AT_ONCE,
             partition -> new Manifest.Part(partitions.end(partition), 0, ""));
-    return new Manifest(partitions.clusterId(), began, partitions.schema.encode(), ends);
+    return new Manifest(
+        partitions.clusterId(),
+        began,
+        partitions.schema.encode(),
+        ends,
+        archived ? ends.stream().map(Manifest.Part::position).toList() : List.of());
   }
 
   /** After a forced recovery, a file with a higher index and a lower term lacks newer writes. */
@@ -130,6 +157,9 @@ public final class Saver {
 
   private void deleteAllBut(Manifest backup) throws IOException {
     Files.delete(directory.unfinished());
+    for (Path file : directory.otherArchives(backup)) {
+      Files.delete(file);
+    }
     for (SnapshotFile file : directory.files()) {
       if (file.partition() < backup.parts().size()
           && !backup.parts().get(file.partition()).position().equals(file.position())) {

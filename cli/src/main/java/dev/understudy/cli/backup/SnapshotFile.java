@@ -1,6 +1,7 @@
 package dev.understudy.cli.backup;
 
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.state.archive.Sequel;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.snapshot.Frames;
 import dev.understudy.state.snapshot.Identity;
@@ -17,12 +18,6 @@ import java.util.HexFormat;
 /** One partition's state in a file: the blocks of a snapshot, framed as in a checkpoint. */
 record SnapshotFile(Path path, int partition, Position position) {
   private static final int HEADER_BYTES = 8;
-
-  /** Takes rows in the order of the file. */
-  @FunctionalInterface
-  interface RowTaker {
-    void accept(byte[] group, byte[] key, byte[] value);
-  }
 
   /** What a whole reading has found. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -43,25 +38,30 @@ record SnapshotFile(Path path, int partition, Position position) {
   }
 
   /** A block's rows are given only once it has passed its checksum. */
-  Contents read(RowTaker taker) throws IOException {
+  Contents read(Sequel.RowTaker taker) throws IOException {
     SnapshotReader reader = new SnapshotReader(new Identity(partition, position, true));
     SnapshotReader.RowSink sink =
         (group, count, bytes) -> (key, value) -> taker.accept(group, key, value);
-    MessageDigest digest = sha256();
-    long offset = 0;
-    try (InputStream in = Files.newInputStream(path)) {
-      for (byte[] frame = nextFrame(in); frame.length > 0; frame = nextFrame(in)) {
-        digest.update(frame);
-        offset +=
-            Frames.read(frame, offset, (bytes, at, length) -> reader.add(bytes, at, length, sink));
-      }
-      String sum = HexFormat.of().formatHex(digest.digest());
-      return new Contents(new Manifest.Part(position, offset, sum), reader.ids());
+    try {
+      Manifest.Part part = readBlocks((bytes, at, length) -> reader.add(bytes, at, length, sink));
+      return new Contents(part, reader.ids());
     } catch (MalformedException bad) {
       throw new Damaged(path, String.valueOf(bad.getMessage()));
     } catch (SnapshotReader.Unsupported other) {
       throw new IllegalArgumentException(path + " cannot be read: " + other.getMessage(), other);
     }
+  }
+
+  Manifest.Part readBlocks(Frames.Taker taker) throws IOException {
+    MessageDigest digest = sha256();
+    long offset = 0;
+    try (InputStream in = Files.newInputStream(path)) {
+      for (byte[] frame = nextFrame(in); frame.length > 0; frame = nextFrame(in)) {
+        digest.update(frame);
+        offset += Frames.read(frame, offset, taker);
+      }
+    }
+    return new Manifest.Part(position, offset, HexFormat.of().formatHex(digest.digest()));
   }
 
   /** Empty at the end of the file. */

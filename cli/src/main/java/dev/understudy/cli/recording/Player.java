@@ -1,5 +1,6 @@
 package dev.understudy.cli.recording;
 
+import dev.understudy.cli.support.Blocks;
 import dev.understudy.client.Callback;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
@@ -67,7 +68,7 @@ final class Player implements Tape, AutoCloseable {
   Player(Path file) throws IOException {
     this.file = file;
     stream = RecordingFile.open(file);
-    byte[] first = RecordingFile.next(stream, file);
+    byte[] first = Blocks.next(stream, file);
     try {
       head = Setup.Head.CODEC.fromBytes(first == null ? new byte[0] : first);
     } catch (MalformedException bad) {
@@ -87,7 +88,7 @@ final class Player implements Tape, AutoCloseable {
   /** Runs the next event. Returns null if there may be more. */
   @Nullable Ending step() throws IOException {
     while (strip.in.remaining() == 0) {
-      byte[] block = RecordingFile.next(stream, file);
+      byte[] block = Blocks.next(stream, file);
       if (block == null) {
         return new Finished("the process was stopped, or still runs");
       }

@@ -1,6 +1,7 @@
 package dev.understudy.cli.recording;
 
 import dev.understudy.cli.server.Role;
+import dev.understudy.cli.support.Blocks;
 import dev.understudy.client.Callback;
 import dev.understudy.env.Environment;
 import dev.understudy.env.LeftThread;
@@ -82,7 +83,7 @@ public final class Recorder implements Tape {
           new Recorder(
               world, loop, Files.createDirectories(directory).resolve(fileName), mostBytes);
       byte[] first = Setup.Head.CODEC.toBytes(head);
-      RecordingFile.append(recorder.out, first, first.length);
+      Blocks.append(recorder.out, first, first.length);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -195,7 +196,7 @@ public final class Recorder implements Tape {
     writeDue = false;
     if (!ended) {
       try {
-        RecordingFile.append(out, block.out.array(), block.out.length());
+        Blocks.append(out, block.out.array(), block.out.length());
       } catch (IOException failure) {
         stop("it cannot be written: " + failure.getMessage());
       }

@@ -1,5 +1,6 @@
 package dev.understudy.cli.recording;
 
+import dev.understudy.cli.support.Blocks;
 import dev.understudy.env.Completion;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
@@ -7,7 +8,6 @@ import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.zip.CRC32C;
 
 /**
  * Stands between a process and the world. A {@link Recorder} asks the world and writes down what it
@@ -73,9 +73,7 @@ interface Tape {
   }
 
   static long digest(long context, byte[] bytes, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, 0, length);
-    return (int) (31 * context + checksum.getValue());
+    return (int) (31 * context + Blocks.checksum(bytes, length));
   }
 
   static long digest(long context, byte[] bytes) {

@@ -19,6 +19,7 @@ import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.heap.Stop;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -43,7 +44,7 @@ public final class Replay {
   private final long firstIndex;
   private final long lastIndex;
 
-  public Replay(Stretch stretch, Service service) {
+  public Replay(Stretch stretch, Service service) throws IOException {
     this.stretch = stretch;
     this.service = service;
     loop = stretch.loop();
@@ -73,7 +74,8 @@ public final class Replay {
    * @param watcher hears of each write from there on
    * @throws Failure at the first write that differs from the log
    */
-  public boolean run(long fromIndex, Predicate<Entry> chosen, BiConsumer<Entry, Outcome> watcher) {
+  public boolean run(long fromIndex, Predicate<Entry> chosen, BiConsumer<Entry, Outcome> watcher)
+      throws IOException {
     for (long next = firstIndex; next <= lastIndex; ) {
       for (Entry entry : stretch.readFrom(next)) {
         next++;

@@ -3,6 +3,7 @@ package dev.understudy.cli.replay;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
+import java.io.IOException;
 import java.util.List;
 
 /** A state of one partition, and the log that follows it. */
@@ -11,7 +12,7 @@ public interface Stretch extends AutoCloseable {
   BlockingLoop loop();
 
   /** The state before the first entry. It is asked for once. */
-  LiveState open(Host host);
+  LiveState open(Host host) throws IOException;
 
   long lastIndex();
 
@@ -19,7 +20,7 @@ public interface Stretch extends AutoCloseable {
   long committedIndex();
 
   /** Some consecutive entries, and at least one. */
-  List<Entry> readFrom(long index);
+  List<Entry> readFrom(long index) throws IOException;
 
   @Override
   void close();

@@ -73,13 +73,15 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
     /** Between managers. */
     RAFT,
     /** From an operator to a node, to back a partition up or restore it. */
-    BACKUPS;
+    BACKUPS,
+    /** From an operator to a node, for committed entries. */
+    LOGS;
 
     boolean isOpenTo(Rights rights) {
       return rights == Rights.ALL
           || switch (this) {
             case CALLS, ROUTES -> true;
-            case OPERATIONS, BACKUPS -> rights == Rights.OPERATOR;
+            case OPERATIONS, BACKUPS, LOGS -> rights == Rights.OPERATOR;
             case COPY -> rights == Rights.SERVER || rights == Rights.OPERATOR;
             case REPLICATION, REPORTS, RAFT -> rights == Rights.SERVER;
           };

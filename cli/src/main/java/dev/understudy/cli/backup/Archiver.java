@@ -1,0 +1,179 @@
+package dev.understudy.cli.backup;
+
+import dev.understudy.cli.support.Blocks;
+import dev.understudy.cli.support.Failure;
+import dev.understudy.cli.support.ProgressLine;
+import dev.understudy.cli.support.Waiting;
+import dev.understudy.env.Address;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.runtime.DurableFiles;
+import dev.understudy.runtime.Halt;
+import dev.understudy.runtime.RealEnvironment;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.state.archive.LogTail;
+import java.io.ByteArrayOutputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the partitions' logs to an archive, from where a backup began. */
+final class Archiver implements LogTail.Listener, AutoCloseable {
+  private static final long SYNC_MILLIS = 250;
+
+  private final Partitions partitions;
+  private final Path endFile;
+  private final FileOutputStream out;
+  private final RealEnvironment env;
+  private final ExecutorService locators = Executors.newFixedThreadPool(4);
+  private final CompletableFuture<Void> syncing;
+  private volatile Archive.End synced;
+  private volatile @Nullable RuntimeException failure;
+  private volatile boolean closed;
+
+  // These belong to the loop.
+  private final long[] throughMillis;
+  private final boolean[] located;
+  private long bytes;
+
+  Archiver(Partitions partitions, BackupDirectory directory, Manifest plan) throws IOException {
+    this.partitions = partitions;
+    endFile = directory.archiveEnd(plan);
+    out = new FileOutputStream(directory.archive(plan).toFile());
+    synced = new Archive.End(0, Instant.parse(plan.began()).toEpochMilli());
+    writeEnd(synced);
+    throughMillis = new long[partitions.count];
+    located = new boolean[partitions.count];
+    Arrays.fill(throughMillis, synced.throughMillis());
+    env =
+        RealEnvironment.start(
+            RuntimeOptions.client("archiver", partitions.security, Halt::process));
+    Switchboard switchboard = new Switchboard(env, partitions.cluster, Member.NOBODY);
+    env.execute(() -> LogTail.start(env, switchboard, plan.starts(), this));
+    syncing = Waiting.inBackground("archive-sync", this::keepSyncing);
+  }
+
+  /** Returns once it has every write of so much more time, and with the time that it reaches. */
+  Instant follow(Duration lasting) {
+    long untilMillis = System.currentTimeMillis() + lasting.toMillis();
+    ProgressLine line = new ProgressLine();
+    long movedNanos = System.nanoTime();
+    for (long seenMillis = 0; synced.throughMillis() < untilMillis; Waiting.millis(SYNC_MILLIS)) {
+      Archive.End end = synced;
+      if (end.throughMillis() != seenMillis) {
+        seenMillis = end.throughMillis();
+        movedNanos = System.nanoTime();
+      }
+      if (syncing.isDone()) {
+        syncing.join();
+      }
+      String reached = "It has every write from before " + Instant.ofEpochMilli(seenMillis) + ".";
+      if (failure != null) {
+        throw new Failure(
+            "the archive cannot go on: "
+                + failure.getMessage()
+                + ". "
+                + reached
+                + " Make a new backup.");
+      } else if (System.nanoTime() - movedNanos > partitions.patience.toNanos()) {
+        throw new Failure(
+            "some partition has not answered for %d s, so the archive ends. %s"
+                .formatted(partitions.patience.toSeconds(), reached));
+      }
+      line.show(
+          String.format(
+              Locale.ROOT,
+              "archiving: %d MB, %.1f s behind",
+              end.bytes() / 1_000_000,
+              (System.currentTimeMillis() - seenMillis) / 1000.0));
+    }
+    return Instant.ofEpochMilli(synced.throughMillis());
+  }
+
+  private boolean keepSyncing() throws IOException {
+    for (; !closed; Waiting.millis(SYNC_MILLIS)) {
+      Archive.End end =
+          env.call(() -> new Archive.End(bytes, Arrays.stream(throughMillis).min().orElseThrow()))
+              .join();
+      if (!end.equals(synced)) {
+        out.getFD().sync();
+        writeEnd(end);
+        synced = end;
+      }
+    }
+    return true;
+  }
+
+  private void writeEnd(Archive.End end) throws IOException {
+    ByteArrayOutputStream framed = new ByteArrayOutputStream();
+    byte[] block = Archive.END.toBytes(end);
+    Blocks.append(framed, block, block.length);
+    DurableFiles.replace(endFile, framed.toByteArray());
+  }
+
+  @Override
+  public void locate(int partition, Consumer<List<Address>> then) {
+    boolean again = located[partition];
+    located[partition] = true;
+    locators.execute(
+        () -> {
+          List<Address> members = partitions.route(partition, again).primaryFirst();
+          env.execute(() -> then.accept(members));
+        });
+  }
+
+  /** After a failed write, the end stays where it was. */
+  @Override
+  public void onEntries(int partition, Entries run) {
+    byte[] block = Archive.RUN.toBytes(new Archive.Run(partition, run));
+    try {
+      if (failure == null) {
+        Blocks.append(out, block, block.length);
+        bytes += Blocks.HEADER_BYTES + block.length;
+      }
+    } catch (IOException unwritten) {
+      failure = new UncheckedIOException(unwritten.getMessage(), unwritten);
+    }
+  }
+
+  @Override
+  public void onCaughtUp(int partition, long wallMillis) {
+    if (failure == null) {
+      throughMillis[partition] = Math.max(throughMillis[partition], wallMillis);
+    }
+  }
+
+  @Override
+  public void onBroken(int partition, LogTail.Break cause) {
+    String why =
+        switch (cause) {
+          case TRIMMED -> " has dropped entries that were not yet archived";
+          case FORKED -> " has lost entries that were archived";
+        };
+    failure = new Failure("partition " + partition + why);
+  }
+
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    try {
+      syncing.join();
+    } finally {
+      env.close();
+      locators.shutdownNow();
+      out.close();
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.understudy.node.calls;
+
+import dev.understudy.log.NodeLog;
+import dev.understudy.log.PartitionLog;
+import dev.understudy.node.link.NodeParts;
+import dev.understudy.node.replica.Caller;
+import dev.understudy.node.replica.Replicas;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.state.archive.LogMessage;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.machine.RestoreStep;
+import java.util.List;
+
+/** An operator's connection that reads committed entries, for an archive or an incident. */
+public final class LogCalls implements Channel.Handler<LogMessage> {
+  private static final int ANSWER_BYTES = 256 << 10;
+  private static final byte[] EMPTY_READ = RestoreStep.bare(0, 0, false).encode();
+
+  private final NodeLog logs;
+  private final Replicas replicas;
+  private final boolean usesStore;
+  private final String description;
+
+  private LogCalls(NodeLog logs, Replicas replicas, boolean usesStore, String description) {
+    this.logs = logs;
+    this.replicas = replicas;
+    this.usesStore = usesStore;
+    this.description = description;
+  }
+
+  public static void accept(
+      NodeParts parts, Replicas replicas, boolean usesStore, String description) {
+    LogCalls calls = new LogCalls(parts.log(), replicas, usesStore, description);
+    parts.switchboard().accept(Hello.Purpose.LOGS, LogMessage.CODEC, () -> calls);
+  }
+
+  @Override
+  public void onMessage(Channel<LogMessage> from, LogMessage message) {
+    if (message instanceof LogMessage.Describe) {
+      from.send(new LogMessage.Description(message.tag(), description));
+    } else if (!(message instanceof LogMessage.Ask ask) || (ask.ofPrimary() && !usesStore)) {
+      from.close();
+    } else if (ask.ofPrimary()) {
+      askPrimary(from, ask);
+    } else if (logs.partitions().contains(ask.partition())) {
+      read(from, ask);
+    } else {
+      from.send(new LogMessage.NotNow(ask.tag()));
+    }
+  }
+
+  /** Once a read is answered, the commit point here covers all that was acknowledged before it. */
+  private void askPrimary(Channel<LogMessage> from, LogMessage.Ask ask) {
+    Caller caller =
+        new Caller() {
+          @Override
+          public void answer(long tag, Status status, byte[] body) {
+            if (status == Status.OK) {
+              read(from, ask);
+            } else {
+              redirect(tag, ask.partition(), status);
+            }
+          }
+
+          @Override
+          public void redirect(long tag, int partition, Status status) {
+            from.send(new LogMessage.NotNow(tag));
+          }
+        };
+    if (!replicas.offer(
+        caller, new CallMessage.ReadRequest(ask.tag(), ask.partition(), false, EMPTY_READ))) {
+      from.send(new LogMessage.NotNow(ask.tag()));
+    }
+  }
+
+  private void read(Channel<LogMessage> from, LogMessage.Ask ask) {
+    PartitionLog log = logs.partition(ask.partition());
+    long tag = ask.tag();
+    long after = ask.after().index();
+    long committed = log.committedIndex();
+    if (after < log.baseIndex()) {
+      from.send(
+          new LogMessage.Gone(tag, new Position(log.baseIndex(), log.termAt(log.baseIndex()))));
+    } else if (after > committed || !ask.after().isIn(log)) {
+      from.send(ask.ofPrimary() ? new LogMessage.Forked(tag) : new LogMessage.NotNow(tag));
+    } else if (after == committed) {
+      from.send(
+          ask.ofPrimary()
+              ? new LogMessage.Found(tag, committed, List.of())
+              : new LogMessage.NotNow(tag));
+    } else {
+      log.read(
+          after + 1,
+          ANSWER_BYTES,
+          entries -> {
+            // The log may have been cut back meanwhile, and filled by another history.
+            long limit = ask.after().isIn(log) ? Math.min(committed, log.committedIndex()) : 0;
+            List<Entry> kept = entries.stream().filter(each -> each.index() <= limit).toList();
+            from.send(
+                kept.isEmpty()
+                    ? new LogMessage.NotNow(tag)
+                    : new LogMessage.Found(tag, committed, Entries.of(kept)));
+          });
+    }
+  }
+
+  @Override
+  public void onClosed(Channel<LogMessage> closed, Channel.Ending ending, String reason) {}
+}

@@ -1,0 +1,140 @@
+package dev.understudy.simulation;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.World;
+import dev.understudy.env.Address;
+import dev.understudy.env.Completion;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Route;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.simulation.check.ArchiveCheck;
+import dev.understudy.state.archive.LogTail;
+import dev.understudy.state.copy.Copies;
+import dev.understudy.state.copy.CopySettings;
+import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.snapshot.Identity;
+import dev.understudy.state.snapshot.SnapshotReader;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator, on a machine that never fails, who archives every log from its start and backs up a
+ * partition every few seconds, with the code that the commands use.
+ */
+final class Backups implements LogTail.Listener, Snapshots {
+  private static final long PERIOD_NANOS = 2_000_000_000L;
+
+  private final Cluster cluster;
+  private final ArchiveCheck check;
+  private final int partitions;
+  private final Machine machine;
+  private final Environment env;
+  private final Switchboard switchboard;
+  private final Copies copies;
+
+  /** The world's thread writes it between windows. */
+  private final List<List<Address>> members = new ArrayList<>();
+
+  Backups(World world, Cluster cluster, ArchiveCheck check, int partitions) {
+    this.cluster = cluster;
+    this.check = check;
+    this.partitions = partitions;
+    members.addAll(Collections.nCopies(partitions, List.of()));
+    machine = world.add("archiver");
+    env = machine.start();
+    switchboard = new Switchboard(env, 0, Member.NOBODY);
+    copies = Copies.receiving(env, switchboard, this, CopySettings.DEFAULTS);
+  }
+
+  void start() {
+    env.schedule(
+        0,
+        () ->
+            LogTail.start(env, switchboard, Collections.nCopies(partitions, Position.EMPTY), this));
+    env.schedule(PERIOD_NANOS, this::backUp);
+  }
+
+  private void backUp() {
+    int partition = env.random().nextInt(partitions);
+    Supplier<List<Address>> sources =
+        () -> {
+          List<Address> primaryLast = new ArrayList<>(members.get(partition));
+          Collections.reverse(primaryLast);
+          return primaryLast;
+        };
+    copies.receive(partition, 1, sources, false, () -> env.schedule(PERIOD_NANOS, this::backUp));
+  }
+
+  @Override
+  public void locate(int partition, Consumer<List<Address>> then) {
+    machine.tell(() -> members.set(partition, addressesOf(cluster.route(partition))));
+    env.schedule(1_000_000, () -> then.accept(members.get(partition)));
+  }
+
+  private List<Address> addressesOf(@Nullable Route route) {
+    return route == null || route.primary() == NodeIds.NONE
+        ? List.of()
+        : Stream.concat(Stream.of(route.primary()), route.backups().stream())
+            .map(node -> cluster.machine(node).address())
+            .toList();
+  }
+
+  @Override
+  public void onEntries(int partition, Entries run) {
+    machine.tell(() -> check.onArchived(partition, run));
+  }
+
+  @Override
+  public void onCaughtUp(int partition, long wallMillis) {
+    long askedNanos = machine.trueNanos() - (env.wallMillis() - wallMillis + 1) * 1_000_000;
+    machine.tell(() -> check.onCaughtUp(partition, askedNanos));
+  }
+
+  @Override
+  public void onBroken(int partition, LogTail.Break cause) {
+    env.reached("an archive breaks off");
+    machine.tell(() -> check.onBroken(partition, cause));
+  }
+
+  @Override
+  public void export(int partition, long minIndex, Consumer<@Nullable Export> then) {
+    then.accept(null);
+  }
+
+  @Override
+  public Import startImport(int partition, long index, long term) {
+    Position position = new Position(index, term);
+    SnapshotReader reader = new SnapshotReader(new Identity(partition, position, true));
+    ArchiveCheck.Table rows = new ArchiveCheck.Table();
+    return new Import() {
+      @Override
+      public void add(byte[] block, Completion done) {
+        reader.add(
+            block,
+            0,
+            block.length,
+            (group, count, bytes) -> (key, value) -> rows.accept(group, key, value));
+        done.onComplete(null);
+      }
+
+      @Override
+      public void finish(Completion done) {
+        machine.tell(
+            () -> check.onSaved(partition, new ArchiveCheck.Saved(position, rows, reader.ids())));
+        done.onComplete(null);
+      }
+
+      @Override
+      public void abandon() {}
+    };
+  }
+}

@@ -1,0 +1,107 @@
+package dev.understudy.state.archive;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Switchboard;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
+/** Puts questions to nodes, a few at a time to each, so that their answers cannot pile up. */
+public final class LogLinks {
+  private static final int OPEN_AT_ONCE = 16;
+
+  private final Environment env;
+  private final Switchboard switchboard;
+  private final Map<Address, Link> links = new HashMap<>();
+  private long lastTag;
+
+  private record Question(LogMessage message, long patienceNanos, Consumer<LogMessage> then) {}
+
+  private record Open(Question question, Timer timer) {}
+
+  public LogLinks(Environment env, Switchboard switchboard) {
+    this.env = env;
+    this.switchboard = switchboard;
+  }
+
+  /** The question is made from its tag. Without an answer in time, the answer is NotNow. */
+  public void ask(
+      Address node,
+      LongFunction<LogMessage> question,
+      long patienceNanos,
+      Consumer<LogMessage> then) {
+    Link link = links.computeIfAbsent(node, Link::new);
+    link.waiting.add(new Question(question.apply(++lastTag), patienceNanos, then));
+    link.sendMore();
+  }
+
+  private final class Link implements Channel.Handler<LogMessage> {
+    final ArrayDeque<Question> waiting = new ArrayDeque<>();
+    private final Address node;
+    private final Channel<LogMessage> channel;
+    private final Map<Long, Open> open = new TreeMap<>();
+    private long answers;
+
+    Link(Address node) {
+      this.node = node;
+      channel = switchboard.connect(node, Hello.Purpose.LOGS, LogMessage.CODEC, this);
+    }
+
+    void sendMore() {
+      while (open.size() < OPEN_AT_ONCE && !waiting.isEmpty()) {
+        Question next = waiting.remove();
+        long tag = next.message.tag();
+        long answersBefore = answers;
+        Timer timer = env.schedule(next.patienceNanos, () -> onOverdue(tag, answersBefore));
+        open.put(tag, new Open(next, timer));
+        channel.send(next.message);
+      }
+    }
+
+    private void onOverdue(long tag, long answersBefore) {
+      if (answers == answersBefore) {
+        end();
+      } else {
+        settle(new LogMessage.NotNow(tag));
+      }
+    }
+
+    @Override
+    public void onMessage(Channel<LogMessage> from, LogMessage answer) {
+      answers++;
+      settle(answer);
+    }
+
+    private void settle(LogMessage answer) {
+      Open asked = open.remove(answer.tag());
+      if (asked != null) {
+        asked.timer.cancel();
+        asked.question.then.accept(answer);
+        sendMore();
+      }
+    }
+
+    @Override
+    public void onClosed(Channel<LogMessage> closed, Channel.Ending ending, String reason) {
+      end();
+    }
+
+    private void end() {
+      channel.close();
+      links.remove(node, this);
+      open.values().forEach(each -> each.timer.cancel());
+      open.values().forEach(each -> waiting.add(each.question));
+      open.clear();
+      for (Question next = waiting.poll(); next != null; next = waiting.poll()) {
+        next.then.accept(new LogMessage.NotNow(next.message.tag()));
+      }
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.understudy.state.archive;
+
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.wire.AboutPartition;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Family;
+import dev.understudy.state.machine.Position;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What an operator asks a node about its logs. A tag comes back unchanged. */
+public sealed interface LogMessage {
+  long tag();
+
+  /**
+   * Asks for the committed entries after a position.
+   *
+   * @param ofPrimary whether only a primary that may read is to answer, so that its commit point
+   *     covers every write acknowledged before the question. Only for a service on a store.
+   */
+  record Ask(long tag, int partition, Position after, boolean ofPrimary)
+      implements LogMessage, AboutPartition {}
+
+  /** The next entries, which need not reach the commit point. */
+  record Found(long tag, long committedIndex, List<Entries> runs) implements LogMessage {
+    @Override
+    public String toString() {
+      return "Found[tag="
+          + tag
+          + ", committedIndex="
+          + committedIndex
+          + ", "
+          + runs.size()
+          + " runs]";
+    }
+  }
+
+  /** The node cannot tell now, or is not the one to ask. */
+  record NotNow(long tag) implements LogMessage {}
+
+  /** Its log begins later. */
+  record Gone(long tag, Position base) implements LogMessage {}
+
+  /** The partition's history does not pass through that position. */
+  record Forked(long tag) implements LogMessage {}
+
+  /** Asks how the node was started. */
+  record Describe(long tag) implements LogMessage {}
+
+  record Description(long tag, String text) implements LogMessage {}
+
+  /** The entries of a run. Their commands stay in its bytes. */
+  static List<Entry> entriesOf(Entries run) {
+    Decoder in = run.at(run.firstIndex());
+    return Stream.generate(() -> Entry.view(in)).limit(run.count()).toList();
+  }
+
+  Codec<LogMessage> CODEC =
+      new Family<LogMessage>()
+          .with(Ask.class)
+          .with(Found.class)
+          .with(NotNow.class)
+          .with(Gone.class)
+          .with(Forked.class)
+          .with(Describe.class)
+          .with(Description.class);
+}

@@ -1,0 +1,144 @@
+package dev.understudy.state.archive;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.machine.Position;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Follows every partition's committed log through failovers, and gives each entry once, in order.
+ * Nodes keep nothing for it, so it breaks off if it falls behind what all members still hold.
+ */
+public final class LogTail {
+  private static final long BUSY_PAUSE_NANOS = 200_000_000;
+  private static final long IDLE_PAUSE_NANOS = 1_000_000_000;
+  private static final long PATIENCE_NANOS = 1_000_000_000;
+
+  /** Patience grows with failures, or a slow link would never carry a large entry. */
+  private static final int MOST_PATIENCE = 30;
+
+  private final Environment env;
+  private final LogLinks links;
+  private final Listener listener;
+
+  /** Tells the way, and takes what is found. */
+  public interface Listener {
+    /** Gives a partition's members as they are now, the primary first. There may be none. */
+    void locate(int partition, Consumer<List<Address>> then);
+
+    void onEntries(int partition, Entries run);
+
+    /** Every write that was acknowledged before that wall time has been given. */
+    void onCaughtUp(int partition, long wallMillis);
+
+    /** Nothing more of that partition will come. */
+    void onBroken(int partition, Break cause);
+  }
+
+  /** Why a log cannot be followed. */
+  public enum Break {
+    /** Every member has dropped the next entry. */
+    TRIMMED,
+    /** The partition has given up entries that had been committed. */
+    FORKED
+  }
+
+  private LogTail(Environment env, Switchboard switchboard, Listener listener) {
+    this.env = env;
+    this.listener = listener;
+    links = new LogLinks(env, switchboard);
+  }
+
+  /** Follows each partition from after its position. */
+  public static void start(
+      Environment env, Switchboard switchboard, List<Position> starts, Listener listener) {
+    LogTail tail = new LogTail(env, switchboard, listener);
+    for (int partition = 0; partition < starts.size(); partition++) {
+      tail.new Cursor(partition, starts.get(partition)).locate();
+    }
+  }
+
+  private final class Cursor {
+    private final int partition;
+    private Position at;
+    private List<Address> members = List.of();
+    private int failures;
+
+    /** A primary's commit point, and a time before it was asked for that. */
+    private long goalIndex = Long.MAX_VALUE;
+
+    private long goalMillis;
+
+    Cursor(int partition, Position at) {
+      this.partition = partition;
+      this.at = at;
+    }
+
+    void locate() {
+      listener.locate(
+          partition,
+          found -> {
+            members = found;
+            if (found.isEmpty()) {
+              retry();
+            } else {
+              ask(0, true);
+            }
+          });
+    }
+
+    private void retry() {
+      failures++;
+      env.schedule(BUSY_PAUSE_NANOS, this::locate);
+    }
+
+    /** A primary that has just had a full copy lacks older entries, which another may have. */
+    private void ask(int member, boolean goneSoFar) {
+      long askedMillis = env.wallMillis();
+      links.ask(
+          members.get(member),
+          tag -> new LogMessage.Ask(tag, partition, at, member == 0),
+          PATIENCE_NANOS * Math.min(MOST_PATIENCE, 1 + failures / 4),
+          answer -> {
+            boolean gone = goneSoFar && answer instanceof LogMessage.Gone;
+            if (answer instanceof LogMessage.Found found) {
+              onFound(found, member == 0, askedMillis);
+            } else if (answer instanceof LogMessage.Forked) {
+              listener.onBroken(partition, Break.FORKED);
+            } else if ((member > 0 || gone) && member + 1 < members.size()) {
+              env.reached("an archive asks a backup for its log");
+              ask(member + 1, gone);
+            } else if (gone) {
+              listener.onBroken(partition, Break.TRIMMED);
+            } else {
+              retry();
+            }
+          });
+    }
+
+    private void onFound(LogMessage.Found found, boolean fromPrimary, long askedMillis) {
+      failures = 0;
+      for (Entries run : found.runs()) {
+        at = new Position(run.lastIndex(), run.term());
+        listener.onEntries(partition, run);
+      }
+      if (fromPrimary && (goalIndex == Long.MAX_VALUE || at.index() >= found.committedIndex())) {
+        goalIndex = found.committedIndex();
+        goalMillis = askedMillis;
+      }
+      if (at.index() >= goalIndex) {
+        goalIndex = Long.MAX_VALUE;
+        listener.onCaughtUp(partition, goalMillis);
+      }
+      if (!fromPrimary || at.index() < found.committedIndex()) {
+        ask(0, true);
+      } else {
+        env.schedule(
+            found.runs().isEmpty() ? IDLE_PAUSE_NANOS : BUSY_PAUSE_NANOS, () -> ask(0, true));
+      }
+    }
+  }
+}
