@@ -134,6 +134,7 @@ final class Keys {
               Map.entry("call_time", time(100 * MILLISECOND)),
               Map.entry("call_memory", size(32 << 20, 1L << 40)),
               Map.entry("recover", FLAG),
+              Map.entry("backup", FLAG),
               Map.entry("max_events", whole(1, 1L << 50)),
               Map.entry(
                   "disk_faults", choice("rule", new String[] {"any", "spare_one", "noticeable"})),
