@@ -47,21 +47,19 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
       from.close();
     } else if (ask.ofPrimary()) {
       askPrimary(from, ask);
-    } else if (logs.partitions().contains(ask.partition())) {
-      read(from, ask);
+    } else if (logs.partitions().contains(ask.partition())) { read(from, ask, 0);
     } else {
       from.send(new LogMessage.NotNow(ask.tag()));
     }
   }
 
-  /** Once a read is answered, the commit point here covers all that was acknowledged before it. */
+  /** A read sees all that was acknowledged before it, which may be more than is known committed. */
   private void askPrimary(Channel<LogMessage> from, LogMessage.Ask ask) {
     Caller caller =
         new Caller() {
           @Override
           public void answer(long tag, Status status, byte[] body) {
-            if (status == Status.OK) {
-              read(from, ask);
+            if (status == Status.OK) { read(from, ask, RestoreStep.Standing.CODEC.fromBytes(body).position().index());
             } else {
               redirect(tag, ask.partition(), status);
             }
@@ -78,28 +76,29 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
     }
   }
 
-  private void read(Channel<LogMessage> from, LogMessage.Ask ask) {
+  private void read(Channel<LogMessage> from, LogMessage.Ask ask, long readIndex) {
     PartitionLog log = logs.partition(ask.partition());
     long tag = ask.tag();
     long after = ask.after().index();
-    long committed = log.committedIndex();
-    if (after < log.baseIndex()) {
+    long committed = Math.max(readIndex, log.committedIndex());
+if (committed > log.lastIndex()) { from.send(new LogMessage.NotNow(tag)); } else if (after < log.baseIndex()) {
       from.send(
           new LogMessage.Gone(tag, new Position(log.baseIndex(), log.termAt(log.baseIndex()))));
-    } else if (after > committed || !ask.after().isIn(log)) {
+    } else if (!ask.after().isIn(log)) {
       from.send(ask.ofPrimary() ? new LogMessage.Forked(tag) : new LogMessage.NotNow(tag));
-    } else if (after == committed) {
+    } else if (after >= committed) {
       from.send(
           ask.ofPrimary()
               ? new LogMessage.Found(tag, committed, List.of())
               : new LogMessage.NotNow(tag));
     } else {
-      log.read(
+      Position end = new Position(committed, log.termAt(committed));
+log.read(
           after + 1,
           ANSWER_BYTES,
           entries -> {
             // The log may have been cut back meanwhile, and filled by another history.
-            long limit = ask.after().isIn(log) ? Math.min(committed, log.committedIndex()) : 0;
+            long limit = ask.after().isIn(log) && end.isIn(log) ? committed : 0;
             List<Entry> kept = entries.stream().filter(each -> each.index() <= limit).toList();
             from.send(
                 kept.isEmpty()

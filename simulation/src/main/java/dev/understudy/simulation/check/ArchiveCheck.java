@@ -1,5 +1,6 @@
 package dev.understudy.simulation.check;
 
+import java.util.TreeSet;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
@@ -49,7 +50,8 @@ public final class ArchiveCheck {
     final List<Entry> archived = new ArrayList<>();
     final Map<Long, Long> appliedTerms = new HashMap<>();
     final TreeMap<Long, Long> committedByNanos = new TreeMap<>();
-    final List<Saved> backups = new ArrayList<>();
+    final TreeSet<Long> writeIndexes = new TreeSet<>();
+final List<Saved> backups = new ArrayList<>();
     long throughNanos;
     boolean isBroken;
   }
@@ -65,8 +67,7 @@ public final class ArchiveCheck {
   }
 
   public void onApplied(int partition, Entry entry) {
-    partitions.get(partition).appliedTerms.put(entry.index(), entry.term());
-  }
+    partitions.get(partition).appliedTerms.put(entry.index(), entry.term()); if (entry.write() != null) { partitions.get(partition).writeIndexes.add(entry.index()); } }
 
   public void onArchived(int partition, Entries run) {
     List<Entry> archived = partitions.get(partition).archived;
@@ -83,11 +84,9 @@ public final class ArchiveCheck {
     Followed followed = partitions.get(partition);
     followed.throughNanos = nanos;
     Map.Entry<Long, Long> committed = followed.committedByNanos.lowerEntry(nanos);
-    if (committed != null && committed.getValue() > followed.archived.size()) {
-      report(
-          partition,
-          "the archive claims a time by which entry %d was committed, and lacks it"
-              .formatted(committed.getValue()));
+    Long firstMissing = followed.writeIndexes.higher((long) followed.archived.size());
+    if (committed != null && firstMissing != null && firstMissing <= committed.getValue()) {
+      report(partition, "the archive claims a time by which write %d was committed, and lacks it".formatted(firstMissing));
     }
   }
 
