@@ -104,9 +104,7 @@ final class Run implements Injector.Listener {
     if (finished) {
       judgeWaits(reach.overdue());
     }
-    if (finished && watch.archive != null) {
-      watch.archive.onEnd();
-    }
+    int backups = finished && watch.archive != null ? watch.archive.onEnd() : 0;
     if (watch.checkers.hasExcusedLoss() && harms.sparesDisks()) {
       watch.verdicts.broken("P1", -1, Result.EXCUSED_LOSS + ", although one was to be spared");
     }
@@ -137,6 +135,9 @@ final class Run implements Injector.Listener {
           world.nanos());
     }
     Coverage coverage = world.coverage();
+    if (backups > 0) {
+      coverage.count("a backup is rolled forward", backups);
+    }
     if (watch.checkers.hasExcusedLoss()) {
       report = report.with("excused_loss", Result.EXCUSED_LOSS);
       coverage.count(Result.EXCUSED_LOSS, 1);

@@ -47,7 +47,8 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
       from.close();
     } else if (ask.ofPrimary()) {
       askPrimary(from, ask);
-    } else if (logs.partitions().contains(ask.partition())) { read(from, ask, 0);
+    } else if (logs.partitions().contains(ask.partition())) {
+      read(from, ask, 0);
     } else {
       from.send(new LogMessage.NotNow(ask.tag()));
     }
@@ -59,7 +60,8 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
         new Caller() {
           @Override
           public void answer(long tag, Status status, byte[] body) {
-            if (status == Status.OK) { read(from, ask, RestoreStep.Standing.CODEC.fromBytes(body).position().index());
+            if (status == Status.OK) {
+              read(from, ask, RestoreStep.Standing.CODEC.fromBytes(body).position().index());
             } else {
               redirect(tag, ask.partition(), status);
             }
@@ -81,7 +83,9 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
     long tag = ask.tag();
     long after = ask.after().index();
     long committed = Math.max(readIndex, log.committedIndex());
-if (committed > log.lastIndex()) { from.send(new LogMessage.NotNow(tag)); } else if (after < log.baseIndex()) {
+    if (committed > log.lastIndex()) {
+      from.send(new LogMessage.NotNow(tag));
+    } else if (after < log.baseIndex()) {
       from.send(
           new LogMessage.Gone(tag, new Position(log.baseIndex(), log.termAt(log.baseIndex()))));
     } else if (!ask.after().isIn(log)) {
@@ -93,7 +97,7 @@ if (committed > log.lastIndex()) { from.send(new LogMessage.NotNow(tag)); } else
               : new LogMessage.NotNow(tag));
     } else {
       Position end = new Position(committed, log.termAt(committed));
-log.read(
+      log.read(
           after + 1,
           ANSWER_BYTES,
           entries -> {

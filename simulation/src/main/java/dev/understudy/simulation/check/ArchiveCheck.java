@@ -1,6 +1,5 @@
 package dev.understudy.simulation.check;
 
-import java.util.TreeSet;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -51,7 +51,7 @@ public final class ArchiveCheck {
     final Map<Long, Long> appliedTerms = new HashMap<>();
     final TreeMap<Long, Long> committedByNanos = new TreeMap<>();
     final TreeSet<Long> writeIndexes = new TreeSet<>();
-final List<Saved> backups = new ArrayList<>();
+    final List<Saved> backups = new ArrayList<>();
     long throughNanos;
     boolean isBroken;
   }
@@ -67,7 +67,11 @@ final List<Saved> backups = new ArrayList<>();
   }
 
   public void onApplied(int partition, Entry entry) {
-    partitions.get(partition).appliedTerms.put(entry.index(), entry.term()); if (entry.write() != null) { partitions.get(partition).writeIndexes.add(entry.index()); } }
+    partitions.get(partition).appliedTerms.put(entry.index(), entry.term());
+    if (entry.write() != null) {
+      partitions.get(partition).writeIndexes.add(entry.index());
+    }
+  }
 
   public void onArchived(int partition, Entries run) {
     List<Entry> archived = partitions.get(partition).archived;
@@ -86,7 +90,10 @@ final List<Saved> backups = new ArrayList<>();
     Map.Entry<Long, Long> committed = followed.committedByNanos.lowerEntry(nanos);
     Long firstMissing = followed.writeIndexes.higher((long) followed.archived.size());
     if (committed != null && firstMissing != null && firstMissing <= committed.getValue()) {
-      report(partition, "the archive claims a time by which write %d was committed, and lacks it".formatted(firstMissing));
+      report(
+          partition,
+          "the archive claims a time by which write %d was committed, and lacks it"
+              .formatted(firstMissing));
     }
   }
 
@@ -101,7 +108,9 @@ final List<Saved> backups = new ArrayList<>();
     partitions.get(partition).backups.add(saved);
   }
 
-  public void onEnd() {
+  /** Returns how many backups could be compared. */
+  public int onEnd() {
+    int compared = 0;
     for (int partition = 0; partition < partitions.size(); partition++) {
       Followed followed = partitions.get(partition);
       for (Entry entry : followed.archived) {
@@ -118,16 +127,18 @@ final List<Saved> backups = new ArrayList<>();
       if (!followed.isBroken && busySeconds > MOST_SECONDS_BEHIND) {
         report(partition, "the archive has stood still through " + busySeconds + " s of commits");
       }
-      rollForward(partition, followed);
+      compared += rollForward(partition, followed);
     }
+    return compared;
   }
 
-  private void rollForward(int partition, Followed followed) {
+  private int rollForward(int partition, Followed followed) {
+    int compared = 0;
     followed.backups.sort(Comparator.comparingLong(saved -> saved.position.index()));
     Saved before = new Saved(Position.EMPTY, new Table(), new byte[0]);
     for (Saved saved : followed.backups) {
       if (saved.position.index() > followed.archived.size() || hasLostWrites(partition)) {
-        return;
+        break;
       }
       Sequel sequel = new Sequel(before.position, before.ids);
       followed
@@ -146,7 +157,9 @@ final List<Saved> backups = new ArrayList<>();
                 .formatted(saved.position.index(), before.position.index()));
       }
       before = saved;
+      compared++;
     }
+    return compared;
   }
 
   private void report(int partition, String text) {
