@@ -8,7 +8,7 @@ import dev.understudy.env.Connection;
  * @param heartbeatNanos the longest gap between heartbeats on a link
  * @param leaseNanos how long a grant lets a primary read alone; with 0, every read takes a round
  * @param graceNanos how long a node that granted a lease waits before it may take over
- * @param suspicionNanos the silence after which a node complains of a peer
+ * @param suspicionNanos the silence after which a node complains of a peer that is often late
  * @param diskStallNanos how long a change may wait for its sync before a node gives up its roles,
  *     if some peer's disk does much better. A third of it is enough if most do.
  */
@@ -53,6 +53,12 @@ public record Timing(
    */
   public long unreachableNanos() {
     return Math.max(suspicionNanos / 3, heartbeatNanos + Connection.RETRANSMISSION_NANOS);
+  }
+
+  /** The silence after which a node complains of a peer that has lately always been on time. */
+  public long surpriseNanos() {
+    return Math.min(
+        suspicionNanos, Math.max(suspicionNanos / 7 * 4, unreachableNanos() + 2 * heartbeatNanos));
   }
 
   /** The gap between messages that any busy machine may cause, however often they are sent. */

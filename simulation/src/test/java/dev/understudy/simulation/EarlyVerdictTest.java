@@ -34,7 +34,7 @@ class EarlyVerdictTest {
         "isolate | 'primary:u0' | 290",
         "power_loss | 'rack:1' | 290",
         "power_loss | ['rack:1', 'manager:leader'] | 290",
-        "pause | 'primary:u0' | 750",
+        "pause | 'primary:u0' | 450",
         "stall_disk | 'primary:u0' | 600"
       })
   void aFailureIsOverBeforeItsTimeOut(String kind, String target, int limitMillis) {
@@ -59,7 +59,7 @@ class EarlyVerdictTest {
   @Test
   void aCutIsSettledAsSoonAsTheSuspicionTimeIsUp() {
     Report report = run(fault(1000, "cut", "'primary:u0'", 4000) + "from = 'backup:u0'");
-    assertTrue(number(report, "longest_write_wait_ms") < 750, report.toText());
+    assertTrue(number(report, "longest_write_wait_ms") < 520, report.toText());
   }
 
   @ParameterizedTest
@@ -67,8 +67,8 @@ class EarlyVerdictTest {
       delimiter = '|',
       quoteCharacter = '"',
       value = {
-        "pause | 'primary:u0' | 550",
-        "pause | 'rack:1' | 550",
+        "pause | 'primary:u0' | 330",
+        "pause | 'rack:1' | 330",
         "isolate | 'primary:u0' | 140",
         "isolate | 'all' | 250",
         "isolate | 'all' | 350",
@@ -77,6 +77,20 @@ class EarlyVerdictTest {
       })
   void aHiccupMovesNothing(String kind, String target, int millis) {
     assertEquals(0, number(run(fault(1000, kind, target, millis)), "reconfigurations"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'node:1'", "'rack:1'"})
+  void aNodeThatHasLatelyBeenLateMayPauseForLonger(String target) {
+    Report report = run(fault(1000, "pause", target, 250) + fault(3000, "pause", target, 550));
+    assertEquals(0, number(report, "reconfigurations"));
+  }
+
+  @Test
+  void aNodeThatHasLatelyBeenLateIsGivenUpAfterTheSuspicionTime() {
+    Report report =
+        run(fault(1000, "pause", "'node:1'", 250) + fault(2000, "pause", "'node:1'", 3000));
+    assertTrue(number(report, "longest_write_wait_ms") < 750, report.toText());
   }
 
   @Test

@@ -22,6 +22,9 @@ public final class Link implements Channel.Handler<PeerMessage> {
   /** A silence of this many hiccups makes a link unsteady. */
   private static final int UNSTEADY_HICCUPS = 3;
 
+  /** For how many setbacks a link must have been steady before its silence is a surprise. */
+  private static final int PUNCTUAL_SETBACKS = 7;
+
   private final Links links;
   private final Environment env;
   private final int peer;
@@ -316,7 +319,21 @@ public final class Link implements Channel.Handler<PeerMessage> {
     // Peers that start together are all busy loading code and opening their partitions.
     boolean starting = !isSettled() && links.isStarting();
     int setbacks = starting ? Patience.NOISE_SETBACKS : links.doubtsItself() ? 1 : 0;
-    return Math.max(links.silenceNanos(), setbacks * links.timing.setbackNanos());
+    return Math.max(silenceNanos(), setbacks * links.timing.setbackNanos());
+  }
+
+  /**
+   * A peer that is short of processor time, or behind a lossy network, is late again and again. One
+   * that has never been late and then falls silent is more likely to have stopped.
+   */
+  private long silenceNanos() {
+    Timing timing = links.timing;
+    boolean punctual =
+        up
+            && recentGapNanos() == 0
+            && links.clock.awakeNanos() - steadyAt >= PUNCTUAL_SETBACKS * timing.setbackNanos()
+            && links.silenceNanos() == timing.suspicionNanos();
+    return punctual ? timing.surpriseNanos() : links.silenceNanos();
   }
 
   /** What is wrong with the peer at that time on the awake clock, if anything. */
@@ -341,7 +358,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   }
 
   private Health ownHealth() {
-    boolean silent = spokeNanos == 0 && links.clock.awakeNanos() - heardAt >= links.silenceNanos();
+    boolean silent = spokeNanos == 0 && links.clock.awakeNanos() - heardAt >= silenceNanos();
     return silent && isSettled() && links.doubtsItself() ? Health.DEAF : links.health;
   }
 
