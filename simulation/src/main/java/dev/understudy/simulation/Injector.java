@@ -5,6 +5,7 @@ import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.state.disk.StoreFaults;
+import dev.understudy.workload.scenario.CutSides;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import dev.understudy.workload.scenario.Target;
@@ -244,13 +245,10 @@ final class Injector {
     };
   }
 
-  /** A machine that both sides name belongs to the smaller, as in a rack cut from all. */
   private Runnable cut(Fault fault, List<Host> target, List<Host> from) {
-    boolean targetIsLarger = target.size() > from.size();
-    List<Host> senders =
-        target.stream().filter(host -> !targetIsLarger || !from.contains(host)).toList();
-    List<Host> receivers =
-        from.stream().filter(host -> targetIsLarger || !target.contains(host)).toList();
+    CutSides<Host> sides = CutSides.of(target, from);
+    List<Host> senders = sides.senders();
+    List<Host> receivers = sides.receivers();
     Runnable heal =
         fault.oneWay()
             ? world.cutOneWay(machines(senders), machines(receivers))

@@ -11,6 +11,7 @@ import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Request;
 import dev.understudy.runtime.faults.FaultyEnvironment;
+import dev.understudy.workload.scenario.CutSides;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import dev.understudy.workload.scenario.Machine;
@@ -125,9 +126,10 @@ final class Injector implements AutoCloseable {
     List<Machine> hit = targets.resolve(fault.target());
     Map<Machine, Blow> blows = new TreeMap<>();
     if (fault.kind() == Kind.CUT) {
-      List<Machine> others =
-          targets.resolve(fault.from()).stream().filter(machine -> !hit.contains(machine)).toList();
-      hit.forEach(
+      CutSides<Machine> sides = CutSides.of(hit, targets.resolve(fault.from()));
+      List<Machine> senders = sides.senders();
+      List<Machine> others = sides.receivers();
+      senders.forEach(
           machine ->
               blows.put(
                   machine,
@@ -137,7 +139,8 @@ final class Injector implements AutoCloseable {
           machine ->
               blows.put(
                   machine,
-                  lasting(() -> sufferer(machine).cutFrom(listeners(hit), !fault.oneWay(), true))));
+                  lasting(
+                      () -> sufferer(machine).cutFrom(listeners(senders), !fault.oneWay(), true))));
     } else {
       hit.forEach(machine -> blows.put(machine, blow(fault, machine)));
     }
