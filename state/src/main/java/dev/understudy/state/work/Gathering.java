@@ -51,9 +51,22 @@ final class Gathering {
     return first < ripeEnd;
   }
 
-  /** Gives up the tasks that have waited longest, which must be ripe. */
-  void releaseOldest(Consumer<Task> taker) {
-    release(Objects.requireNonNull(ring[slot(first)]).track, taker);
+  /** Gives up about so much of the tasks that have waited longest, which must be ripe. */
+  void releaseOldest(int wantedCost, Consumer<Task> taker) {
+    Group group = Objects.requireNonNull(ring[slot(first)]);
+    int count = 0;
+    int taken = 0;
+    while (taken < wantedCost && count < group.tasks.size()) {
+      taken += group.tasks.get(count++).cost();
+    }
+    if (count == group.tasks.size()) {
+      release(group.track, taker);
+    } else {
+      cost -= taken;
+      group.track.gatheredCost -= taken;
+      group.tasks.subList(0, count).forEach(taker);
+      group.tasks.subList(0, count).clear();
+    }
   }
 
   /** Gives up a track's tasks, if it has any. */

@@ -26,6 +26,9 @@ public final class WorkQueue {
   /** As a divisor of what has gathered. Slices grow with it, so the worker keeps up in the end. */
   private static final int SLICE_SHARE = 8;
 
+  /** So many calls at the worker are a backlog, as after a failover. */
+  private static final int BACKLOG_CALLS = 384;
+
   private static final long FULL_BYTES = 16 << 20;
   private static final long GATHERING_NANOS = 20_000_000;
   private static final long LONGEST_PRETENDED_NANOS = 3_000_000;
@@ -44,6 +47,7 @@ public final class WorkQueue {
   /** How many tracks have calls that have not ended. */
   private int busyTracks;
 
+  private int openCalls;
   private long bytes;
   private long progressNanos;
   private long unripeBytes;
@@ -106,6 +110,7 @@ public final class WorkQueue {
     bytes += task.weightBytes();
     if (task.isCall()) {
       busyTracks += Objects.requireNonNull(track).calls++ == 0 ? 1 : 0;
+      openCalls++;
       watchdog.start();
     }
     sendSoon();
@@ -242,7 +247,12 @@ public final class WorkQueue {
   }
 
   private boolean maySendSlice() {
-    return gathering.hasRipe() && slicesOut < SLICES_AT_ONCE;
+    return gathering.hasRipe() && slicesOut < (yieldsToCalls() ? 1 : SLICES_AT_ONCE);
+  }
+
+  /** What nobody waits for is put off during a backlog, for as long as the queue has room. */
+  private boolean yieldsToCalls() {
+    return openCalls >= BACKLOG_CALLS && bytes < fullBytes / 4 * 3;
   }
 
   private void send() {
@@ -251,10 +261,11 @@ public final class WorkQueue {
       sendBatch(this::finish);
     }
     if (maySendSlice()) {
-      int sliceCost = Math.max(LEAST_SLICE_COST, gathering.cost() / SLICE_SHARE);
+      int sliceCost =
+          Math.max(LEAST_SLICE_COST, yieldsToCalls() ? 0 : gathering.cost() / SLICE_SHARE);
       int leave = gathering.cost() - Math.min(BATCH_COST, sliceCost);
       while (gathering.hasRipe() && gathering.cost() > leave) {
-        gathering.releaseOldest(enqueue);
+        gathering.releaseOldest(gathering.cost() - leave, enqueue);
       }
       if (!waiting.isEmpty()) {
         slicesOut++;
@@ -287,6 +298,7 @@ public final class WorkQueue {
   private void onCallEnded(Task call) {
     Track track = Objects.requireNonNull(call.track());
     busyTracks -= --track.calls == 0 ? 1 : 0;
+    openCalls--;
     track.onCallEnded(call.cost());
     for (Task next = track.next(busyTracks); next != null; next = track.next(busyTracks)) {
       waiting.add(next);
