@@ -17,15 +17,18 @@ final class Nameplate {
 
   static void claim(Path directory, String identity) throws IOException {
     Path file = directory.resolve(FILE);
-    if (Files.exists(file)) {
-      String owner = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).strip();
-      if (!owner.equals(identity)) {
-        throw new IllegalArgumentException(
-            "the data directory %s belongs to \"%s\", not to \"%s\": use the same options as before, or another --dir"
-                .formatted(directory, owner, identity));
-      }
+    String owner =
+        Files.exists(file)
+            ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8).trim()
+            : "";
+    if (owner.equals(identity)) {
       return;
+    } else if (!owner.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the data directory %s belongs to \"%s\", not to \"%s\": use the same options as before, or another --dir"
+              .formatted(directory, owner, identity));
     }
+    // A power loss empties a file that was copied and never synced. The logs say what else it took.
     DurableFiles.createDirectories(directory);
     DurableFiles.replace(file, (identity + "\n").getBytes(StandardCharsets.UTF_8));
   }
