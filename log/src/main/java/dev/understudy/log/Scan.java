@@ -38,7 +38,7 @@ final class Scan {
   /** Whether changes since the last manifest may be lost, with no way to tell whose. */
   boolean lostTrack = true;
 
-  /** The damaged batches that a later one shows to have been synced. */
+  /** The damaged batches that were mended, or that a later one shows to have been synced. */
   final List<Damage> damage = new ArrayList<>();
 
   /**
@@ -85,6 +85,8 @@ final class Scan {
     Batch mended = Batch.mended(bytes, last == null ? 0 : last.end(), length, number, salt);
     if (mended != null) {
       mendedTail = true;
+      // Once a batch follows it, a scan will not mend it, and must not take it for new damage.
+      damage.add(new Damage(number, mended.recordsAt(), mended.end(), false));
       onBatch(mended, segment, bytes);
       last = mended;
     }
