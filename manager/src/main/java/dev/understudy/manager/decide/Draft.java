@@ -213,6 +213,11 @@ final class Draft {
     appoint(source, false);
   }
 
+  /** Names a node for the sake of its copy, which it then keeps and an operator may go on from. */
+  void keepCopyOf(Member life) {
+    formers.add(life.asLost());
+  }
+
   /** Lets the formers delete their copies (rule 7). */
   void forgetFormers() {
     List.copyOf(formers).forEach(former -> forget(former.node()));

@@ -77,12 +77,15 @@ final class Overrides {
         || view.entry().partitionCount() > 0) {
       return;
     }
-    NodeLink link = fleet.link(view);
     fleet.remove(view);
     round.batch.removedNodes.add(view.node());
     agenda.note(Event.Kind.NODE_OPERATED, view.node(), view.name() + " was removed");
-    if (link != null) {
-      round.afterCommit.add(() -> link.send(new ReportMessage.Rejected("an operator removed it")));
-    }
+    round.afterCommit.add(
+        () -> {
+          NodeLink link = fleet.link(view);
+          if (link != null) {
+            link.send(new ReportMessage.Rejected("an operator removed it"));
+          }
+        });
   }
 }

@@ -73,12 +73,8 @@ final class Registrar {
     ReportMessage.Register form = application.form();
     NodeView view = fleet.find(link.life().node());
     if (view != null && view.life().equals(link.life())) {
+      unknownCopies(link, form).forEach(each -> round.draft(each).keepCopyOf(link.life()));
       round.afterCommit.add(() -> replies.onRegistered(link, form.held()));
-      return true;
-    }
-    if (fleet.wasRemoved(link.life())) {
-      // It called while its removal was being committed, and was invited like any stranger.
-      round.afterCommit.add(() -> link.send(new ReportMessage.Rejected("an operator removed it")));
       return true;
     }
     if (form.replacedBoot() != (view == null ? 0 : view.life().boot())) {
@@ -99,6 +95,10 @@ final class Registrar {
       return true;
     }
     register(view, link.life(), form, round);
+    if (!unknownCopies(link, form).isEmpty()) {
+      // A configuration can name only a node that is committed.
+      return false;
+    }
     round.afterCommit.add(() -> replies.onRegistered(link, form.held()));
     return true;
   }
@@ -154,6 +154,15 @@ final class Registrar {
     } else if (!Arrays.equals(enabledSchema(round), form.schema())) {
       round.afterCommit.add(this::reconsiderSchemaSoon);
     }
+  }
+
+  /** A rebuild cannot wait for a node that only the lost disks knew of. */
+  private List<Integer> unknownCopies(NodeLink link, ReportMessage.Register form) {
+    return form.held().stream()
+        .filter(state::hasPartition)
+        .filter(each -> state.config(each).members().isEmpty())
+        .filter(each -> !state.config(each).nodes().contains(link.life().node()))
+        .toList();
   }
 
   /** A proof counts only if it is of the last boot that was registered (rule 2). */

@@ -17,7 +17,6 @@ import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class Fleet {
   /** Shorter than the silence before a firm complaint, so such a node outlived the suspect. */
   private static final long FRESH_NANOS = 250_000_000L;
+
+  private static final long ANSWER_NANOS = 40_000_000L;
 
   /** A node that owes an answer for this long is taken not to hear the managers. */
   static final long MUTE_NANOS = 1_000_000_000L;
@@ -44,7 +45,6 @@ public final class Fleet {
 
   final ClusterState state;
   final Agenda agenda;
-  private final Set<Member> removedLives = new HashSet<>();
   private final Function<Member, @Nullable NodeLink> links;
   private final long raftTerm;
   private final NodeMap<NodeView> views = new NodeMap<>();
@@ -80,15 +80,9 @@ public final class Fleet {
   }
 
   public void remove(NodeView view) {
-    removedLives.add(view.life());
     views.remove(view.node());
     changed.remove(view);
     marked.remove(view);
-  }
-
-  /** Whether an operator has removed that very process, under this leader. */
-  public boolean wasRemoved(Member life) {
-    return removedLives.contains(life);
   }
 
   public @Nullable NodeView find(int node) {
@@ -270,6 +264,11 @@ public final class Fleet {
 
   public boolean isMute(NodeView view) {
     return view.askedNanos != 0 && agenda.now() >= muteAtNanos(view);
+  }
+
+  /** When even a busy node should have given the answer that it owes. */
+  public long answerDueNanos(NodeView view) {
+    return view.askedNanos + ANSWER_NANOS;
   }
 
   /** When a node that owes an answer will count as mute. */

@@ -118,6 +118,10 @@ public final class Pusher implements Planner.Replies {
   @Override
   public void invite(NodeLink link) {
     NodeView view = fleet.find(link.life().node());
+    if (view == null && state.find(link.life().node()) != null) {
+      // Its removal is being committed, and it must not join again as a stranger.
+      return;
+    }
     long boot = view == null ? 0 : view.life().boot();
     link.send(new ReportMessage.Invite(raftTerm, cluster, boot));
   }

@@ -50,7 +50,12 @@ final class Retention {
           .removeIf(node -> config.member(node) == null && config.former(node) == null)) {
         config.members().forEach(member -> copies.of(partition, member.node()).onCountedOn());
       }
-    } else if (!isRecovering(before) && keeping.keySet().retainAll(config.nodes())) {
+    } else if (isRecovering(config) && before.members().isEmpty()) {
+      // An operator has gone on without any node that a rebuild did not know of.
+      keeping.keySet().retainAll(config.nodes());
+    } else if (!isRecovering(before)
+        && !config.members().isEmpty()
+        && keeping.keySet().retainAll(config.nodes())) {
       verdicts.broken(
           "retention",
           partition,
