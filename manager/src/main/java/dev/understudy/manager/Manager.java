@@ -76,7 +76,7 @@ public final class Manager {
         new NodeLinks(
             env,
             switchboard,
-            this::addresses,
+            this::addressesForNodes,
             this::fleetSize,
             this::epoch,
             this::onGroupMessage,
@@ -163,6 +163,10 @@ public final class Manager {
 
   private List<NodeAddress> addresses() {
     return raft.seats().stream().map(seat -> new NodeAddress(seat.id(), seat.address())).toList();
+  }
+
+  private List<NodeAddress> addressesForNodes() {
+    return raft.seats().isEmpty() ? rebuilds.coordinators() : addresses();
   }
 
   private boolean shouldLeaveRoutesToFollowers() {

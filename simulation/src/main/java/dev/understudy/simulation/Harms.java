@@ -78,6 +78,9 @@ final class Harms {
     world.deliverKeyed();
     // Only the managers could tell an old image or a given-up history from the latest.
     boolean needsManagers = checkers.acknowledgements().mayMislead();
+    // Nor can they be rebuilt from nothing.
+    needsManagers |=
+        !checkers.disks().isAnyUnharmed(node -> node >= 0 && !cluster.node(node).equals(host));
     boolean mayTakeAll = noticed && allowsDisasters();
     int manager = cluster.managers.indexOf(host);
     if (manager >= 0) {

@@ -63,6 +63,16 @@ final class ManagerDisks {
     return everLostHalf;
   }
 
+  /** A group has begun anew on that manager. Those that cannot join it now hold none of its log. */
+  void onRefounded(Machine founder) {
+    for (int id = 0; id < managers.size(); id++) {
+      if (!Ailments.works(managers.get(id)) || !reaches(founder, 1 << id)) {
+        harmed |= 1 << id;
+        withMajoritySince[id] = NEVER;
+      }
+    }
+  }
+
   /** The managers have a leader again, in answer to a command from that time. */
   void onRebuilt(long askedNanos) {
     for (int id = 0; id < managers.size() && harmedNanos < askedNanos; id++) {

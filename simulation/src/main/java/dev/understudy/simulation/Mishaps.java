@@ -22,6 +22,7 @@ final class Mishaps implements Monitor {
   private static final int STACK_FRAMES = 6;
   private static final String DAMAGE_REPORT = " found its copies ";
   private static final String OUT_OF_REACH = "no copy in reach";
+  private static final String REFOUNDED = "the managers were rebuilt from ";
   private static final String LONE_REBOOT = "goes on from one rebooted disk";
 
   private final World world;
@@ -71,6 +72,9 @@ final class Mishaps implements Monitor {
     if ((level == Environment.Level.ALARM || message.contains(DAMAGE_REPORT))
         && !hasCause(message)) {
       watch.verdicts.broken("alarm", -1, machine + ": " + message);
+    }
+    if (message.startsWith(REFOUNDED)) {
+      harms.managers.onRefounded(machine);
     }
     if (message.equals(SharedLog.NEW_DISK_ALARM) && hasServedSinceItsDamage(machine)) {
       watch.verdicts.broken("P4", -1, machine + " gave up its copies for damage that was old");

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.decided;
 import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -14,6 +15,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.manager.Operator;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Drain;
 import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
@@ -195,6 +197,46 @@ class RebuildTest {
           .awaitStatus(status -> status.managers().stream().allMatch(each -> each.voter()));
       story.stop(story.primary(), Machine::powerLoss);
       assertEquals(List.of("rebuilt"), story.client.bodies());
+    }
+  }
+
+  /** The connection of its earlier boot stays open on the manager's side. */
+  @Test
+  void aNodeThatRebootsDuringItIsAskedAgain() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      wipeManagers(story, 2);
+      story.node(0).pause();
+      Command command = new Command(story);
+      command.startAndInterrupt();
+      story.node(0).isolate();
+      story.stop(0, Machine::powerLoss);
+      story.run(ofSeconds(5));
+      story.node(0).rejoin();
+      story.start(0);
+      command.run(true);
+      assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void twoManagersThatAreBothOrderedToAgreeOnOne() {
+    try (Story story = new Story(1, "fleet.managers", 5)) {
+      story.client.append("before");
+      wipeManagers(story, 3);
+      story.run(ofSeconds(3));
+      story.nodes().forEach(node -> node.drive().slow(ofMillis(200)));
+      Runnable mend =
+          story.world.cut(story.managers().subList(3, 4), story.managers().subList(4, 5));
+      Environment env = story.world.add("two commands").start();
+      for (Address manager : story.cluster.managerAddresses.subList(3, 5)) {
+        RebuildManagers order = new RebuildManagers(story.cluster.managerAddresses, true);
+        new Operator(env, List.of(manager)).ask(order, ofSeconds(1).toNanos(), reply -> {});
+      }
+      story.run(ofSeconds(3));
+      mend.run();
+      story.awaitEvent(decided(Event.Kind.LAID_OUT));
+      assertEquals(List.of("before"), story.client.bodies());
     }
   }
 

@@ -17,6 +17,7 @@ import dev.understudy.protocol.report.Charter;
 import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.service.Schemas;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,12 +40,10 @@ final class Census {
   private final Set<Integer> writtenOffMachines = new TreeSet<>();
   private final Map<Integer, Config> highest = new TreeMap<>();
   private final Map<Integer, Answer> answers = new TreeMap<>();
-  private final Map<Integer, Question> questions = new TreeMap<>();
+  private final Map<Member, Long> askedNanos = new HashMap<>();
   private @Nullable ClusterPlan plan;
   private long epoch;
   private long highestTerm;
-
-  private record Question(NodeLink link, long atNanos) {}
 
   private record Answer(RebuiltState.Disk disk, RebuildMessage.Inventory inventory) {}
 
@@ -64,22 +63,19 @@ final class Census {
   void beginRound(long newEpoch) {
     epoch = newEpoch;
     answers.clear();
-    questions.clear();
+    askedNanos.clear();
   }
 
   void ask(List<NodeLink> links) {
     int asked = 0;
     for (NodeLink link : links) {
-      int node = link.life().node();
-      Question last = questions.get(node);
-      if (!answers.containsKey(node)
-          && (last == null || env.nanos() - last.atNanos >= ASK_AGAIN_NANOS)
+      // By life, since an ended one's connection may still be open.
+      Long last = askedNanos.get(link.life());
+      if (!answers.containsKey(link.life().node())
+          && (last == null || env.nanos() - last >= ASK_AGAIN_NANOS)
           && asked++ < ASKED_AT_ONCE) {
         link.send(new RebuildMessage.Recall(cluster, epoch));
-        // An ended life's connection may still be open, and must not keep the new one unasked.
-        if (last == null || last.link == link) {
-          questions.put(node, new Question(link, env.nanos()));
-        }
+        askedNanos.put(link.life(), env.nanos());
       }
     }
   }
@@ -93,9 +89,7 @@ final class Census {
 
   void onInventory(Member life, RebuildMessage.Inventory inventory) {
     highestTerm = Math.max(highestTerm, RebuiltState.raftTermOf(inventory.syncedVersion()));
-    if (inventory.epoch() != epoch) {
-      highestTerm = Math.max(highestTerm, inventory.epoch());
-    }
+    onPromised(inventory.epoch());
     Charter charter = inventory.charter();
     if (charter != null) {
       plan = ClusterPlan.decode(charter.plan()).orElse(plan);
@@ -104,6 +98,13 @@ final class Census {
     if (inventory.askedEpoch() == epoch) {
       RebuiltState.Disk disk = new RebuiltState.Disk(life.disk(), Set.copyOf(inventory.intact()));
       answers.put(life.node(), new Answer(disk, inventory));
+    }
+  }
+
+  /** A node is promised to that epoch, perhaps since it answered. */
+  void onPromised(long promised) {
+    if (promised != epoch) {
+      highestTerm = Math.max(highestTerm, promised);
     }
   }
 

@@ -112,8 +112,14 @@ final class Rebuild {
     return phase == Phase.ENDED;
   }
 
-  boolean isSurveying() {
-    return phase == Phase.SURVEY;
+  /** Two that went on would outbid each other's epochs for ever. */
+  boolean givesWayTo(boolean otherIsOrdered, boolean otherIsFirst) {
+    return (phase == Phase.SURVEY || phase == Phase.FENCE)
+        && switch (cause) {
+          case DRY_RUN -> false;
+          case ORDER -> otherIsOrdered && otherIsFirst;
+          case UNASKED -> otherIsOrdered || phase == Phase.SURVEY;
+        };
   }
 
   /** Whether operators should be told of it, in place of what the group itself waits for. */

@@ -3,6 +3,7 @@ package dev.understudy.manager.group;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.link.NodeLink;
+import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
@@ -79,6 +80,9 @@ public final class Rebuilds {
       onEnlist(link, enlist);
     } else if (message instanceof RebuildMessage.Outdated outdated) {
       onOutdated(link, outdated.cluster(), outdated.epoch());
+      if (census != null && census.cluster == outdated.cluster()) {
+        census.onPromised(outdated.epoch());
+      }
     } else if (census != null && message instanceof RebuildMessage.Stored stored) {
       census.onStored(stored.configs());
     } else if (census != null && message instanceof RebuildMessage.Inventory inventory) {
@@ -102,6 +106,13 @@ public final class Rebuilds {
     return request instanceof WriteOff off
         ? writeOff(off, census)
         : new Leaderless(((Progress) own.reply()).text(), List.of(), census.awaitedMachines());
+  }
+
+  /** Nodes that know only this manager must learn of the one that asks them. */
+  public List<NodeAddress> coordinators() {
+    return coordinator != null && isEnlistedWithin(LAPSE_NANOS)
+        ? List.of(new NodeAddress(NodeIds.NONE, coordinator))
+        : List.of();
   }
 
   private void onOutdated(NodeLink link, long cluster, long epoch) {
@@ -141,7 +152,7 @@ public final class Rebuilds {
     int rank = enlist.coordinator().toString().compareTo(self.address().toString());
     if (rank < 0 || (rank > 0 && enlist.ordered())) {
       blackoutDueNanos = env.nanos() + BLACKOUT_PATIENCE_NANOS;
-      if (own != null && own.cause == Rebuild.Cause.UNASKED && own.isSurveying()) {
+      if (own != null && own.givesWayTo(enlist.ordered(), rank < 0)) {
         own.end(new NotLeader(enlist.coordinator()));
       }
     }

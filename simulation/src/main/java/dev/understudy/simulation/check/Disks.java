@@ -4,6 +4,7 @@ import dev.understudy.emulator.Monitor;
 import dev.understudy.protocol.Member;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /** What has really happened to each node's disk, whatever the nodes and managers believe of it. */
 public final class Disks {
@@ -111,6 +112,10 @@ public final class Disks {
   /** Whether the disk could pass for whole while it lacks something. */
   boolean mayMislead(int node) {
     return of(node).damaged || of(node).restored;
+  }
+
+  public boolean isAnyUnharmed(IntPredicate among) {
+    return disks.keySet().stream().anyMatch(node -> among.test(node) && harms(node) == 0);
   }
 
   boolean anyMayMislead() {
