@@ -16,6 +16,7 @@ import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.operations.Event;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -95,5 +96,17 @@ class HungDiskTest {
     story.node(node).drive().stall(true);
     story.run(WHILE_READING);
     assertTrue(story.count(verdict) > before, "the hang went unnoticed");
+  }
+
+  /** The only disk that it can compare its own with hangs too. */
+  @Test
+  void aNodeWithNoBetterDiskInSightGivesUpInTimeForTheLastToGoOn() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      List<Machine> backups = story.backups().stream().map(story::node).toList();
+      story.world.cut(List.of(story.node(story.primary())), backups.subList(0, 1));
+      backups.forEach(backup -> backup.drive().stall(true));
+      assertEquals(2L, story.client.append("alone"));
+    }
   }
 }

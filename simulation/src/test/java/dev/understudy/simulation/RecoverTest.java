@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -199,6 +200,48 @@ class RecoverTest {
       List<String> bodies = story.client.bodies();
       assertEquals("kept", bodies.get(0));
       assertEquals(Set.copyOf(anew), Set.copyOf(bodies.subList(1, bodies.size())));
+    }
+  }
+
+  @Test
+  void itNamesNoEntryThatAPowerLossCouldTake() {
+    try (Story story = new Story(1, "settings.disk_stall", "60s")) {
+      story.client.append("kept");
+      List<Integer> members = List.of(story.primary(), story.backups().get(1));
+      story.run(ofSeconds(1));
+      story.node(story.backups().get(0)).drive().stall(true);
+      story.client.append("unsynced there");
+      story.run(ofSeconds(1));
+      members.forEach(story::wipe);
+      members.forEach(story::start);
+      story.run(ofSeconds(3));
+      assertEquals(2, new StoryOperator(story).ask(new Recover(0, 0), Recovery.class).lastIndex());
+    }
+  }
+
+  @Test
+  void aStandInAfterAnEmptyStartNeedsNoCopy() {
+    try (Story story =
+        Story.withSmallLog(
+            1,
+            "memory",
+            "2KB",
+            "settings.log_bytes",
+            "8KB",
+            "fleet.ballast",
+            "20GB",
+            "fleet.nodes",
+            4)) {
+      IntStream.range(0, 200).forEach(i -> story.client.append("lost".repeat(50)));
+      List<Integer> members = story.config().nodes();
+      members.forEach(member -> story.stop(member, Machine::powerLoss));
+      StoryOperator operator = new StoryOperator(story);
+      assertTrue(operator.ask(dryRun(story, operator, NodeIds.NONE), Recovery.class).done());
+      int source = story.primary();
+      members.forEach(story::start);
+      story.client.append("anew");
+      story.stop(source, Machine::powerLoss);
+      assertEquals(List.of("anew"), story.client.bodies());
     }
   }
 

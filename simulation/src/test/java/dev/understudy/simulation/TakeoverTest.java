@@ -1,16 +1,22 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.copyReceived;
+import static dev.understudy.simulation.Seen.logged;
 import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.env.Environment.Level;
 import dev.understudy.node.link.PeerMessage.Fetch;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A new primary whose source fails while it fetches a better log. */
+/** A new primary that cannot get what it needs. */
 class TakeoverTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
@@ -35,5 +41,60 @@ class TakeoverTest {
 
       assertEquals(2L, write.result());
     }
+  }
+
+  @Test
+  void aFormerTakesOverForRebootedMembersThatAreCutFromEachOther() {
+    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.ballast", "20GB")) {
+      int former = story.backups().get(0);
+      story.stop(former, Machine::kill);
+      story.client.append("before");
+      List<Integer> members = List.of(story.primary(), story.standIn());
+      story.run(ofSeconds(1));
+      rebootApart(story, members);
+      story.start(former);
+      story.client.append("after");
+      assertEquals(List.of("before", "after"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void membersThatOnlyMissEachOtherRaiseNoAlarmForTheirCopies() {
+    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.racks", 2, "fleet.nodes", 2)) {
+      story.client.append("before");
+      rebootApart(story, List.of(0, 1));
+      story.assertWaits(ofSeconds(40));
+      assertEquals(0, story.count(logged(Level.ALARM)));
+      story.world.heal();
+      assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  /**
+   * The stand-in is replaced for its full disk, stores the copy after all, and then its source
+   * dies.
+   */
+  @Test
+  void aFormerTakesOverFromACopyThatHasOutrunItsLog() {
+    try (Story story =
+        new Story(1, "fleet.replicas", 2, "fleet.nodes", 4, "fleet.ballast", "30MB")) {
+      int source = story.primary();
+      story.stop(story.backups().get(0), Machine::kill);
+      story.client.append("before");
+      int first = story.standIn();
+      story.node(first).drive().fill(true);
+      story.client.append("beyond its log");
+      story.node(story.standIn()).drive().slow(ofMillis(100));
+      story.node(first).drive().fill(false);
+      story.awaitEvent(copyReceived().on(story.node(first)));
+      story.stop(source, Machine::powerLoss);
+      assertEquals(List.of("before", "beyond its log"), story.client.bodies());
+    }
+  }
+
+  private static void rebootApart(Story story, List<Integer> two) {
+    two.forEach(node -> story.stop(node, Machine::powerLoss));
+    story.world.cut(List.of(story.node(two.get(0))), List.of(story.node(two.get(1))));
+    two.forEach(story::start);
   }
 }

@@ -78,6 +78,7 @@ final class StandIns {
     NodeView view = fleet.view(learner.node());
     return view.life().disk() == learner.disk()
         && view.health().isAlive()
+        && !fleet.isMute(view)
         && !leavesFirst(view, draft)
         && !facts.isCutFromPrimary(draft, learner.node());
   }

@@ -151,13 +151,11 @@ final class Succession {
   private void replaceForCuts(Draft draft) {
     Member blamed = draft.primary();
     replace(draft, each -> true, "manager: a primary that is cut off is replaced");
-    if (!draft.hasNewTerm() && isWithoutStandIn(draft)) {
-      Facts.those(
-              otherHolders(draft),
-              each ->
-                  draft.isIntactFormer(each.node())
-                      && !facts.cuts.isDoubted(each.node(), draft.members()))
-          .forEach(former -> draft.appoint(former, false));
+    if (!draft.hasNewTerm() && StandIns.isNeeded(draft)) {
+      List<Member> others = otherHolders(draft);
+      if (!others.isEmpty()) {
+        draft.appoint(facts.choosePrimary(draft, others), false);
+      }
     }
     // Whoever follows may be blamed in turn, and the role must not come straight back.
     if (draft.hasNewTerm()) {

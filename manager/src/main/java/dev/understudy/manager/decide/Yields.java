@@ -36,7 +36,12 @@ final class Yields {
   private final Set<Integer> reported = new HashSet<>();
 
   private record Pause(
-      Set<Member> present, long copies, int yields, long lengthNanos, long untilNanos) {}
+      Set<Member> present,
+      long copies,
+      int yields,
+      boolean hopeful,
+      long lengthNanos,
+      long untilNanos) {}
 
   Yields(Agenda agenda, Fleet fleet) {
     this.agenda = agenda;
@@ -48,12 +53,12 @@ final class Yields {
     boolean hopeful =
         unheard.stream().anyMatch(holder -> present.stream().anyMatch(holder::sameDisk));
     int node = draft.primary().node();
-    pause(draft, node, 1, hopeful ? LONGEST_HOPEFUL_NANOS : LONGEST_NANOS);
+    pause(draft, node, 1, hopeful);
     boolean nobodyWhole =
         !Facts.any(
             draft.completeMembers(),
             member ->
-                present.stream().anyMatch(member::sameDisk) && count(draft, member.node()) == 0);
+                present.stream().anyMatch(member::sameDisk) && !isHopeless(draft, member.node()));
     if (count(draft, node) >= YIELDS_PER_ALARM
         && !hopeful
         && nobodyWhole
@@ -69,17 +74,25 @@ final class Yields {
 
   /** The node was replaced for its cuts, which says nothing of its copy. */
   void onBlamed(Draft draft, int node) {
-    pause(draft, node, 0, LONGEST_HOPEFUL_NANOS);
+    pause(draft, node, 0, true);
   }
 
-  private void pause(Draft draft, int node, int newYields, long longestNanos) {
+  private void pause(Draft draft, int node, int newYields, boolean hopeful) {
+    long longestNanos = hopeful ? LONGEST_HOPEFUL_NANOS : LONGEST_NANOS;
     Pause last = pauseOf(draft, node);
     long length = last == null ? FIRST_NANOS : Math.min(2 * last.lengthNanos, longestNanos);
     int yields = count(draft, node) + newYields;
     byPartition
         .computeIfAbsent(draft.partition, unused -> new HashMap<>())
         .put(
-            node, new Pause(present(draft), copiesOf(node), yields, length, agenda.now() + length));
+            node,
+            new Pause(
+                present(draft), copiesOf(node), yields, hopeful, length, agenda.now() + length));
+  }
+
+  private boolean isHopeless(Draft draft, int node) {
+    Pause pause = pauseOf(draft, node);
+    return pause != null && !pause.hopeful;
   }
 
   /** How often the node has given up, since anything happened that could help it. */

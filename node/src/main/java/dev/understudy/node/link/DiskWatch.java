@@ -4,6 +4,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
 import dev.understudy.node.link.PeerMessage.DiskNews;
 import dev.understudy.state.NodeState;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -21,6 +22,9 @@ final class DiskWatch {
   private static final int STORE_STALLS = 2;
   private static final int MOST_HABIT_STALLS = 8;
   private static final int HOPELESS_STALLS = 20;
+
+  /** A peer that is out of sight may do better, and must be able to go on alone within P4. */
+  private static final int UNSEEN_PEER_STALLS = 5;
 
   private final Environment env;
   private final NodeClock clock;
@@ -42,6 +46,7 @@ final class DiskWatch {
   private long recentLagNanos;
   private long storeNanos;
   private long patienceNanos;
+  private boolean missesAPeer;
   private boolean logStopped;
   private boolean storeStopped;
 
@@ -76,11 +81,12 @@ final class DiskWatch {
         && peer.lagNanos() >= BETTER_FACTOR * news().lagNanos();
   }
 
-  /** Takes the links that are up. */
-  void onTick(long awake, List<Link> peers) {
+  void onTick(long awake, Collection<Link> links) {
+    List<Link> peers = links.stream().filter(Link::isUp).toList();
     timeSyncs(awake, peers);
+    missesAPeer = waitNanos >= limitNanos && (missesAPeer || peers.size() < links.size());
     logStopped |= waitNanos >= patienceNanos && isLogOutdone(awake, peers);
-    logStopped |= waitNanos >= HOPELESS_STALLS * limitNanos;
+    logStopped |= waitNanos >= (missesAPeer ? UNSEEN_PEER_STALLS : HOPELESS_STALLS) * limitNanos;
     long fadedNanos = Math.min(recentLagNanos - tickNanos / 2, 2 * limitNanos);
     recentLagNanos = logStopped ? 0 : Math.max(news().lagNanos(), fadedNanos);
     // A wait that began before this node's own pause says nothing about its store.

@@ -290,7 +290,7 @@ public final class Checkers {
           partition,
           () -> {
             retention.onCopied(partition, node);
-            copies.of(partition, node).onCopied();
+            copies.of(partition, node).onCopied(primaries.lastCommit(partition).index());
           });
     }
 

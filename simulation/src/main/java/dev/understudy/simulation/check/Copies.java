@@ -21,6 +21,9 @@ final class Copies {
     private int harms;
     private boolean countedOn;
 
+    /** Whether its state may have gone unobserved, with a harm or a history that was given up. */
+    private boolean inDoubt;
+
     /** The start of its log, for as long as it lacks the state up to there. */
     private @Nullable EntryId gapEnd;
 
@@ -41,6 +44,7 @@ final class Copies {
     void onReset(EntryId base, int harmsSoFar) {
       note(harmsSoFar);
       countedOn = false;
+      inDoubt &= base.index() > 0;
       gapEnd = stateIndex < base.index() ? base : null;
     }
 
@@ -48,16 +52,19 @@ final class Copies {
     private void note(int harmsSoFar) {
       stateIndex = harms == harmsSoFar ? stateIndex : 0;
       countedOn &= harms == harmsSoFar;
+      inDoubt |= harms != harmsSoFar;
       harms = harmsSoFar;
     }
 
     /** An operator has given up the history to which its state may belong. */
     void onGivenUp() {
+      inDoubt = true;
       stateIndex = 0;
     }
 
     void onApplied(long appliedIndex) {
       stateIndex = appliedIndex;
+      inDoubt = false;
       // A state that was shelved may still finish the entries that it had been given.
       if (gapEnd != null && (appliedIndex >= gapEnd.index() || index < gapEnd.index())) {
         gapEnd = null;
@@ -65,8 +72,9 @@ final class Copies {
     }
 
     /** A full copy may be ahead of the log, which then jumps to it. */
-    void onCopied() {
-      onApplied(Long.MAX_VALUE);
+    void onCopied(long committedIndex) {
+      onApplied(committedIndex);
+      gapEnd = null;
     }
 
     void onRemoved() {
@@ -98,6 +106,10 @@ final class Copies {
 
     boolean hasState() {
       return gapEnd == null;
+    }
+
+    boolean isInDoubt() {
+      return inDoubt;
     }
 
     /** Whether this copy holds all that the other lacks before its log. */

@@ -75,7 +75,9 @@ public final class Prospects {
 
   private boolean canTakeOver(Member leader, Config config, IntPredicate reached) {
     Copies.Copy own = copies.of(config.partition(), leader.node());
-    if (!reached.test(leader.node()) || !disks.isIntact(leader) || !own.hasState()) {
+    boolean hasState =
+        own.hasState() && !(own.isInDoubt() && config.filling().contains(leader.node()));
+    if (!reached.test(leader.node()) || !disks.isIntact(leader) || !hasState) {
       return false;
     }
     boolean hasLog = false;
