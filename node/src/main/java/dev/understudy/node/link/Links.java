@@ -144,7 +144,7 @@ public final class Links {
   public void onTick(PeerMessage.Health ownHealth) {
     long awake = clock.awakeNanos();
     ids.onTick(awake);
-    disk.onTick(awake, byPeer.values().stream().filter(Link::isUp).toList());
+    disk.onTick(awake, byPeer.values());
     setHealth(disk.isStopped() ? PeerMessage.Health.DISK_STOPPED : ownHealth);
     long now = env.nanos();
     if (wallOffsets.length <= byPeer.size()) {
