@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +101,21 @@ public class HeapReplicasTest {
       List<Integer> backwards = new ArrayList<>(deposits);
       Collections.reverse(backwards);
       return backwards;
+    }
+  }
+
+  /** As a read of the system clock would be. */
+  public static class Erratic extends Plain {
+    private static final AtomicLong TICKS = new AtomicLong();
+
+    @Override
+    public void give(String key, int cents) {
+      deposits.add(cents);
+    }
+
+    @Override
+    public long balance(String key) {
+      return TICKS.incrementAndGet();
     }
   }
 
@@ -231,6 +247,39 @@ public class HeapReplicasTest {
     rig.run(3);
     assertSays("node:" + odd + " partition 0 has stopped", rig.alarms);
     assertSays(write + " (request ", rig.alarms);
+  }
+
+  @Test
+  void ifOnlyTheDeadPrimaryHadWhatWasReadThePartitionGoesOnWithAnAlarm() {
+    rig = new HeapRig(PLAIN, WITH_FEE);
+    int primary = rig.primary();
+    rig.restart((primary + 1) % 3, PLAIN);
+    rig.restart((primary + 2) % 3, PLAIN);
+    rig.call("give", "k", 100);
+    assertEquals(99L, rig.call("balance", "k"));
+
+    rig.nodes.get(primary).kill();
+
+    assertEquals(100L, rig.call("balance", "k"));
+    assertSays("so give (request ", rig.alarms);
+    assertEquals(101L, rig.call("deposit", "k", 1));
+  }
+
+  @Test
+  void aReadThatDependsOnMoreThanTheStateRaisesNoAlarmOnceASampleHasShownThat() {
+    rig = new HeapRig(PLAIN, Services.bind(Erratic.class));
+    rig.call("give", "k", 1);
+    rig.call("balance", "k");
+    rig.run(3);
+    int primary = rig.primary();
+    rig.call("give", "k", 1);
+    rig.call("balance", "k");
+
+    rig.nodes.get(primary).kill();
+
+    rig.call("balance", "k");
+    rig.run(3);
+    assertEquals(List.of(), rig.alarms);
   }
 
   @Test

@@ -64,9 +64,9 @@ final class Attester {
     return replica.state.rerun() instanceof HeapCalls ? held().forWrite(caller) : caller;
   }
 
-  Answer holdRead(Answer caller) {
+  Answer holdRead(byte[] command, Answer caller) {
     return replica.state.rerun() instanceof HeapCalls calls
-        ? held().forRead(calls, caller)
+        ? held().forRead(calls, command, caller)
         : caller;
   }
 
@@ -132,7 +132,14 @@ final class Attester {
         return;
       }
     }
-    impasse = stop;
+    if (stop instanceof Stop.Doubted) {
+      resumptionIndex = primary.writes.log(stop.resumption());
+      replica.node.alarm(
+          replica.partition,
+          "goes on, though no replica is known to agree with its last primary: " + stop.describe());
+    } else {
+      impasse = stop;
+    }
   }
 
   /** An operator accepts that answers may change. */

@@ -95,7 +95,8 @@ final class Reads {
         .observer()
         .onRead(replica.partition, primary.term, state.appliedIndex(), leased);
     running.add(read);
-    state.read(read.request.command(), primary.attester.holdRead(read));
+    byte[] command = read.request.command();
+    state.read(command, primary.attester.holdRead(command, read));
     return true;
   }
 

@@ -16,6 +16,7 @@ import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Track;
 import dev.understudy.state.work.WorkQueue;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -49,12 +50,16 @@ public final class HeapCalls implements Rerun {
   /** Those who wait for entries that an ended pass did not run, by index. */
   private final Map<Long, Answer> waiting = new TreeMap<>();
 
+  /** Those who wait for logged reads that have not committed, by index. */
+  private final Map<Long, Answer> awaited = new TreeMap<>();
+
   private final Map<Long, Skipped> skipped = new TreeMap<>();
   private Stage stage = new Loading();
   private long finishedIndex;
   private long changedIndex;
   private long lastResumptionIndex;
   private long lastAcceptIndex;
+  private long lastTrustIndex;
   private long wentBackAtIndex;
   private long queuedBytes;
 
@@ -108,9 +113,20 @@ public final class HeapCalls implements Rerun {
     return draft.write() == null ? draft : draft.withNote(HELD);
   }
 
+  /** Has the {@link Note.Ask} that this term logs at that index answered. */
+  public void await(long index, Answer answer) {
+    awaited.put(index, answer);
+  }
+
+  /** The term is over, so other entries may take those indexes. */
+  public void refuseAwaited() {
+    refuse(awaited);
+  }
+
   /** As {@link PartitionState#apply}. */
-  public void apply(Entry entry, @Nullable Answer answer) {
+  public void apply(Entry entry, @Nullable Answer given) {
     Note note = Note.of(entry);
+    Answer answer = note instanceof Note.Ask ? awaited.remove(entry.index()) : given;
     if (note instanceof Note.Check check) {
       unproven.onCheck(check);
     }
@@ -153,7 +169,9 @@ public final class HeapCalls implements Rerun {
     if (resumption.mayChangeAnswers()) {
       lastAcceptIndex = index;
     }
-    if (resumption instanceof Note.Skip skip) {
+    if (resumption instanceof Note.Trust) {
+      lastTrustIndex = index;
+    } else if (resumption instanceof Note.Skip skip) {
       skipped.put(skip.index(), new Skipped(index, skip.reason()));
       return skip.mayChangeAnswers() || !unproven.holds(skip.index());
     }
@@ -174,14 +192,14 @@ public final class HeapCalls implements Rerun {
       waiting.put(entry.index(), answer);
     }
     if (stage instanceof Closed || (stage instanceof Stopped stopped && !stopped.holdsAnswers)) {
-      answerWaiting();
+      refuse(waiting);
     }
   }
 
-  private void answerWaiting() {
-    for (Long index : waiting.keySet().toArray(Long[]::new)) {
-      Objects.requireNonNull(waiting.remove(index)).accept(Status.UNCERTAIN, NOTHING);
-    }
+  private static void refuse(Map<Long, Answer> callers) {
+    List<Answer> refused = List.copyOf(callers.values());
+    callers.clear();
+    refused.forEach(caller -> caller.accept(Status.UNCERTAIN, NOTHING));
   }
 
   private void stop(Stop stop) {
@@ -231,7 +249,8 @@ public final class HeapCalls implements Rerun {
 
   public void close() {
     moveTo(new Closed());
-    answerWaiting();
+    refuseAwaited();
+    refuse(waiting);
   }
 
   @Override
@@ -253,7 +272,7 @@ public final class HeapCalls implements Rerun {
   public void releaseWaiting() {
     if (stage instanceof Stopped stopped) {
       stage = new Stopped(stopped.stop, false);
-      answerWaiting();
+      refuse(waiting);
     }
   }
 
@@ -269,9 +288,8 @@ public final class HeapCalls implements Rerun {
     return changedIndex;
   }
 
-  /** How long a sample of the state must wait. Samples take time, so they are paced. */
-  public long nanosUntilSample(boolean readWaits) {
-    return unlogged.nanosUntilSample(readWaits, host.env().nanos());
+  public boolean isSampleDue() {
+    return unlogged.isSampleDue(host.env().nanos());
   }
 
   /** Takes the digests that have not been logged. It is null if there is nothing to log. */
@@ -336,6 +354,7 @@ public final class HeapCalls implements Rerun {
     private final @Nullable Answer answer;
     private final @Nullable String skipReason;
     private final boolean heedsChecks;
+    private final boolean heedsDoubts;
     private final boolean isGivenUp;
     private Pass.@Nullable Outcome outcome;
 
@@ -347,6 +366,7 @@ public final class HeapCalls implements Rerun {
       Skipped skip = skipped.isEmpty() ? null : skipped.get(entry.index());
       skipReason = skip == null ? null : skip.reason;
       heedsChecks = entry.index() > lastAcceptIndex;
+      heedsDoubts = entry.index() > lastTrustIndex;
       isGivenUp = skipReason == null && slowWrites.isGivenUp(partition, entry.index());
     }
 
@@ -355,13 +375,17 @@ public final class HeapCalls implements Rerun {
       if (isGivenUp) {
         throw new Breach("has twice been slow and not ended well, so this node runs it no more");
       }
-      outcome = pass.apply(entry, note, skipReason, heedsChecks);
+      outcome = pass.apply(entry, note, skipReason, heedsChecks, heedsDoubts);
     }
 
     /** Saving and loading take as long, and as much room, as the state is large. */
     @Override
     protected boolean isLimited() {
-      return entry.write() != null;
+      return hasResult();
+    }
+
+    private boolean hasResult() {
+      return entry.write() != null || note instanceof Note.Ask;
     }
 
     /** A write that has ended well elsewhere must not fail here for making more garbage. */
@@ -382,6 +406,8 @@ public final class HeapCalls implements Rerun {
       Write write = entry.write();
       if (write != null) {
         return Pass.callOf(host.service(), write).toString();
+      } else if (note instanceof Note.Ask ask) {
+        return Pass.methodOf(host.service(), ask.command());
       }
       return note instanceof Note.Use use
           ? "load (for version " + Versions.name(use.version()) + ")"
@@ -421,8 +447,8 @@ public final class HeapCalls implements Rerun {
 
     private void report(Pass.Outcome ran) {
       long index = entry.index();
-      if (ran.difference() != null) {
-        stop(new Stop.Differs(ran.difference()));
+      if (ran.stop() != null) {
+        stop(ran.stop());
         passOver(entry, answer);
         return;
       }
@@ -431,7 +457,9 @@ public final class HeapCalls implements Rerun {
         slowWrites.forget(partition, index, index);
       }
       keepDigest(ran);
-      host.observer().onApplied(partition, entry, ran.status(), ran.result());
+      host.observer()
+          .onApplied(
+              partition, entry, ran.status(), entry.write() == null ? NOTHING : ran.result());
       Answer caller = answer != null || waiting.isEmpty() ? answer : waiting.remove(index);
       if (caller != null) {
         caller.accept(ran.status(), ran.result());
@@ -451,15 +479,17 @@ public final class HeapCalls implements Rerun {
       }
       if (entry.write() != null || ran.hasSwitched()) {
         changedIndex = entry.index();
+      }
+      if (hasResult() || ran.hasSwitched()) {
         unlogged.onChange(env.nanos());
       }
-      if (entry.write() != null || ran.stateBytes() >= 0) {
+      if (hasResult() || ran.stateBytes() >= 0) {
         unlogged.add(entry.index(), ran.digest());
       }
       if (ran.stateBytes() >= 0) {
         unlogged.onSample(ran.stateBytes(), env.nanos());
       }
-      if (entry.write() == null && (ran.stateBytes() >= 0 || !(note instanceof Note.Check))) {
+      if (!hasResult() && (ran.stateBytes() >= 0 || !(note instanceof Note.Check))) {
         // No answer tells a primary that it can now log more.
         env.atEndOfTurn(owner.onReady);
       }
@@ -486,7 +516,7 @@ public final class HeapCalls implements Rerun {
 
     @Override
     String call() {
-      return host.service().methodOf(command, 0, command.length);
+      return Pass.methodOf(host.service(), command);
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Records;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,12 @@ final class Ledger {
 
   private final ArrayDeque<Line> lines = new ArrayDeque<>(0);
   private Span sinceSample = Span.EMPTY;
+
+  /** For each method, the first read that has differed since the last sample that agreed. */
+  private final List<Line> doubts = new ArrayList<>(0);
+
+  /** The methods that differed before that sample, as one that reads the system clock does. */
+  private final List<String> erraticReads = new ArrayList<>(0);
 
   /** Names a write without holding on to its command. */
   record Call(String method, long client, long sequence, long issuedMillis) {
@@ -38,46 +45,74 @@ final class Ledger {
     static final Span EMPTY = new Span(0, 0, new Call("", 0, 0, 0));
   }
 
-  /** The digest of a write's result or, for a sample, of the state after those writes. */
-  record Line(long index, int digest, boolean isSample, Span span) {
+  enum Kind {
+    WRITE,
+    READ,
+    SAMPLE
+  }
+
+  /**
+   * The digest of a result, or of the state.
+   *
+   * @param span the write itself, or else the writes since the last sample
+   * @param method of a read
+   */
+  record Line(long index, int digest, Kind kind, Span span, String method) {
     String difference() {
       String first = span.first + " at entry " + span.firstIndex;
-      if (!isSample) {
-        return first + " gave another result than on the primary";
-      } else if (span.writes == 0) {
-        return "the state at entry " + index + " is not the primary's, with no write to explain it";
-      }
-      String others =
-          span.writes == 1 ? "" : ", or one of the next " + (span.writes - 1) + " writes,";
-      return first + others + " left another state than on the primary";
+      String writes =
+          span.writes == 1
+              ? first
+              : first + ", or one of the next " + (span.writes - 1) + " writes,";
+      return switch (kind) {
+        case WRITE -> first + " gave another result than on the primary";
+        case READ ->
+            "the read %s at entry %d gave another result than on the primary%s"
+                .formatted(
+                    method,
+                    index,
+                    span.writes == 0 ? "" : ", so " + writes + " may have left another state");
+        case SAMPLE ->
+            span.writes == 0
+                ? "the state at entry "
+                    + index
+                    + " is not the primary's, with no write to explain it"
+                : writes + " left another state than on the primary";
+      };
     }
   }
 
-  record Saved(List<Line> lines, Span sinceSample) {}
+  record Saved(List<Line> lines, Span sinceSample, List<Line> doubts, List<String> erraticReads) {}
 
   Ledger(byte[] saved) {
     if (saved.length > 0) {
       Saved found = CODEC.decode(new Decoder(saved));
       lines.addAll(found.lines);
       sinceSample = found.sinceSample;
+      doubts.addAll(found.doubts);
+      erraticReads.addAll(found.erraticReads);
     }
   }
 
   byte[] encode() {
-    return CODEC.toBytes(new Saved(List.copyOf(lines), sinceSample));
+    return CODEC.toBytes(new Saved(List.copyOf(lines), sinceSample, doubts, erraticReads));
   }
 
   void onWrite(long index, Call call, int digest) {
     Span alone = new Span(1, index, call);
-    add(new Line(index, digest, false, alone));
+    add(new Line(index, digest, Kind.WRITE, alone, ""));
     sinceSample =
         sinceSample.writes == 0
             ? alone
             : new Span(sinceSample.writes + 1, sinceSample.firstIndex, sinceSample.first);
   }
 
+  void onRead(long index, String method, int digest) {
+    add(new Line(index, digest, Kind.READ, sinceSample, method));
+  }
+
   void onSample(long index, int digest) {
-    add(new Line(index, digest, true, sinceSample));
+    add(new Line(index, digest, Kind.SAMPLE, sinceSample, ""));
     sinceSample = Span.EMPTY;
   }
 
@@ -93,12 +128,38 @@ final class Ledger {
     String difference = null;
     while (!lines.isEmpty() && lines.element().index < check.endIndex()) {
       Line line = lines.remove();
-      if (difference == null
-          && line.index >= check.firstIndex()
-          && line.digest != check.digestAt(line.index)) {
+      if (difference != null || line.index < check.firstIndex()) {
+        continue;
+      }
+      boolean agrees = line.digest == check.digestAt(line.index);
+      if (agrees && line.kind == Kind.SAMPLE) {
+        erraticReads.clear();
+        doubts.forEach(read -> erraticReads.add(read.method));
+        doubts.clear();
+      } else if (!agrees && line.kind == Kind.READ) {
+        doubt(line);
+      } else if (!agrees) {
         difference = line.difference();
       }
     }
     return difference;
+  }
+
+  private void doubt(Line read) {
+    if (doubts.stream().noneMatch(earlier -> earlier.method.equals(read.method))) {
+      doubts.add(read);
+    }
+  }
+
+  /** Returns the first doubt that no sample has cleared, if there is one, and forgets them all. */
+  @Nullable String takeDoubt() {
+    String first =
+        doubts.stream()
+            .filter(read -> !erraticReads.contains(read.method))
+            .map(Line::difference)
+            .findFirst()
+            .orElse(null);
+    doubts.clear();
+    return first;
   }
 }

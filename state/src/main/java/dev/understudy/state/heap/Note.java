@@ -54,13 +54,27 @@ public sealed interface Note {
   /** This write is answered only after its check. The first release's writes have no note. */
   record Held() implements Note {}
 
+  /** A read that every replica runs, so that its result can be checked. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Ask(byte[] command) implements Note {}
+
+  /** The reads of earlier terms no longer count. Writes and samples do. */
+  record Trust() implements Resumption {
+    @Override
+    public boolean mayChangeAnswers() {
+      return false;
+    }
+  }
+
   Codec<Note> CODEC =
       new Family<Note>()
           .with(Use.class)
           .with(Check.class)
           .with(Skip.class)
           .with(Accept.class)
-          .with(Held.class);
+          .with(Held.class)
+          .with(Ask.class)
+          .with(Trust.class);
 
   static @Nullable Note of(Entry entry) {
     return entry.note().length == 0 ? null : CODEC.decode(new Decoder(entry.note()));

@@ -32,7 +32,7 @@ final class Pass {
    * What came of an entry.
    *
    * @param stateBytes -1 unless the digest is that of the state
-   * @param difference how this replica differs from the primary, in which case nothing was applied
+   * @param stop how this replica differs from the primary, in which case nothing was applied
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Outcome(
@@ -41,7 +41,7 @@ final class Pass {
       int digest,
       int stateBytes,
       boolean hasSwitched,
-      @Nullable String difference) {}
+      @Nullable Stop stop) {}
 
   Pass(Machine machine, Service service) {
     this.machine = machine;
@@ -55,13 +55,20 @@ final class Pass {
    *
    * @param skipReason null unless the service's code is to be left out
    * @param heedsChecks false if an operator has accepted the differences up to here
+   * @param heedsDoubts false if a later entry says to go on whatever reads have shown
    */
   Outcome apply(
-      Entry entry, @Nullable Note note, @Nullable String skipReason, boolean heedsChecks) {
+      Entry entry,
+      @Nullable Note note,
+      @Nullable String skipReason,
+      boolean heedsChecks,
+      boolean heedsDoubts) {
     String difference = note instanceof Note.Check check ? ledger.settle(check) : null;
+    String doubt = entry.term() == machine.position().term() ? null : ledger.takeDoubt();
     if (difference != null && heedsChecks) {
-      ended = true;
-      return new Outcome(Status.UNCERTAIN, new byte[0], 0, -1, false, difference);
+      return stopAt(new Stop.Differs(difference));
+    } else if (doubt != null && heedsChecks && heedsDoubts) {
+      return stopAt(new Stop.Doubted(doubt));
     }
     instance.impose(skipReason == null ? null : Dropped.result(skipReason));
     byte[] result = machine.apply(entry);
@@ -71,6 +78,11 @@ final class Pass {
       int digest = status == Status.OK ? Digests.ofResult(result) : status.ordinal();
       ledger.onWrite(entry.index(), callOf(service, write), digest);
       return new Outcome(status, result, digest, -1, false, null);
+    } else if (note instanceof Note.Ask ask) {
+      byte[] found = skipReason == null ? read(ask.command()) : Dropped.result(skipReason);
+      int digest = Digests.ofResult(found);
+      ledger.onRead(entry.index(), methodOf(service, ask.command()), digest);
+      return new Outcome(status, found, digest, -1, false, null);
     } else if (note instanceof Note.Check check && check.samples()) {
       VersionedMachine.Sample sample = skipReason == null ? sample() : UNSAVED;
       ledger.onSample(entry.index(), sample.digest());
@@ -79,6 +91,15 @@ final class Pass {
     boolean switched =
         note instanceof Note.Use use && skipReason == null && use(use, entry.index());
     return new Outcome(status, result, 0, -1, switched, null);
+  }
+
+  private Outcome stopAt(Stop stop) {
+    ended = true;
+    return new Outcome(Status.UNCERTAIN, new byte[0], 0, -1, false, stop);
+  }
+
+  static String methodOf(Service service, byte[] command) {
+    return service.methodOf(command, 0, command.length);
   }
 
   static Ledger.Call callOf(Service service, Write write) {

@@ -36,4 +36,15 @@ public sealed interface Stop {
       return new Note.Accept();
     }
   }
+
+  /**
+   * A read gave another result than on a primary whose term has ended, so no sample can tell
+   * whether the states differ or the read depends on something else, such as the clock.
+   */
+  record Doubted(String describe) implements Stop {
+    @Override
+    public Note.Resumption resumption() {
+      return new Note.Trust();
+    }
+  }
 }

@@ -9,22 +9,19 @@ import org.jspecify.annotations.Nullable;
  * as it may come to lead before they are stated.
  */
 final class Unlogged {
-  /** How long after a change a sample is taken that no read waits for. */
+  /** How long after a change a sample is taken. */
   private static final long WAIT_NANOS = 1_000_000_000;
 
-  /** Such samples save and digest at most 10 KB of a partition's state a second. */
+  /** Samples save and digest at most 10 KB of a partition's state a second. */
   private static final long SAMPLE_NANOS_PER_BYTE = 100_000;
-
-  /** For reads it is 10 MB a second, which leaves most of a worker to the calls. */
-  private static final long READ_SAMPLE_NANOS_PER_BYTE = 100;
 
   private final ArrayDeque<Digest> digests = new ArrayDeque<>(0);
   private boolean hasUnsampledChanges;
   private long nextSampleNanos;
-  private long nextReadSampleNanos;
 
   private record Digest(long index, int value) {}
 
+  /** Has the state sampled in a while. */
   void onChange(long nanos) {
     if (!hasUnsampledChanges) {
       hasUnsampledChanges = true;
@@ -35,7 +32,6 @@ final class Unlogged {
   void onSample(int stateBytes, long nanos) {
     hasUnsampledChanges = false;
     nextSampleNanos = nanos + stateBytes * SAMPLE_NANOS_PER_BYTE;
-    nextReadSampleNanos = nanos + stateBytes * READ_SAMPLE_NANOS_PER_BYTE;
   }
 
   /** Has the state sampled at once, although no write has changed it. */
@@ -65,11 +61,8 @@ final class Unlogged {
     return hasUnsampledChanges || !digests.isEmpty();
   }
 
-  long nanosUntilSample(boolean readWaits, long nanos) {
-    if (readWaits) {
-      return nextReadSampleNanos - nanos;
-    }
-    return hasUnsampledChanges ? nextSampleNanos - nanos : Long.MAX_VALUE;
+  boolean isSampleDue(long nanos) {
+    return hasUnsampledChanges && nanos >= nextSampleNanos;
   }
 
   /** An entry that has no digest gets a zero, which no replica looks at. */
