@@ -3,7 +3,8 @@ package dev.understudy.log;
 /**
  * The sizes of a node's log.
  *
- * @param segmentBytes the size that segments grow to; a new log starts with far smaller ones
+ * @param segmentBytes the size that segments grow to; a new log starts with far smaller ones, and
+ *     one of thousands of partitions goes to four times this
  * @param tailBytes checkpointed entries stay at least until this much has been logged after them
  * @param replayBytes beyond this size the log asks for the checkpoints that are worth their cost
  * @param limitBytes near this size it asks for all that it needs, which bounds the replay after a

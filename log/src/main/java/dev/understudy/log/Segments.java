@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,7 @@ final class Segments {
 
   private final Environment env;
   private final Disk disk;
-  private final int fullBytes;
+  private final LongSupplier fullBytes;
   private final Runnable onSpareReady;
   private final TreeMap<Long, Segment> live = new TreeMap<>();
   private final ArrayDeque<Segment> retired = new ArrayDeque<>();
@@ -46,7 +47,11 @@ final class Segments {
   private int lastNumber;
 
   Segments(
-      Environment env, int fullBytes, List<Segment> found, int lastNumber, Runnable onSpareReady) {
+      Environment env,
+      LongSupplier fullBytes,
+      List<Segment> found,
+      int lastNumber,
+      Runnable onSpareReady) {
     this.env = env;
     this.disk = env.disk();
     this.fullBytes = fullBytes;
@@ -157,7 +162,7 @@ final class Segments {
 
   /** Keeps the file of a segment that no durable state needs for reuse, or deletes it. */
   void retire(Segment segment) {
-    if (segment.failed || segment.fileBytes < fullBytes) {
+    if (segment.failed || segment.fileBytes < fullBytes.getAsLong()) {
       delete(segment);
       return;
     }
@@ -180,7 +185,7 @@ final class Segments {
     preparing = true;
     // With no segment to write to, writers wait for this one, so it is small.
     long grown = file == null ? FIRST_BYTES : Math.max(FIRST_BYTES, liveBytes());
-    long wanted = Math.max(leastBytes, Math.min(fullBytes, grown));
+    long wanted = Math.max(leastBytes, Math.min(fullBytes.getAsLong(), grown));
     Segment old = retired.pollLast();
     Segment next = new Segment(++lastNumber, old == null ? wanted : old.fileBytes);
     Completion end = failure -> onPrepared(next, old, failure);

@@ -8,8 +8,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -29,6 +28,8 @@ public final class SharedLog implements NodeLog {
 
   private static final long STOP_PATIENCE_NANOS = 2_000_000_000;
   private static final int KEPT_BOOTS = 32;
+  private static final int PARTITIONS_PER_SEGMENT_STEP = 2048;
+  private static final int LARGEST_SEGMENT_FACTOR = 4;
 
   final Environment env;
   final Observer observer;
@@ -42,7 +43,11 @@ public final class SharedLog implements NodeLog {
   Damage.Known knownDamage;
 
   private final LogSettings settings;
-  private final Map<Integer, Partition> partitions = new LinkedHashMap<>();
+  private final Map<Integer, Partition> partitions = new HashMap<>();
+
+  /** The same in a list, where a walk does not wait for one cache miss after another. */
+  private final List<Partition> inOrder = new ArrayList<>();
+
   private final Member self;
   private final List<Mark> earlierBoots;
   private final boolean lostUnknown;
@@ -93,8 +98,7 @@ public final class SharedLog implements NodeLog {
     proofs = new Proofs(env, self, earlierBoots, scan.cleanStop);
     writer = new BatchWriter(this, salt, scan.sequence, scan.position);
     segments =
-        new Segments(
-            env, settings.segmentBytes(), scan.segments, found.lastNumber(), writer::flush);
+        new Segments(env, this::segmentBytes, scan.segments, found.lastNumber(), writer::flush);
     reader = new EntryReader(this);
     trimmer = new Trimmer(this, settings);
   }
@@ -153,7 +157,7 @@ public final class SharedLog implements NodeLog {
     Partition known = partitions.get(partition);
     if (known == null) {
       known = new Partition(this, partition);
-      partitions.put(partition, known);
+      add(known);
     }
     return known;
   }
@@ -277,8 +281,20 @@ public final class SharedLog implements NodeLog {
     listener = newListener;
   }
 
-  Collection<Partition> all() {
-    return partitions.values();
+  private void add(Partition partition) {
+    partitions.put(partition.number, partition);
+    inOrder.add(partition);
+  }
+
+  List<Partition> all() {
+    return inOrder;
+  }
+
+  /** Each segment costs a few visits to every partition, so thousands get larger ones. */
+  long segmentBytes() {
+    long times = Math.min(LARGEST_SEGMENT_FACTOR, 1 + inOrder.size() / PARTITIONS_PER_SEGMENT_STEP);
+    long scaled = Math.min(times * settings.segmentBytes(), settings.replayBytes() / 4);
+    return Math.max(settings.segmentBytes(), scaled);
   }
 
   Manifest manifest(long segmentBytes) {
@@ -365,8 +381,7 @@ public final class SharedLog implements NodeLog {
     if (found.damaged || found.note.length > 0 || !found.shape.isUntouched()) {
       // Nobody counts on a shelved log to be complete.
       boolean damaged = (found.damaged || lostUnknown) && number < Partition.SHELF;
-      partitions.put(
-          number,
+      add(
           new Partition(
               this, number, found.shape, sections, damaged, found.committedIndex(), found.note));
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Trimmer {
   private static final long SOON_NANOS = 10_000_000;
-  private static final long SOON_NANOS_PER_PARTITION = 8_000;
+  private static final long SOON_NANOS_PER_PARTITION = 16_000;
   private static final long AGAIN_NANOS = 1_000_000_000;
 
   /** Carrying this much is cheaper than any checkpoint. */
@@ -22,6 +22,9 @@ final class Trimmer {
   private static final int CARRY_BYTES = 64 << 10;
   private static final int MAX_CARRIES = 128;
   private static final int LEAST_CHECKPOINTS = 8;
+
+  /** With more, reviews are rare and checkpoints small, so each review asks for a larger share. */
+  private static final int MANY_PARTITIONS = 2048;
 
   /** Tells a partition that cannot checkpoint from one that is waiting for its turn. */
   private static final int ASKS_BEFORE_CARRYING = 2;
@@ -60,24 +63,30 @@ final class Trimmer {
     soon = false;
     timer = null;
     Segments segments = log.segments;
+    if (segments.count() == 1 || !(isOverLimit() || leavesTail())) {
+      return;
+    }
     List<Partition> holders = log.all().stream().filter(Partition::hasEntries).toList();
     while (segments.count() > 1 && (isOverLimit() || leavesTail())) {
       long end = segments.oldest().end();
-      List<Partition> pinning =
-          holders.stream()
-              .filter(each -> each.sections().lastIndexBelow(end) > floor(each))
-              .toList();
+      if (segments.liveBytes() <= settings.replayBytes()
+          && holders.stream().anyMatch(each -> pins(each, end))) {
+        return;
+      }
+      List<Partition> pinning = holders.stream().filter(each -> pins(each, end)).toList();
       if (!pinning.isEmpty()) {
-        if (segments.liveBytes() > settings.replayBytes()) {
-          timer = log.env.schedule(AGAIN_NANOS, this::onStep);
-          release(pinning, holders, end);
-        }
+        timer = log.env.schedule(AGAIN_NANOS, this::onStep);
+        release(pinning, holders, end);
         return;
       }
       holders.forEach(each -> each.raiseBase(each.sections().lastIndexBelow(end)));
       Segment dropped = segments.detachOldest();
       log.writer.saveManifest(() -> log.reader.afterOpenReads(() -> segments.retire(dropped)));
     }
+  }
+
+  private boolean pins(Partition partition, long end) {
+    return partition.sections().lastIndexBelow(end) > floor(partition);
   }
 
   private boolean leavesTail() {
@@ -124,7 +133,8 @@ final class Trimmer {
         carry(partition, end);
       }
     }
-    int atOnce = Math.max(LEAST_CHECKPOINTS, holders.size() / 16);
+    int atOnce =
+        Math.max(LEAST_CHECKPOINTS, holders.size() / (holders.size() > MANY_PARTITIONS ? 8 : 16));
     askForCheckpoints(due, atOnce, nearLimit ? atOnce : asksInAStep(holders.size()) - asksThisStep);
   }
 
@@ -137,7 +147,7 @@ final class Trimmer {
    * log's syncs for seconds. So a round of them is spread over the room that the log has to grow.
    */
   private long asksInAStep(int partitions) {
-    long steps = Math.max(1, (nearLimitBytes() - settings.replayBytes()) / settings.segmentBytes());
+    long steps = Math.max(1, (nearLimitBytes() - settings.replayBytes()) / log.segmentBytes());
     return (partitions + steps - 1) / steps;
   }
 
