@@ -29,6 +29,7 @@ public final class CallHost {
   /** For the worker only. */
   final Chains chains = new Chains();
 
+  private Instance.Seat seat = new Instance.Seat();
   private long warnedNanos;
   private int unwarned;
 
@@ -37,6 +38,15 @@ public final class CallHost {
     this.queue = queue;
     this.tableSeed = tableSeed;
     limits = host.settings().calls();
+  }
+
+  /** Seats a call that is about to run, on the worker. One that runs aside keeps its seat. */
+  Instance.Seat seat(StoreCall call) {
+    if (seat.call != null && !seat.call.hasReturned()) {
+      seat = new Instance.Seat();
+    }
+    seat.call = call;
+    return seat;
   }
 
   /** Past half of the limit, the rest is kept for partitions that hold nothing. */

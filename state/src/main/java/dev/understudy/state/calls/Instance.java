@@ -6,6 +6,7 @@ import dev.understudy.protocol.Write;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.state.machine.Machine;
+import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.GuardedStore;
 import org.jspecify.annotations.Nullable;
 
@@ -18,15 +19,15 @@ final class Instance {
   private final Service service;
   private final GuardedStore store = new GuardedStore(CallRows::new);
   private @Nullable StateMachine machine;
-  private @Nullable StoreCall call;
+  private Seat seat = new Seat();
 
-  Instance(Service service, Uncommitted rows) {
+  Instance(Service service, Groups applied, Pending pending, long tableSeed) {
     this.service = service;
-    this.rows = rows;
+    rows = new Uncommitted(applied, pending, tableSeed, () -> call().changes());
   }
 
-  byte[] write(StoreCall running, Entry entry, Write write) {
-    StateMachine target = begin(running);
+  byte[] write(Entry entry, Write write) {
+    StateMachine target = machine();
     store.setWritable(true);
     byte[] result =
         target.write(
@@ -36,22 +37,41 @@ final class Instance {
             entry.wallMillis(),
             Machine.seedOf(entry, write));
     store.setWritable(false);
-    call = null;
     return result;
   }
 
-  byte[] read(StoreCall running, byte[] command) {
-    byte[] result = begin(running).read(command);
-    call = null;
-    return result;
+  byte[] read(byte[] command) {
+    return machine().read(command);
   }
 
-  private StateMachine begin(StoreCall running) {
-    call = running;
+  /** Says where its next call will be found. */
+  void use(Seat taken) {
+    if (seat != taken) {
+      seat = taken;
+    }
+  }
+
+  private StoreCall call() {
+    StoreCall call = seat.call;
+    if (call == null || !call.isRunningOn(this)) {
+      throw new IllegalStateException("the store may be used only inside a method of the service");
+    }
+    return call;
+  }
+
+  private StateMachine machine() {
     if (machine == null) {
       machine = service.open(store);
     }
     return machine;
+  }
+
+  /**
+   * Holds the running call for all of a worker's instances. If each held its own, the collector
+   * would rescan an old object for every call.
+   */
+  static final class Seat {
+    @Nullable StoreCall call;
   }
 
   /** A handle on one group, which a service may keep from call to call. */
@@ -110,14 +130,6 @@ final class Instance {
     @Override
     public void descend(byte[] from, byte[] to, Visitor visitor) {
       call().scan(this, from, to, true, visitor);
-    }
-
-    private StoreCall call() {
-      if (call == null) {
-        throw new IllegalStateException(
-            "the store may be used only inside a method of the service");
-      }
-      return call;
     }
   }
 }

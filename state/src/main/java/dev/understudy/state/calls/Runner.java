@@ -94,11 +94,11 @@ final class Runner {
 
   StoreCall prepare(Machine machine, Request request) {
     if (instance == null) {
-      instance =
-          new Instance(
-              shared.host.service(), new Uncommitted(machine.rows(), pending, shared.tableSeed));
+      instance = new Instance(shared.host.service(), machine.rows(), pending, shared.tableSeed);
     }
-    return new StoreCall(this, instance, request);
+    StoreCall call = new StoreCall(this, instance, request);
+    instance.use(shared.seat(call));
+    return call;
   }
 
   /** The outcome of a call that has failed, of which nothing is kept. */

@@ -62,8 +62,8 @@ final class StoreCall extends Invocation {
     try {
       result =
           request.isWrite() && !request.write().onlyReads()
-              ? instance.write(this, request.entry(), request.write())
-              : instance.read(this, request.bytes());
+              ? instance.write(request.entry(), request.write())
+              : instance.read(request.bytes());
       if (Dropped.isOverlong(result)) {
         throw new Breach("returned over " + (Write.MAX_COMMAND_BYTES >> 20) + " MiB");
       }
@@ -98,6 +98,15 @@ final class StoreCall extends Invocation {
 
   boolean hasReturned() {
     return returned;
+  }
+
+  boolean isRunningOn(Instance other) {
+    return instance == other && !returned;
+  }
+
+  /** What a write has changed so far. */
+  Changes changes() {
+    return Objects.requireNonNull(changes);
   }
 
   Request request() {
@@ -186,12 +195,12 @@ final class StoreCall extends Invocation {
 
   /** Counts a change, and returns where it is to be recorded. */
   private Changes record(CallRows group, int bytes) {
-    Changes made = Objects.requireNonNull(changes);
+    Changes made = changes();
     changedBytes += ROW_BYTES + bytes + (made.isIn(group.name) ? 0 : ROW_BYTES + group.name.length);
     if (changedBytes > Effect.MAX_CHANGE_BYTES) {
       throw new Breach("changed over " + (Effect.MAX_CHANGE_BYTES >> 20) + " MiB of rows");
     }
-    instance.rows.onChanged(made, group.bits);
+    instance.rows.onChanged(group.bits);
     return made;
   }
 

@@ -9,6 +9,7 @@ import dev.understudy.state.rows.LayeredRows;
 import dev.understudy.state.rows.Slot;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ final class Uncommitted {
   private final Groups applied;
   private final Pending pending;
   private final long tableSeed;
+  private final Supplier<Changes> running;
 
   /** How many of the oldest pending writes are in the layer. */
   private int layered;
@@ -39,12 +41,12 @@ final class Uncommitted {
   private long appliedBytes;
 
   private @Nullable Layer layer;
-  private @Nullable Changes running;
   private long runningGroups;
   private boolean runningIsLayered;
 
   /** It must be told of each change to the pending writes, after that is made. */
-  Uncommitted(Groups applied, Pending pending, long tableSeed) {
+  Uncommitted(Groups applied, Pending pending, long tableSeed, Supplier<Changes> running) {
+    this.running = running;
     this.applied = applied;
     this.pending = pending;
     this.tableSeed = tableSeed;
@@ -97,10 +99,7 @@ final class Uncommitted {
   }
 
   /** The running write has added to its changes, in the group with those bits. */
-  void onChanged(Changes changes, long bits) {
-    if (running != changes) {
-      running = changes;
-    }
+  void onChanged(long bits) {
     runningGroups |= bits;
     unlayeredGroups |= bits;
   }
@@ -111,14 +110,12 @@ final class Uncommitted {
 
   /** The running write has ended, and is the newest that is pending. */
   void onRan() {
+    runningGroups = 0;
     if (runningIsLayered) {
-      // All before it went into the layer with its first changes.
-      layeredBytes += pending.entry(layered++).weightBytes();
+      // The layer has only its first changes. Making those again does no harm.
+      runningIsLayered = false;
       catchUp();
     }
-    running = null;
-    runningGroups = 0;
-    runningIsLayered = false;
   }
 
   /** The oldest write has been applied. */
@@ -147,8 +144,8 @@ final class Uncommitted {
       Changes.apply(pending.entry(layered), target);
       layeredBytes += pending.entry(layered).weightBytes();
     }
-    if (running != null) {
-      running.giveNewTo(target);
+    if (runningGroups != 0) {
+      running.get().giveNewTo(target);
       runningIsLayered = true;
     }
     layeredGroups |= unlayeredGroups;

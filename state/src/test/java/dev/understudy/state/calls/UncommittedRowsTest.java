@@ -16,7 +16,8 @@ class UncommittedRowsTest {
   private final GroupTable applied = new GroupTable(1);
   private final GroupTable expected = new GroupTable(2);
   private final Pending pending = new Pending();
-  private Uncommitted rows = new Uncommitted(applied, pending, 3);
+  private Changes changes = new Changes(new Write(0, 0, 0, 0, new byte[0]));
+  private Uncommitted rows = new Uncommitted(applied, pending, 3, () -> changes);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 200})
@@ -26,9 +27,9 @@ class UncommittedRowsTest {
       long sequence = random.nextInt(20) == 0 ? -index : index;
       Write write = new Write(random.nextInt(groups), sequence, 0, 0, new byte[0]);
       assertArrayEquals(null, pending.resultOf(write));
-      Changes changes = new Changes(write);
+      changes = new Changes(write);
       for (int step = random.nextInt(5); step > 0; step--) {
-        takeStep(random, Rows.key(random.nextInt(groups)), changes);
+        takeStep(random, Rows.key(random.nextInt(groups)));
       }
       Entry entry = new Entry(1, index, 0, 0, write).withEffect(changes.toEffect(Rows.key(index)));
       pending.add(entry, rows.runningGroups(), changes.toEffect(new byte[0]).length());
@@ -42,12 +43,12 @@ class UncommittedRowsTest {
         applyOldest(random.nextInt(pending.size() + 1));
       }
       if (random.nextInt(500) == 0) {
-        rows = new Uncommitted(applied, pending, 3);
+        rows = new Uncommitted(applied, pending, 3, () -> changes);
       }
     }
   }
 
-  private void takeStep(Random random, byte[] name, Changes changes) {
+  private void takeStep(Random random, byte[] name) {
     long bit = Uncommitted.bitsOf(name);
     byte[] key = Rows.key(random.nextInt(4));
     Rows model = expected.rows(name);
@@ -71,7 +72,7 @@ class UncommittedRowsTest {
         return;
       }
     }
-    rows.onChanged(changes, bit);
+    rows.onChanged(bit);
   }
 
   private void applyOldest(int count) {
