@@ -150,7 +150,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     }
     int nodeCount = Objects.requireNonNullElse(nodes, 3);
     int managerCount = Objects.requireNonNullElse(managers, 3);
-    int loops = launch.loopsOr(1);
+    int loops = launch.loopsOr(1, launch.tuning.settings());
     Shape shape =
         new Shape(
             nodeCount,

@@ -60,6 +60,7 @@ final class Commands {
       options.addAll(pauselessOptions());
     } else {
       options.add("-XX:+UseG1GC");
+      options.addAll(isNode(place) ? optionsIn("node.options") : List.of());
     }
     long heapMb = isNode(place) ? heapMb() : managerHeapMb();
     if (cores != null && isNode(place)) {
@@ -68,10 +69,6 @@ final class Commands {
         long youngMb = Math.min(128L * launch.coresPerNode(), heapMb / 8);
         // What survives one collection mostly stays, so it is copied only once.
         options.addAll(List.of("-Xmn" + youngMb + "m", "-XX:MaxTenuringThreshold=0"));
-      } else if (heapMb > 0) {
-        // To meet its pause goal G1 would shrink this under a backlog, until the queued work
-        // outlived it. Collecting would then take the time that is needed to work the backlog off.
-        options.add("-Xmn" + Math.min(200L * launch.coresPerNode(), heapMb * 2 / 5) + "m");
       }
     }
     if (heapMb > 0) {
@@ -141,7 +138,7 @@ final class Commands {
     if (launch.heapMb() > 0 || setsHeap()) {
       return launch.heapMb();
     }
-    long wanted = launch.coresPerNode() * (launch.store() == StoreKind.MEMORY ? 1536L : 512L);
+    long wanted = launch.coresPerNode() * (launch.store() == StoreKind.MEMORY ? 1536L : 1024L);
     return Math.min(wanted, (Linux.memoryBytes() >> 20) / 2 / nodes.size());
   }
 

@@ -141,7 +141,7 @@ public final class Drill {
 
   private ClusterFile plan(Path root) throws IOException {
     Fleet fleet = scenario.fleet();
-    int loops = options.loopsOr(fleet.loops());
+    int loops = options.loopsOr(fleet.loops(), scenario.settings());
     int port =
         options.port != null
             ? options.port

@@ -4,6 +4,7 @@ import dev.understudy.cli.cluster.Launch;
 import dev.understudy.cli.server.ServerOptions;
 import dev.understudy.cli.support.Ranges;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.workload.scenario.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,13 +31,14 @@ public final class LaunchOptions {
       names = "--heap-mb",
       paramLabel = "N",
       description =
-          "Give each node a fixed heap, touched at the start. Default: one that grows, or for pinned nodes 1536 a core (512 with --store disk).")
+          "Give each node a fixed heap, touched at the start. Default: one that grows, or for pinned nodes 1536 a core (1024 with --store disk).")
   public @Nullable Integer heapMb;
 
   @Option(
       names = "--loops",
       paramLabel = "N",
-      description = "Loops in each node. Default: one for each pinned core, or 1.")
+      description =
+          "Loops in each node. Default: 1, or one for each pinned core (for every two, with the disk store).")
   public @Nullable Integer loops;
 
   @Option(
@@ -77,13 +79,18 @@ public final class LaunchOptions {
   @Mixin public SecurityOptions security = new SecurityOptions();
   @Mixin public TuningOptions tuning = new TuningOptions();
 
-  /** The loops of a new cluster's nodes. */
-  public int loopsOr(int unpinned) {
-    return loops != null
-        ? loops
-        : coresPerNode != null && coresPerNode > 0
-            ? Math.min(coresPerNode, NodeIds.MAX_LOOPS)
-            : unpinned;
+  /**
+   * The loops of a new cluster's nodes. The disk store's workers keep the other cores busy, and a
+   * further loop would only add syncs and packets.
+   */
+  public int loopsOr(int unpinned, Settings settings) {
+    if (loops != null || coresPerNode == null || coresPerNode <= 0) {
+      return Objects.requireNonNullElse(loops, unpinned);
+    }
+    boolean onDisk =
+        Objects.requireNonNullElse(store, StoreKind.of(settings)) == StoreKind.DISK
+            && service.bind().usesStore();
+    return Math.min(onDisk ? (coresPerNode + 1) / 2 : coresPerNode, NodeIds.MAX_LOOPS);
   }
 
   /** These options, with earlier ones for each group that was not given. */
