@@ -56,6 +56,8 @@ final class Tuning implements AutoCloseable {
           .setSkipStatsUpdateOnDbOpen(true)
           // Without this, a sync of the log can wait behind a whole file's unwritten pages.
           .setBytesPerSync(1 << 20)
+          // Or the call that ends the last scan of a flushed memtable or merged table frees it.
+          .setAvoidUnnecessaryBlockingIO(true)
           .setAvoidFlushDuringShutdown(true)
           .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
           .setKeepLogFileNum(2)

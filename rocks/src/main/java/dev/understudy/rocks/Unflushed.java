@@ -22,6 +22,10 @@ final class Unflushed implements AutoCloseable {
   static final byte[] STAMP = {};
 
   private final ArrayDeque<WriteBatch> batches = new ArrayDeque<>();
+
+  /** Freeing a whole flush's batches at once would hold up calls, so each write frees two. */
+  private final ArrayDeque<WriteBatch> toFree = new ArrayDeque<>();
+
   private final RocksBatch gathered = new RocksBatch();
   private long lastNumber;
   private long bytes;
@@ -41,6 +45,7 @@ final class Unflushed implements AutoCloseable {
 
   void write(RocksDB db, WriteOptions options, Consumer<DiskStore.Batch> changes)
       throws RocksDBException {
+    free(2);
     gathered.begin();
     changes.accept(gathered);
     gathered.put(STAMP, Rows.key(lastNumber + 1));
@@ -59,9 +64,14 @@ final class Unflushed implements AutoCloseable {
   /** Forgets the batches through the one that wrote a stamp. */
   void onFlushed(byte @Nullable [] stamp) {
     while (!batches.isEmpty() && batches.size() > lastNumber - numberOf(stamp)) {
-      try (WriteBatch flushed = batches.remove()) {
-        bytes -= flushed.getDataSize();
-      }
+      bytes -= batches.element().getDataSize();
+      toFree.add(batches.remove());
+    }
+  }
+
+  private void free(int most) {
+    for (int freed = 0; freed < most && !toFree.isEmpty(); freed++) {
+      toFree.remove().close();
     }
   }
 
@@ -89,5 +99,6 @@ final class Unflushed implements AutoCloseable {
   public void close() {
     batches.forEach(WriteBatch::close);
     batches.clear();
+    free(Integer.MAX_VALUE);
   }
 }
