@@ -15,8 +15,8 @@ final class Results {
   private Results() {}
 
   /** Starts a result, which the returned value should follow. */
-  static Encoder returned() {
-    return new Encoder(16, Write.MAX_COMMAND_BYTES).putByte(RETURNED);
+  static Encoder returned(int roomBytes) {
+    return new Encoder(roomBytes, Write.MAX_COMMAND_BYTES).putByte(RETURNED);
   }
 
   static byte[] threw(Throwable thrown) {

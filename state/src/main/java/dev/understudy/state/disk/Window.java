@@ -4,7 +4,10 @@ import java.util.Arrays;
 
 /** A range of one group, {@code from <= key < end}, all of whose rows are in {@link Windows}. */
 final class Window {
-  private static final int MOST_ROWS_AHEAD = 32;
+  /** Opening an iterator costs as much as reading a hundred rows from it. */
+  private static final int FIRST_ROWS_AHEAD = 16;
+
+  private static final int MOST_ROWS_AHEAD = 64;
 
   /** So that a few deletes do not send the next scan to the store. */
   private static final int SPARE_ROWS = 4;
@@ -53,7 +56,7 @@ final class Window {
 
   /** Scans that keep running off a window, as a queue's do, fetch ever more. */
   int nextRowsAhead() {
-    return Math.min(MOST_ROWS_AHEAD, 2 * rowsAhead + SPARE_ROWS);
+    return Math.min(MOST_ROWS_AHEAD, 3 * rowsAhead + FIRST_ROWS_AHEAD);
   }
 
   int keptRows() {

@@ -7,9 +7,9 @@ import dev.understudy.state.rows.RowCursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,7 @@ final class Windows {
 
   private final GroupTable rows;
 
-  /** Least recently scanned first. */
+  /** In the order in which {@link #shrink} will come to them. */
   private final LinkedHashMap<ByteBuffer, Group> groups = new LinkedHashMap<>();
 
   /** A scan inside another's visitor must leave the windows alone. */
@@ -55,20 +55,28 @@ final class Windows {
   }
 
   Group forScan(byte[] name) {
-    ByteBuffer id = ByteBuffer.wrap(name);
-    Group known = groups.remove(id);
-    Group group = known == null ? new Group(rows.rows(name)) : known;
-    groups.put(id, group);
+    Group group = find(name);
+    if (group == null) {
+      group = new Group(rows.rows(name));
+      groups.put(ByteBuffer.wrap(name), group);
+    } else {
+      group.rescanned = true;
+    }
     return group;
   }
 
-  /** Forgets a share of the groups, those that were scanned longest ago. */
+  /** Forgets a share of the groups, but spares once each that was scanned again. */
   void shrink() {
-    Iterator<Group> oldest = groups.values().iterator();
-    for (int left = (groups.size() + 7) / 8; left > 0; left--) {
-      Group group = oldest.next();
-      group.windows.forEach(window -> group.forget(window.from, window.end));
-      oldest.remove();
+    for (int left = (groups.size() + 7) / 8; left > 0; ) {
+      ByteBuffer name = groups.keySet().iterator().next();
+      Group group = Objects.requireNonNull(groups.remove(name));
+      if (group.rescanned) {
+        group.rescanned = false;
+        groups.put(name, group);
+      } else {
+        group.windows.forEach(window -> group.forget(window.from, window.end));
+        left--;
+      }
     }
   }
 
@@ -78,6 +86,8 @@ final class Windows {
 
     /** Least recently used first. */
     private final List<Window> windows = new ArrayList<>(2);
+
+    private boolean rescanned;
 
     private Group(GroupTable.Group rows) {
       this.rows = rows;
@@ -116,8 +126,11 @@ final class Windows {
     }
 
     void onUsed(Window window) {
-      windows.remove(window);
-      windows.add(window);
+      // The order matters only when the next window would displace one.
+      if (windows.size() == WINDOWS_A_GROUP) {
+        windows.remove(window);
+        windows.add(window);
+      }
     }
 
     /**

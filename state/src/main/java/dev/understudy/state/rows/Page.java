@@ -286,7 +286,12 @@ final class Page {
       return holeStart - length;
     }
     if (capacity - rowsEnd < length) {
-      repack(length + spareFor(rowBytes + length), slabs);
+      if (home instanceof byte[] own && capacity - nameLength - rowBytes > length + rowBytes / 4) {
+        // A new array would live long enough for the collector to copy it. This one does not.
+        packRows(Arrays.copyOf(own, rowsEnd), 0);
+      } else {
+        repack(length + spareFor(rowBytes + length), slabs);
+      }
     }
     rowBytes += length;
     rowsEnd += length;
@@ -369,6 +374,12 @@ final class Page {
     int oldBase = base;
     int oldCapacity = capacity;
     slabs.house(this, nameLength + rowBytes + spare);
+    packRows(old, oldBase);
+    slabs.release(oldHome, oldBase, oldBase + oldCapacity);
+  }
+
+  /** Fills this page's room with the rows from where they have been, leaving no holes. */
+  private void packRows(byte[] old, int oldBase) {
     // The first row belongs in the name's cache line.
     if (rowsEnd == nameLength + rowBytes && (first == end || row(placeOf(0)) == nameLength)) {
       System.arraycopy(old, oldBase, rows(), base, rowsEnd);
@@ -381,7 +392,6 @@ final class Page {
     }
     holeStart = 0;
     holeEnd = 0;
-    slabs.release(oldHome, oldBase, oldBase + oldCapacity);
   }
 
   /** Copies a row to the end of this page's, and returns its new place. */
