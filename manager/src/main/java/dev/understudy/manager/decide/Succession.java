@@ -57,8 +57,11 @@ final class Succession {
     List<Member> able =
         Facts.those(
             present, each -> !draft.isFilling(each.node()) && facts.mayLead(draft, each.node()));
-    if (!Facts.any(able, facts::isRunning)
-        && Facts.any(staying, each -> !present.contains(each) && mayYetAnswer(each, draft))) {
+    List<Member> asked = Facts.those(staying, each -> !present.contains(each));
+    // Without a short wait, the first member to answer would get all of a failed node's roles.
+    if (Facts.any(able, facts::isRunning)
+        ? Facts.any(asked, each -> isAboutToAnswer(each, draft))
+        : Facts.any(asked, each -> mayYetAnswer(each, draft))) {
       return;
     }
     able = Facts.those(able, each -> facts.yields.count(draft, each.node()) == 0);
@@ -75,6 +78,10 @@ final class Succession {
     if (!able.isEmpty()) {
       draft.appoint(facts.choosePrimary(draft, able), false);
     }
+  }
+
+  private boolean isAboutToAnswer(Member life, Draft draft) {
+    return !facts.hasPassed(facts.fleet.answerDueNanos(facts.view(life)), draft);
   }
 
   private boolean mayYetAnswer(Member life, Draft draft) {
