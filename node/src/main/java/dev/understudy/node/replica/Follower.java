@@ -97,6 +97,16 @@ final class Follower {
     return role == Role.MEMBER || candidate;
   }
 
+  /** Whether commits wait for it, or for some learner to stand in. */
+  boolean isAwaited() {
+    return isRequired() || primary.followers.isShortOfAMachine();
+  }
+
+  /** Whether the worker of this partition has so much queued that other work should wait. */
+  boolean isNodeBehind() {
+    return replica.state.isBehind();
+  }
+
   /** Whether the link's grants cover the partition (L3). */
   boolean isFenced() {
     return stage != Stage.DETACHED && stage != Stage.OPENING;

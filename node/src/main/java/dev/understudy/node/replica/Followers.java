@@ -139,6 +139,18 @@ final class Followers implements Iterable<Follower> {
     return false;
   }
 
+  /** Whether no member on another machine is to stay. */
+  boolean isShortOfAMachine() {
+    for (Follower follower : all) {
+      if (follower.role == Follower.Role.MEMBER
+          && follower.isOnAnotherMachine()
+          && !primary.replica.config().dismissed().contains(follower.member.node())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** The index after which entries should stay in memory for a follower that is catching up. */
   long neededAfter() {
     long lowest = Long.MAX_VALUE;

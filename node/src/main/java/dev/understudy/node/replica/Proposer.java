@@ -151,7 +151,7 @@ final class Proposer {
   private boolean isReadyToJoin(Follower learner) {
     return learner.keepsUp()
         && learner.fitness() == Fitness.WHOLE
-        && (learner.link.isSteady() || isShortOfAMachine());
+        && (learner.link.isSteady() || primary.followers.isShortOfAMachine());
   }
 
   /** A second disk for new writes, which need not hold the state yet. */
@@ -165,17 +165,6 @@ final class Proposer {
       }
     }
     return null;
-  }
-
-  private boolean isShortOfAMachine() {
-    for (Follower follower : primary.followers) {
-      if (follower.role == Follower.Role.MEMBER
-          && follower.isOnAnotherMachine()
-          && !replica.config().dismissed().contains(follower.member.node())) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private void proposeIfNews(List<Follower> chosen, EntryId floor) {
@@ -223,18 +212,17 @@ final class Proposer {
     if (outstanding != null) {
       return;
     }
-    fruitlessDrops = isShortOfAMachine() ? fruitlessDrops : 0;
+    fruitlessDrops = primary.followers.isShortOfAMachine() ? fruitlessDrops : 0;
     long patienceNanos =
         (PATIENCE_SUSPICIONS * replica.node.links.patienceNanos())
             << Math.min(fruitlessDrops, MAX_DOUBLINGS);
     List<Member> dropped = new ArrayList<>();
     for (Follower follower : primary.followers) {
       boolean member = follower.role == Follower.Role.MEMBER;
-      boolean awaited = follower.isRequired() || isShortOfAMachine();
       if (member && follower.isUnusable()) {
         dropped.add(follower.member.asLost());
       } else if (!replica.config().dismissed().contains(follower.member.node())
-          && (follower.isUnusable() || (awaited && follower.overdueNanos() > patienceNanos))) {
+          && (follower.isUnusable() || (follower.isAwaited() && follower.overdueNanos() > patienceNanos))) {
         dropped.add(member && follower.lacksCommits() ? follower.member.asLost() : follower.member);
       }
     }
