@@ -10,8 +10,11 @@ final class Lane {
   private static final long LONGEST_PAUSE_NANOS = 128_000_000;
   private static final int SMALLEST_WINDOW = 4;
 
-  /** More would only fill the node, and be worked off ahead of other partitions' older calls. */
+  /** More of a backlog would be worked off ahead of other partitions' older calls. */
   private static final int STALLED_WINDOW = 16;
+
+  /** A call that has waited longer to be sent is part of a backlog. */
+  private static final long FRESH_NANOS = 50_000_000;
 
   /** Long enough to have asked the replicas, a relay and a manager, each more than once. */
   private static final long SEARCH_NANOS = 5_000_000_000L;
@@ -156,8 +159,13 @@ final class Lane {
     return Objects.requireNonNull(firstUnsent).serial;
   }
 
+  /**
+   * A stalled lane still sends calls as they come. A primary that waits for a failed backup runs
+   * and logs them meanwhile, and so has that much less to do once it can commit.
+   */
   boolean maySend(long now) {
-    return now >= resumeNanos && inFlight < (stalled ? Math.min(window, STALLED_WINDOW) : window);
+    boolean held = stalled && firstUnsent != null && now - firstUnsent.startedNanos > FRESH_NANOS;
+    return now >= resumeNanos && inFlight < (held ? Math.min(window, STALLED_WINDOW) : window);
   }
 
   /** Whether a read should pass the writes that wait, as it may not share their trouble. */
