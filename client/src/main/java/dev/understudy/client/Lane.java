@@ -57,6 +57,10 @@ final class Lane {
   private @Nullable Call firstUnsent;
   private int unsent;
   private int inFlight;
+
+  /** Reads pass a stalled lane's writes, and must not use up the room that those need to end it. */
+  private int writesInFlight;
+
   private long progressNanos;
   private long movedNanos;
   private boolean stalled;
@@ -165,7 +169,7 @@ final class Lane {
    */
   boolean maySend(long now) {
     boolean held = stalled && firstUnsent != null && now - firstUnsent.startedNanos > FRESH_NANOS;
-    return now >= resumeNanos && inFlight < (held ? Math.min(window, STALLED_WINDOW) : window);
+    return now >= resumeNanos && inFlight < window && !(held && writesInFlight >= STALLED_WINDOW);
   }
 
   /** Whether a read should pass the writes that wait, as it may not share their trouble. */
@@ -185,6 +189,7 @@ final class Lane {
     call.sentNanos = now;
     call.link = link;
     progressNanos = inFlight++ == 0 ? now : progressNanos;
+    writesInFlight += call.id == null ? 0 : 1;
     link.openCalls++;
     link.outbox.movingCalls += stalled ? 0 : 1;
     link.send(call.request(relayed));
@@ -231,6 +236,7 @@ final class Lane {
     link.openCalls--;
     link.outbox.movingCalls -= stalled ? 0 : 1;
     inFlight--;
+    writesInFlight -= call.id == null ? 0 : 1;
     stalled &= inFlight > 0;
   }
 
