@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.World;
+import dev.understudy.protocol.CallMessage.ReadRequest;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.Route;
@@ -59,6 +60,18 @@ class BacklogTest {
     primary.script = request -> Status.OK;
     world.await(() -> answered == 60_000, ofSeconds(4));
     assertEquals(60_000, cluster.applied.size());
+  }
+
+  @Test
+  void slowReadsDoNotKeepTheirPartitionsWritesInTheClient() {
+    primary.script = request -> request instanceof ReadRequest ? null : Status.OK;
+    for (int i = 0; i < 100; i++) {
+      client.read("hot", COMMAND, (outcome, body) -> {});
+    }
+    primary.answerAfterNanos = 150_000_000;
+    world.runFor(ofMillis(100));
+    writeFor(20, i -> "hot");
+    world.await(() -> answered == 2_000, ofMillis(600));
   }
 
   @Test

@@ -222,7 +222,8 @@ final class Proposer {
       if (member && follower.isUnusable()) {
         dropped.add(follower.member.asLost());
       } else if (!replica.config().dismissed().contains(follower.member.node())
-          && (follower.isUnusable() || (follower.isAwaited() && follower.overdueNanos() > patienceNanos))) {
+          && (follower.isUnusable()
+              || (follower.isAwaited() && follower.overdueNanos() > patienceNanos))) {
         dropped.add(member && follower.lacksCommits() ? follower.member.asLost() : follower.member);
       }
     }

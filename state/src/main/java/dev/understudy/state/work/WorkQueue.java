@@ -243,7 +243,7 @@ public final class WorkQueue {
   }
 
   private boolean maySendWaiting() {
-    return !waiting.isEmpty() && batchesOut - slicesOut < BATCHES_AT_ONCE;
+    return !waiting.isEmpty() && batchesOut - slicesOut < (yieldsToApplies() ? 1 : BATCHES_AT_ONCE);
   }
 
   private boolean maySendSlice() {
@@ -252,13 +252,18 @@ public final class WorkQueue {
 
   /** What nobody waits for is put off during a backlog, for as long as the queue has room. */
   private boolean yieldsToCalls() {
-    return openCalls >= BACKLOG_CALLS && bytes < fullBytes / 4 * 3;
+    return openCalls >= BACKLOG_CALLS && bytes < fullBytes / 8 * 5;
+  }
+
+  /** A full queue would stop the writes of every primary that this node backs up. */
+  private boolean yieldsToApplies() {
+    return bytes > fullBytes / 4 * 3 && gathering.hasRipe();
   }
 
   private void send() {
     sendDue = false;
     if (maySendWaiting()) {
-      sendBatch(this::finish);
+      sendBatch(yieldsToApplies() ? LEAST_SLICE_COST : BATCH_COST, this::finish);
     }
     if (maySendSlice()) {
       int sliceCost =
@@ -269,7 +274,7 @@ public final class WorkQueue {
       }
       if (!waiting.isEmpty()) {
         slicesOut++;
-        sendBatch(this::finishSlice);
+        sendBatch(BATCH_COST, this::finishSlice);
       }
     }
     sendSoon();
@@ -281,9 +286,9 @@ public final class WorkQueue {
     sendSoon();
   }
 
-  private void sendBatch(Consumer<Agenda.Outcome> then) {
-    List<Task> batch = new ArrayList<>(Math.min(waiting.size(), BATCH_COST));
-    for (int cost = 0; cost < BATCH_COST && !waiting.isEmpty(); ) {
+  private void sendBatch(int mostCost, Consumer<Agenda.Outcome> then) {
+    List<Task> batch = new ArrayList<>(Math.min(waiting.size(), mostCost));
+    for (int cost = 0; cost < mostCost && !waiting.isEmpty(); ) {
       cost += waiting.element().cost();
       batch.add(waiting.remove());
     }
