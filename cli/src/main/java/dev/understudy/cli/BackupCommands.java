@@ -45,7 +45,8 @@ final class BackupCommands {
 
     Partitions connect() {
       return new Partitions(
-          options, Duration.ofSeconds(Ranges.require("--timeout", timeoutSeconds, 1, 86_400)));
+              options, Duration.ofSeconds(Ranges.require("--timeout", timeoutSeconds, 1, 86_400)))
+          .requireStore();
     }
 
     int atOnce(int byDefault) {

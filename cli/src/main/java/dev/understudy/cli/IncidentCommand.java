@@ -1,19 +1,29 @@
 package dev.understudy.cli;
 
+import dev.understudy.cli.backup.Partitions;
 import dev.understudy.cli.incident.Incident;
+import dev.understudy.cli.incident.LoggedCalls;
+import dev.understudy.cli.incident.Witnesses;
 import dev.understudy.cli.options.ClusterOptions;
-import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.cli.support.Ranges;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.AskHistory;
+import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.workload.scenario.Scenario;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,8 +31,10 @@ import picocli.CommandLine.Option;
 @Command(
     name = "incident",
     description =
-        "Prints a scenario with the cluster's shape and its recent failures, as the managers saw them.")
+        "Prints a scenario with the cluster's shape, settings, recent failures and real calls, for `sim --explore`.")
 final class IncidentCommand implements Callable<Integer> {
+  private static final int MOST_PARTITIONS_UNASKED = 256;
+
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
   @Option(
@@ -31,28 +43,63 @@ final class IncidentCommand implements Callable<Integer> {
       description = "How far back to look. Default: ${DEFAULT-VALUE}.")
   private int minutes = 60;
 
+  @Option(
+      names = "--key",
+      paramLabel = "K",
+      description =
+          "A key that showed the symptom. Only such keys' partitions give calls. Default: all, up to 256.")
+  private Set<String> keys = new TreeSet<>();
+
   @Override
   public Integer call() {
     long sinceMillis =
         System.currentTimeMillis()
             - TimeUnit.MINUTES.toMillis(Ranges.require("--minutes", minutes, 1, 10_000_000));
-    try (Operations operations = cluster.operations()) {
+    try (Operations operations = cluster.operations();
+        Partitions partitions = new Partitions(cluster, Duration.ZERO)) {
       Status status = operations.status();
-      if (status.partitions() == 0) {
-        throw new Failure("the cluster has not been laid out yet");
+      List<NodeStatus> fleet = operations.nodes();
+      Incident incident = Incident.of(status, fleet, events(operations, sinceMillis));
+      Witnesses witnesses = new Witnesses(partitions);
+      Witnesses.Start start = witnesses.start(fleet);
+      LoggedCalls calls =
+          new LoggedCalls(partitions.schema, keys, incident.moments(), System.currentTimeMillis());
+      for (int partition : involved(partitions.count)) {
+        Consumer<Entry> recent =
+            entry -> {
+              if (entry.wallMillis() >= sinceMillis) {
+                calls.add(partition, entry);
+              }
+            };
+        if (!witnesses.readLog(partition, recent)) {
+          System.err.println(
+              "No member of partition " + partition + " answers, so its calls are missing.");
+        }
       }
-      Scenario scenario =
-          Incident.toScenario(status, operations.nodes(), events(operations, sinceMillis));
+      Scenario scenario = incident.toScenario(start, partitions.schema, calls);
       System.out.printf(
-          "# Cluster %016x, inferred from the managers' history. The workload is a guess.%n",
+          "# Cluster %016x. The faults are inferred from the managers' history.%n",
           status.cluster());
       System.out.print(scenario.toToml());
-      System.err.println(
-          "Found "
-              + scenario.faults().size()
-              + " faults. Save this as a file, and run it with `understudy sim FILE`.");
+      System.err.printf(
+          "Found %d faults, and kept %,d of %,d logged calls. Save this as a file, and run `understudy sim FILE --explore`.%n",
+          scenario.faults().size(), scenario.origin().calls().size(), calls.seen());
     }
     return 0;
+  }
+
+  private int[] involved(int partitions) {
+    if (keys.isEmpty() && partitions > MOST_PARTITIONS_UNASKED) {
+      throw new IllegalArgumentException(
+          "this cluster has %d partitions: name a key that showed the symptom, with --key"
+              .formatted(partitions));
+    }
+    return keys.isEmpty()
+        ? IntStream.range(0, partitions).toArray()
+        : keys.stream()
+            .mapToInt(key -> Partitioning.partitionOf(key, partitions))
+            .distinct()
+            .toArray();
   }
 
   private static List<Event> events(Operations operations, long sinceMillis) {

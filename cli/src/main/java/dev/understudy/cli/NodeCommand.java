@@ -1,5 +1,6 @@
 package dev.understudy.cli;
 
+import dev.understudy.cli.incident.Witnesses;
 import dev.understudy.cli.options.ServiceOptions;
 import dev.understudy.cli.options.StoreKind;
 import dev.understudy.cli.recording.Program;
@@ -24,7 +25,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +117,11 @@ final class NodeCommand implements Callable<Integer> {
           "turn_gap must be at most 20ms, or heartbeats would be late");
     }
     Service hosted = service.host(bound, server.directory());
+    Map<String, Object> actual = new TreeMap<>(settings.values());
+    actual.put("store", (onDisk ? StoreKind.DISK : StoreKind.MEMORY).toString());
+    actual.put("workers", (long) workers);
+    String description =
+        new Witnesses.Start(bound.implementation().getName(), new Settings(actual)).toText();
     return new Server(name, server, turnGapNanos)
         .run(
             "%s --loops %d --store %s"
@@ -124,7 +132,8 @@ final class NodeCommand implements Callable<Integer> {
                 Program.of(
                     options.get(loop),
                     hosted,
-                    onDisk ? openStores(env, directory, wanted) : List.of()));
+                    onDisk ? openStores(env, directory, wanted) : List.of(),
+                    description));
   }
 
   /**

@@ -83,8 +83,12 @@ final class SimCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     // Some locales have digits of their own, which would make a trace depend on where it is taken.
     Locale.setDefault(Locale.ROOT);
-    Subject subject = subject();
+
     Scenario scenario = file == null ? null : Scenario.read(file);
+    if (scenario != null && scenario.origin().isReal()) {
+      service.defaultTo(scenario.origin().service());
+    }
+    Subject subject = subject();
     if (threads != null) {
       Ranges.require("--threads", threads, 1, 1024);
     }

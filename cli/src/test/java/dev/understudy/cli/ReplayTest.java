@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,7 +82,7 @@ class ReplayTest {
   }
 
   @Test
-  void eachPrimaryGetsANewInstanceAndAnotherBuildStopsAtTheFirstDifferenceOrCrash()
+  void aFieldLostInARestartShowsInAnIncidentAndReplaysExactlyButNotWithAnotherBuild()
       throws Exception {
     Path same = build(ON_A_STORE, "");
     String address = start(same);
@@ -90,7 +91,17 @@ class ReplayTest {
     address = start(same);
     assertEquals("2", run("call", "--cluster", address, "take", "ann", 2).exits(0));
     assertEquals("5", run("call", "--cluster", address, "take", "ann", 3).exits(0));
+    Path incident =
+        Files.writeString(
+            scratch.resolve("incident.toml"),
+            run("incident", "--cluster", address, "--key=ann").exits(0));
     stop();
+
+    run("sim", incident, "--explore", "--seeds=1", "--classpath", same, "--out", scratch).exits(1);
+    Scenario shrunk = Scenario.read(scratch.resolve("seed-1.toml"));
+    assertEquals(3, Scenario.read(incident).origin().calls().size());
+    assertEquals(2, shrunk.origin().calls().size(), shrunk.toToml());
+    assertEquals(0, shrunk.workload().rate());
 
     assertEquals(5, replay(same).json().get("result").asInt());
     JsonNode line = lastLine(replay(build(ON_A_STORE, "if (amount == 2) amount++")));

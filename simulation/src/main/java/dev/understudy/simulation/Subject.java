@@ -59,7 +59,8 @@ public final class Subject {
   }
 
   BoundService service(Scenario scenario) {
-    Map<String, String> all = new TreeMap<>(settings);
+    Map<String, String> all = new TreeMap<>(scenario.origin().settings());
+    all.putAll(settings);
     if (isInbox()) {
       all.putIfAbsent("keep", String.valueOf(scenario.workload().keep()));
     }

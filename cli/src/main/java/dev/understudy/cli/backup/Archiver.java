@@ -129,7 +129,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     located[partition] = true;
     locators.execute(
         () -> {
-          List<Address> members = partitions.route(partition, again).primaryFirst();
+          List<Address> members = partitions.route(partition, again).members();
           env.execute(() -> then.accept(members));
         });
   }

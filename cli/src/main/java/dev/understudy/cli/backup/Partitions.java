@@ -25,7 +25,8 @@ import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import dev.understudy.service.Schema;
-import dev.understudy.service.Shape;
+import dev.understudy.state.archive.LogLinks;
+import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
@@ -51,8 +52,8 @@ public final class Partitions implements AutoCloseable {
   private static final Response NO_ANSWER = new Response(NO_TAG, Status.UNCERTAIN, new byte[0]);
 
   final long cluster;
-  final int count;
-  final Schema schema;
+  public final int count;
+  public final Schema schema;
   final Security security;
 
   /** How long a partition may make no progress. */
@@ -66,15 +67,14 @@ public final class Partitions implements AutoCloseable {
 
   // These belong to the loop.
   private final Map<Address, Link> links = new HashMap<>();
+  private final LogLinks logLinks;
   private long lastTag;
 
   /** Where a partition's members are, as far as the managers know. */
-  record Route(@Nullable Address primary, List<Address> backups) {
-    /** Empty without a primary. */
-    List<Address> primaryFirst() {
-      return primary == null
-          ? List.of()
-          : Stream.concat(Stream.of(primary), backups.stream()).toList();
+  public record Route(@Nullable Address primary, List<Address> backups) {
+    /** The primary comes first, if there is one. */
+    public List<Address> members() {
+      return Stream.concat(Stream.ofNullable(primary), backups.stream()).toList();
     }
   }
 
@@ -95,13 +95,31 @@ public final class Partitions implements AutoCloseable {
     } catch (CallFailedException failed) {
       throw new Failure(String.valueOf(failed.getMessage()));
     }
-    if (schema.state().kind() != Shape.Kind.VOID) {
+
+    env = RealEnvironment.start(RuntimeOptions.client("partitions", security, Halt::process));
+    switchboard = new Switchboard(env, cluster, Member.NOBODY);
+    logLinks = new LogLinks(env, switchboard);
+  }
+
+  /** Only rows can be backed up. */
+  public Partitions requireStore() {
+    if (!schema.usesStore()) {
+      close();
       throw new IllegalArgumentException(
           schema.name()
               + " keeps its state on the heap, and this command is only for services on a Store");
     }
-    env = RealEnvironment.start(RuntimeOptions.client("partitions", security, Halt::process));
-    switchboard = new Switchboard(env, cluster, Member.NOBODY);
+    return this;
+  }
+
+  /** One attempt, whose answer is NotNow if there was none. */
+  public LogMessage askAboutLogs(Address node, LongFunction<LogMessage> question) {
+    CompletableFuture<LogMessage> answer = new CompletableFuture<>();
+    env.execute(
+        () ->
+            logLinks.ask(
+                node, question, TimeUnit.SECONDS.toNanos(ATTEMPT_SECONDS), answer::complete));
+    return answer.join();
   }
 
   String clusterId() {
@@ -130,7 +148,7 @@ public final class Partitions implements AutoCloseable {
   }
 
   /** Without an answer from the managers, it is the route that was known before. */
-  Route route(int partition, boolean askAgain) {
+  public Route route(int partition, boolean askAgain) {
     Route known = routes.get(partition);
     if (known != null && !askAgain) {
       return known;

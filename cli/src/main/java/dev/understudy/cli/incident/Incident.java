@@ -5,8 +5,10 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
+import dev.understudy.service.Schema;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
+import dev.understudy.workload.scenario.Origin;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Target;
 import java.time.Duration;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,7 +41,16 @@ public final class Incident {
 
   private static final long ELECTION_MILLIS = 5_000;
 
+  /** Far from any fault, a longer pause between calls only costs time. */
+  private static final long LONGEST_CALM_MILLIS = 2_000;
+
+  /** Few, so that made-up calls meet each other. */
+  private static final long MADE_UP_USERS = 100;
+
+  private static final long MADE_UP_RATE = 100;
+
   private final Status status;
+  private final int loops;
   private final int racks;
   private final int nodes;
 
@@ -49,10 +61,12 @@ public final class Incident {
 
   private final List<Outage> outages = new ArrayList<>();
   private final Map<Integer, Outage> open = new TreeMap<>();
+  private final Map<Integer, Outage> drains = new TreeMap<>();
+  private boolean recovered;
 
   private static final class Outage {
     final long startMillis;
-    final Target target;
+    Target target;
     Kind kind;
     long endMillis = Long.MAX_VALUE;
     List<Target> from = List.of();
@@ -73,6 +87,7 @@ public final class Incident {
 
   private Incident(Status status, List<NodeStatus> fleet) {
     this.status = status;
+    loops = fleet.stream().mapToInt(node -> NodeIds.loop(node.node()) + 1).max().orElse(1);
     Map<Integer, Set<Integer>> byRack = new TreeMap<>();
     fleet.forEach(
         node ->
@@ -92,7 +107,7 @@ public final class Incident {
   }
 
   /** The events are oldest first. */
-  public static Scenario toScenario(Status status, List<NodeStatus> fleet, List<Event> events) {
+  public static Incident of(Status status, List<NodeStatus> fleet, List<Event> events) {
     Incident incident = new Incident(status, fleet);
     boolean founding = events.stream().anyMatch(event -> event.kind() == Event.Kind.LAID_OUT);
     for (Event event : events) {
@@ -101,8 +116,16 @@ public final class Incident {
         incident.read(event);
       }
     }
-    return incident.scenario(
-        fleet.stream().mapToInt(node -> NodeIds.loop(node.node()) + 1).max().orElse(1));
+    incident.outages.sort(Comparator.comparingLong(outage -> outage.startMillis));
+    return incident;
+  }
+
+  /** When faults began or ended, by the wall clock. */
+  public TreeSet<Long> moments() {
+    return outages.stream()
+        .flatMap(outage -> Stream.of(outage.startMillis, outage.endMillis))
+        .filter(millis -> millis != Long.MAX_VALUE)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private void read(Event event) {
@@ -114,6 +137,7 @@ public final class Incident {
       outages.add(election);
       return;
     }
+    recovered |= event.kind() == Event.Kind.PARTITION_FORCED;
     Integer node = numbers.get(NodeIds.machine(event.subject()));
     if (node == null) {
       return;
@@ -137,7 +161,26 @@ public final class Incident {
       case DISK_REPLACED -> restart(event, node, kind -> Kind.WIPE);
       case DISK_ROLLED_BACK -> restart(event, node, kind -> Kind.ROLLBACK);
       case DISK_DAMAGED -> outages.add(new Outage(seen, Kind.CORRUPT_DISK, target(node)));
+      case NODE_JOINED -> outages.add(new Outage(seen, Kind.JOIN, target(node)));
+      case NODE_OPERATED -> operate(event, node);
       default -> {}
+    }
+  }
+
+  /** The emulator's own operator writes nodes off when that is called for. */
+  private void operate(Event event, int node) {
+    if (event.reason().endsWith(Event.DRAINED)) {
+      if (drains.putIfAbsent(node, new Outage(event.wallMillis(), Kind.DRAIN, target(node)))
+          == null) {
+        outages.add(drains.get(node));
+      }
+    } else if (event.reason().endsWith(Event.UNDRAINED)) {
+      Outage drain = drains.remove(node);
+      if (drain != null) {
+        drain.endMillis = event.wallMillis();
+      }
+    } else {
+      recovered = true;
     }
   }
 
@@ -169,9 +212,61 @@ public final class Incident {
     }
   }
 
-  private Scenario scenario(int loops) {
-    outages.sort(Comparator.comparingLong(outage -> outage.startMillis));
-    TreeMap<Long, Long> times = timeline();
+  /** With the nodes' settings, and real calls among the faults. */
+  public Scenario toScenario(Witnesses.Start start, Schema schema, LoggedCalls logged) {
+    aimAtPrimaries(logged);
+    List<LoggedCalls.Logged> calls = logged.inOrder();
+    TreeMap<Long, Long> times =
+        timeline(calls.stream().map(LoggedCalls.Logged::wallMillis).toList());
+    Origin origin =
+        new Origin(
+            start.service(),
+            schema.settingValues(),
+            calls.stream()
+                .map(
+                    call ->
+                        new Origin.Call(
+                            times.getOrDefault(call.wallMillis(), 0L) * MILLISECOND,
+                            call.op(),
+                            call.args()))
+                .toList());
+    Scenario scenario = scenario(times).withSettings(start.settings()).withOrigin(origin);
+    return (recovered ? scenario.with("settings.recover", true) : scenario)
+        .with("workload.rate", calls.isEmpty() ? MADE_UP_RATE : 0);
+  }
+
+  /**
+   * The emulator starts from the cluster's first placement, which may have changed since. If a
+   * partition with calls got a new primary as one node failed alone, that node was its primary.
+   */
+  private void aimAtPrimaries(LoggedCalls logged) {
+    for (Outage outage : outages) {
+      String key =
+          logged.takenOver(
+              outage.startMillis - TOGETHER_MILLIS / 4, outage.startMillis + 2 * TOGETHER_MILLIS);
+      boolean isAlone =
+          outages.stream()
+              .noneMatch(
+                  other ->
+                      other != outage
+                          && other.startMillis <= outage.endMillis
+                          && other.endMillis >= outage.startMillis - 2 * TOGETHER_MILLIS);
+      if (key != null
+          && isAlone
+          && outage.target.kind() == Target.Kind.NODE
+          && outage.kind != Kind.JOIN
+          && outage.kind != Kind.CUT) {
+        outage.target = Target.parse("primary:" + key);
+      }
+    }
+  }
+
+  /** The shape and the faults alone. */
+  Scenario toScenario() {
+    return scenario(timeline(List.of()));
+  }
+
+  private Scenario scenario(TreeMap<Long, Long> times) {
     List<Fault> faults = new ArrayList<>();
     List<Outage> left = new ArrayList<>(outages);
     while (!left.isEmpty()) {
@@ -197,36 +292,34 @@ public final class Incident {
           });
     }
     long lastMillis = times.isEmpty() ? 0 : times.lastEntry().getValue();
-    return Scenario.parse("")
+    return Scenario.parse("fleet = { racks = 1, replicas = 1 }")
         .with("fleet.nodes", Math.max(nodes, status.replicas()))
         .with("fleet.racks", racks)
         .with("fleet.loops", loops)
         .with("fleet.managers", status.managers().size())
         .with("fleet.partitions", status.partitions())
         .with("fleet.replicas", status.replicas())
-        .with("workload.users", 200L * status.partitions())
-        .with("workload.rate", Math.max(1000, status.requestsPerSecond()))
+        .with("workload.users", MADE_UP_USERS)
         .with("workload.duration", Duration.ofMillis(lastMillis + AFTERMATH_MILLIS))
         .withFaults(faults);
   }
 
-  /** The scenario's time for each start and end. */
-  private TreeMap<Long, Long> timeline() {
+  /** The scenario's time for each start and end, and for each call. */
+  private TreeMap<Long, Long> timeline(List<Long> callMillis) {
+    TreeSet<Long> moments = moments();
+    TreeSet<Long> all = new TreeSet<>(moments);
+    all.addAll(callMillis);
     TreeMap<Long, Long> times = new TreeMap<>();
-    outages.stream()
-        .flatMap(outage -> Stream.of(outage.startMillis, outage.endMillis))
-        .filter(millis -> millis != Long.MAX_VALUE)
-        .sorted()
-        .distinct()
-        .forEach(
-            millis -> {
-              Map.Entry<Long, Long> last = times.lastEntry();
-              times.put(
-                  millis,
-                  last == null
-                      ? LEAD_MILLIS
-                      : last.getValue() + Math.min(LONGEST_LULL_MILLIS, millis - last.getKey()));
-            });
+    long time = LEAD_MILLIS;
+    for (long millis : all) {
+      Long before = times.isEmpty() ? null : times.lastKey();
+      if (before != null) {
+        Long moment = moments.floor(before);
+        long ofLull = moment == null ? 0 : moment + LONGEST_LULL_MILLIS - before;
+        time += Math.min(millis - before, Math.max(LONGEST_CALM_MILLIS, ofLull));
+      }
+      times.put(millis, time);
+    }
     return times;
   }
 

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -48,6 +49,11 @@ public final class ServiceOptions {
 
   public boolean isInbox() {
     return className == null || className.equals(StoredInbox.class.getName());
+  }
+
+  /** Names the class, unless an option has. */
+  public void defaultTo(String name) {
+    className = Objects.requireNonNullElse(className, name);
   }
 
   public Map<String, String> settings() {

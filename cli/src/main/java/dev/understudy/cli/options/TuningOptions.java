@@ -41,7 +41,8 @@ public final class TuningOptions {
     return changed;
   }
 
-  private static Object typed(String text) {
+  /** A value as a scenario would hold it. */
+  public static Object typed(String text) {
     if (text.matches("-?[0-9][0-9_]{0,17}")) {
       return Long.parseLong(text.replace("_", ""));
     }

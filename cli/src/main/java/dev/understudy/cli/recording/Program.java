@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** What is to run on a loop: a manager, or a node with its service and any disk stores. */
 public record Program(Setup setup, @Nullable Service service, List<? extends DiskStore> stores) {
   public static Program of(ManagerOptions options) {
-    return new Program(new Setup(null, 0, new byte[0], options), null, List.of());
+    return new Program(new Setup(null, 0, new byte[0], "", options), null, List.of());
   }
 
-  public static Program of(NodeOptions options, Service service, List<? extends DiskStore> stores) {
-    return new Program(new Setup(options, stores.size(), service.schema(), null), service, stores);
+  public static Program of(
+      NodeOptions options, Service service, List<? extends DiskStore> stores, String description) {
+    return new Program(
+        new Setup(options, stores.size(), service.schema(), description, null), service, stores);
   }
 
   /** Without an observer, the role counts for its metrics. */
@@ -29,6 +31,11 @@ public record Program(Setup setup, @Nullable Service service, List<? extends Dis
     return node == null
         ? new ManagerRole(env, Objects.requireNonNull(setup.manager()), observer)
         : new NodeRole(
-            env, node, Objects.requireNonNull(service), stores.isEmpty() ? null : stores, observer);
+            env,
+            node,
+            Objects.requireNonNull(service),
+            stores.isEmpty() ? null : stores,
+            setup.description(),
+            observer);
   }
 }

@@ -12,10 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stores how many disk stores the node has
  * @param schema the service's, by which a replay knows that it has been given the same
+ * @param description what the node tells operators of how it was started
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Setup(
-    @Nullable NodeOptions node, int stores, byte[] schema, @Nullable ManagerOptions manager) {
+    @Nullable NodeOptions node,
+    int stores,
+    byte[] schema,
+    String description,
+    @Nullable ManagerOptions manager) {
   /** The first block of a recording. */
   record Head(String name, long wallMillis, Setup setup) {
     static final Codec<Head> CODEC = Records.codec(Head.class);

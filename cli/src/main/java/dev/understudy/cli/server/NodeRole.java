@@ -28,11 +28,13 @@ public final class NodeRole implements Role, Observer {
       NodeOptions options,
       Service service,
       @Nullable List<? extends DiskStore> stores,
+      String description,
       @Nullable Observer observer) {
     loop = Integer.toString(NodeIds.loop(options.node()));
     node = Node.start(env, options, service, stores, observer == null ? this : observer);
     meters = new MethodMeters(Schema.decode(service.schema()));
     node.meterCalls(meters);
+    node.describeAs(description);
   }
 
   /** Nothing here needs the entries, so they are not decoded. */

@@ -1,6 +1,7 @@
 package dev.understudy.cli.support;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.module.SimpleModule;
@@ -34,6 +35,19 @@ public final class Json {
   /** As {@link #line}, with surrogates escaped, since a lone one has no UTF-8. */
   public static byte[] utf8(Object value) throws IOException {
     return MAPPER.writeValueAsBytes(value);
+  }
+
+  /** As {@link #line}, in printable ASCII. */
+  public static String escaped(Object value) {
+    try {
+      return MAPPER
+          .writer()
+          .with(JsonWriteFeature.ESCAPE_NON_ASCII)
+          .writeValueAsString(value)
+          .replace("\u007f", "\\u007F");
+    } catch (JsonProcessingException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   public static <T> T read(Path file, Class<T> type) throws IOException {

@@ -29,7 +29,7 @@ class IncidentTest {
             at(5020, Kind.DISK_STOPPED, 0));
     Scenario scenario =
         Scenario.parse(
-            Incident.toScenario(Fleets.status(6, 3, -1), Fleets.nodes(6, 3), events).toToml());
+            Incident.of(Fleets.status(6, 3, -1), Fleets.nodes(6, 3), events).toScenario().toToml());
     assertEquals(6, scenario.fleet().nodes());
     assertEquals(
         List.of(

@@ -193,7 +193,7 @@ public final class Operations {
   private void setDraining(List<NodeView> nodes, boolean draining, Runnable then) {
     for (NodeView node : nodes) {
       if (node.record().draining() != draining) {
-        String what = draining ? " is being drained" : " is no longer drained";
+        String what = draining ? Event.DRAINED : Event.UNDRAINED;
         agenda.note(Event.Kind.NODE_OPERATED, node.node(), node.name() + what);
         fleet.update(node, node.record().withDraining(draining));
       }

@@ -11,6 +11,11 @@ package dev.understudy.protocol.operations;
 public record Event(
     long number, long wallMillis, Kind kind, int subject, int other, String reason) {
 
+  /** What the reasons of {@link Kind#NODE_OPERATED} say, by which tools tell them apart. */
+  public static final String DRAINED = " is being drained";
+
+  public static final String UNDRAINED = " is no longer drained";
+
   /** What happened. */
   public enum Kind {
     LAID_OUT,

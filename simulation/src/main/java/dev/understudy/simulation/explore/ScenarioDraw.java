@@ -32,8 +32,19 @@ final class ScenarioDraw {
     scenario = base;
   }
 
-  /** A base scenario keeps its fleet, workload and own faults, and gets more faults drawn. */
+  /**
+   * A base scenario keeps its fleet, workload and own faults, and gets more faults drawn. One from
+   * a real cluster is varied instead, and with every fourth seed gets more, and made-up calls.
+   */
   static Scenario draw(long seed, @Nullable Scenario base, boolean inbox) {
+    if (base == null || !base.origin().isReal()) {
+      return drawOn(seed, base, inbox);
+    }
+    Scenario varied = Variation.of(base, seed);
+    return seed % 4 == 0 ? drawOn(seed, varied.with("workload.rate", 100), inbox) : varied;
+  }
+
+  private static Scenario drawOn(long seed, @Nullable Scenario base, boolean inbox) {
     ScenarioDraw draw = new ScenarioDraw(seed, base == null ? Scenario.parse("") : base);
     long stormMillis = draw.dice.pick(3000, 6000, 12_000, 20_000);
     // Dice of its own, so that every other seed stands for the same scenario with or without this.
@@ -82,7 +93,13 @@ final class ScenarioDraw {
     // A file's limits are for its own faults. The promises hold under any.
     Map<String, Double> expect = inbox && base == null ? Map.of("undecided_keys", 0.0) : Map.of();
     return new Scenario(
-        drawn.fleet(), drawn.workload(), drawn.settings(), drawn.bursts(), faults, expect);
+        drawn.fleet(),
+        drawn.workload(),
+        drawn.settings(),
+        drawn.bursts(),
+        faults,
+        expect,
+        drawn.origin());
   }
 
   /** On slow hardware, random refusals or a sync for each tiny segment make a lasting overload. */

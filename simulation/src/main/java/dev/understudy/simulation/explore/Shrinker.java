@@ -2,6 +2,7 @@ package dev.understudy.simulation.explore;
 
 import dev.understudy.simulation.Result;
 import dev.understudy.workload.scenario.Fault;
+import dev.understudy.workload.scenario.Origin;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Target;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,7 @@ final class Shrinker {
       before = best;
       cutAfterFailure();
       dropFaults();
+      dropCalls();
       simplify();
       simplifyFaults();
     } while (!best.scenario().equals(before.scenario()) && !isSpent());
@@ -83,13 +86,37 @@ final class Shrinker {
     }
   }
 
-  /** Halves first, then ever smaller runs of faults. */
   private void dropFaults() {
-    for (int size = Math.max(1, best.scenario().faults().size() / 2); size > 0; size /= 2) {
-      for (int from = best.scenario().faults().size() - size; from > -size; from -= size) {
-        List<Fault> fewer = new ArrayList<>(best.scenario().faults());
+    drop(Scenario::faults, Scenario::withFaults, Integer.MAX_VALUE);
+  }
+
+  /** There may be thousands, so a round ends at eighths, and the next goes on with what is left. */
+  private void dropCalls() {
+    Origin origin = best.scenario().origin();
+    if (!origin.calls().isEmpty()) {
+      change("workload.rate", 0);
+      long seen = result.failedAtNanos();
+      accept(
+          best.scenario()
+              .withOrigin(
+                  origin.withCalls(
+                      origin.calls().stream().filter(call -> call.atNanos() <= seen).toList())));
+      drop(
+          scenario -> scenario.origin().calls(),
+          (scenario, calls) -> scenario.withOrigin(origin.withCalls(calls)),
+          3);
+    }
+  }
+
+  /** Halves first, then ever smaller runs, for so many sizes. */
+  private <T> void drop(
+      Function<Scenario, List<T>> items, BiFunction<Scenario, List<T>, Scenario> with, int sizes) {
+    int size = Math.max(1, items.apply(best.scenario()).size() / 2);
+    for (int tried = 0; size > 0 && tried < sizes; size /= 2, tried++) {
+      for (int from = items.apply(best.scenario()).size() - size; from > -size; from -= size) {
+        List<T> fewer = new ArrayList<>(items.apply(best.scenario()));
         fewer.subList(Math.max(0, from), Math.min(from + size, fewer.size())).clear();
-        accept(best.scenario().withFaults(fewer));
+        accept(with.apply(best.scenario(), fewer));
       }
     }
   }

@@ -25,6 +25,9 @@ public final class Draw {
   private long[] seenResults = {};
   private int user;
 
+  /** Stands in for the user's key, while a real call is followed up. */
+  private @Nullable String realKey;
+
   Draw(Load load, RandomGenerator random) {
     this.load = load;
     this.random = random;
@@ -32,6 +35,9 @@ public final class Draw {
 
   /** The user's key: {@code u0} is the busiest. */
   public String key() {
+    if (realKey != null) {
+      return realKey;
+    }
     long generation = load.generation();
     return generation == 0
         ? "u" + load.part.global(user)
@@ -40,6 +46,9 @@ public final class Draw {
 
   /** The user's key, for a service whose keys are of the type long. */
   public long keyNumber() {
+    if (realKey != null && realKey.matches("-?[0-9]{1,18}")) {
+      return Long.parseLong(realKey);
+    }
     return (load.generation() << 32) + load.part.global(user);
   }
 
@@ -103,6 +112,12 @@ public final class Draw {
 
   Draw of(int partUser) {
     user = partUser;
+    realKey = null;
+    return this;
+  }
+
+  Draw of(String key) {
+    realKey = key;
     return this;
   }
 

@@ -19,6 +19,7 @@ import dev.understudy.workload.scenario.Traffic;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -44,6 +45,7 @@ public final class Load {
   final Mix mix;
   final Zipf zipf;
   final WrittenUsers written;
+  final List<RealCalls.Timed> realCalls;
 
   volatile Traffic lastRound;
 
@@ -85,6 +87,12 @@ public final class Load {
     lastRound = traffic;
     allWeight = new Zipf(traffic.users(), traffic.zipf(), Part.WHOLE).total();
     written = new WrittenUsers(users);
+    realCalls =
+        part.number() > 1
+            ? List.of()
+            : scenario.origin().calls().stream()
+                .map(call -> RealCalls.encode(call, service.description()))
+                .toList();
     service.contract().methods().forEach(method -> methods.put(method.signature().name(), method));
   }
 

@@ -34,6 +34,7 @@ public final class LoadDriver {
   private final Client client;
   private final LongSupplier clock;
   private final RandomGenerator random;
+  private final RealCalls realCalls;
 
   LoadDriver(
       Load load,
@@ -51,6 +52,7 @@ public final class LoadDriver {
     this.random = random;
     caller = new Caller(load, load.part.global(index), client, clock, new Draw(load, random));
     logs.add(caller.log);
+    realCalls = new RealCalls(load, index, caller);
   }
 
   List<RequestLog> logs() {
@@ -151,6 +153,7 @@ public final class LoadDriver {
               () -> load.filler,
               () -> random.nextInt(users)));
     }
+    realCalls.schedule(env, clock.getAsLong(), zero, end);
     TimedRun run = new TimedRun(env, caller, clock, streams, end, done);
     run.keepOpen(
         new Part(index + 1, load.clients()).share(load.part.share(round.inFlight())),
@@ -170,13 +173,17 @@ public final class LoadDriver {
 
   private void readBack(Batch.Pace pace, Runnable done) {
     Iterator<Integer> users = load.written.share(index, load.clients());
+    Iterator<String> realKeys = realCalls.keys();
     new Batch(
             env,
             caller,
             clock,
             pace,
             () -> {
-              if (!users.hasNext()) {
+              if (realKeys.hasNext()) {
+                realCalls.read(realKeys.next());
+                return true;
+              } else if (!users.hasNext()) {
                 return false;
               }
               int user = users.next();

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -36,6 +37,38 @@ record Form<T>(Function<JsonNode, T> reader, Function<T, String> writer) {
               targets.size() == 1
                   ? quote(targets.get(0))
                   : targets.stream().map(Form::quote).collect(Collectors.joining(", ", "[", "]")));
+
+  static final Form<String> TEXT = new Form<>(Form::text, Form::quote);
+
+  static final Form<Map<String, String>> TEXTS_BY_NAME =
+      new Form<>(
+          node -> {
+            Map<String, String> texts = new TreeMap<>();
+            require(node, node.isObject(), "settings, such as { keep = \"100\" }")
+                .properties()
+                .forEach(entry -> texts.put(entry.getKey(), text(entry.getValue())));
+            return Collections.unmodifiableMap(texts);
+          },
+          texts ->
+              texts.entrySet().stream()
+                  .map(entry -> quote(entry.getKey()) + " = " + quote(entry.getValue()))
+                  .collect(Collectors.joining(", ", "{ ", " }")));
+
+  static final Form<List<Origin.Call>> CALLS =
+      new Form<>(
+          node -> items(node).stream().map(Form::readCall).toList(),
+          calls -> calls.stream().map(Form::writeCall).collect(Collectors.joining("", "[\n", "]")));
+
+  private static Origin.Call readCall(JsonNode node) {
+    require(node, node.isArray() && node.size() == 3, "a time, a method and its arguments as JSON");
+    return new Origin.Call(TIME.reader.apply(node.get(0)), text(node.get(1)), text(node.get(2)));
+  }
+
+  /** Between apostrophes, JSON needs no second escaping. */
+  private static String writeCall(Origin.Call call) {
+    String args = call.args().matches("[ -&(-~]*+") ? "'" + call.args() + "'" : quote(call.args());
+    return "  [%s, %s, %s],\n".formatted(TIME.writer.apply(call.atNanos()), quote(call.op()), args);
+  }
 
   static Form<Long> whole(long least, long most) {
     return new Form<>(

@@ -76,6 +76,12 @@ final class Keys {
   static final Key<Long> BURST_USERS = new Key<>("users", USERS.form(), 1000L);
   static final List<Key<?>> BURST = List.of(AT, BURST_FOR, RATE, BURST_USERS);
 
+  static final Key<String> SERVICE = new Key<>("service", Form.TEXT, "");
+  static final Key<Map<String, String>> SERVICE_SETTINGS =
+      new Key<>("settings", Form.TEXTS_BY_NAME, Map.of());
+  static final Key<List<Origin.Call>> CALLS = new Key<>("calls", Form.CALLS, List.of());
+  static final List<Key<?>> ORIGIN = List.of(SERVICE, SERVICE_SETTINGS, CALLS);
+
   static final Key<Fault.Kind> DO =
       new Key<>("do", choice("fault", Fault.Kind.values()), Fault.Kind.KILL);
   static final Key<List<Target>> TARGET =

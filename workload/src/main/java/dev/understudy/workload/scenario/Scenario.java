@@ -26,7 +26,8 @@ public record Scenario(
     Settings settings,
     List<Burst> bursts,
     List<Fault> faults,
-    Map<String, Double> expect) {
+    Map<String, Double> expect,
+    Origin origin) {
 
   /** Reads a file, or throws {@link ScenarioException} with the line and the cause. */
   public static Scenario read(Path file) {
@@ -71,14 +72,22 @@ public record Scenario(
    * default.
    */
   public Scenario with(String key, @Nullable Object value) {
-    return ScenarioReader.change(this, key, value);
+    return ScenarioReader.change(withOrigin(Origin.NONE), key, value).withOrigin(origin);
   }
 
   public Scenario withFaults(List<Fault> others) {
-    return new Scenario(fleet, workload, settings, bursts, List.copyOf(others), expect);
+    return new Scenario(fleet, workload, settings, bursts, List.copyOf(others), expect, origin);
   }
 
   public Scenario withBursts(List<Burst> others) {
-    return new Scenario(fleet, workload, settings, List.copyOf(others), faults, expect);
+    return new Scenario(fleet, workload, settings, List.copyOf(others), faults, expect, origin);
+  }
+
+  public Scenario withSettings(Settings others) {
+    return new Scenario(fleet, workload, others, bursts, faults, expect, origin);
+  }
+
+  public Scenario withOrigin(Origin other) {
+    return new Scenario(fleet, workload, settings, bursts, faults, expect, other);
   }
 }

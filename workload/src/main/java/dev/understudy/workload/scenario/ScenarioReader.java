@@ -100,7 +100,8 @@ final class ScenarioReader {
   }
 
   private static Scenario read(Table root, Collection<String> operations) {
-    root.allowNames("table", List.of("fleet", "workload", "settings", "burst", "fault", "expect"));
+    root.allowNames(
+        "table", List.of("fleet", "workload", "settings", "burst", "fault", "expect", "origin"));
     Fleet fleet = fleet(root.table("fleet").allow(Keys.FLEET));
     Traffic traffic = traffic(root.table("workload").allow(Keys.WORKLOAD));
     if (!operations.isEmpty()) {
@@ -117,6 +118,7 @@ final class ScenarioReader {
     Table expect = root.table("expect").allowNames("report number", Report.NUMBERS);
     Map<String, Double> limits = new LinkedHashMap<>();
     expect.names().forEach(name -> limits.put(name, expect.get(name, Form.real(0, 1e18))));
+    Table origin = root.table("origin").allow(Keys.ORIGIN);
     return new Scenario(
         fleet,
         traffic,
@@ -127,7 +129,9 @@ final class ScenarioReader {
         root.tables("fault", MAX_FAULTS).stream()
             .map(table -> fault(table.allow(Keys.FAULT), fleet, traffic))
             .toList(),
-        Collections.unmodifiableMap(limits));
+        Collections.unmodifiableMap(limits),
+        new Origin(
+            origin.get(Keys.SERVICE), origin.get(Keys.SERVICE_SETTINGS), origin.get(Keys.CALLS)));
   }
 
   private static Fleet fleet(Table table) {

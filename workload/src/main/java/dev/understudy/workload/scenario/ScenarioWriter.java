@@ -20,6 +20,7 @@ final class ScenarioWriter {
     scenario.bursts().forEach(writer::burst);
     scenario.faults().forEach(writer::fault);
     writer.named("[expect]", scenario.expect(), name -> Form.real(0, Double.MAX_VALUE));
+    writer.origin(scenario.origin());
     return writer.out.substring(1);
   }
 
@@ -55,6 +56,15 @@ final class ScenarioWriter {
     put(Keys.MIX, traffic.mix());
     put(Keys.KEEP, (long) traffic.keep());
     put(Keys.PRELOAD, (long) traffic.preload());
+  }
+
+  private void origin(Origin origin) {
+    if (!origin.equals(Origin.NONE)) {
+      header("[origin]");
+      put(Keys.SERVICE, origin.service());
+      put(Keys.SERVICE_SETTINGS, origin.settings());
+      put(Keys.CALLS, origin.calls());
+    }
   }
 
   private void burst(Burst burst) {
