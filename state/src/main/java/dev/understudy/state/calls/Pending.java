@@ -26,13 +26,16 @@ final class Pending {
 
   private static final int FACTS = 6;
 
-  private @Nullable Entry[] entries = new Entry[SMALL];
+  /** Two for each slot: the entry, and its {@link Undo} if it has been made in place. */
+  private @Nullable Object[] held = new Object[2 * SMALL];
+
   private long[] facts = new long[SMALL * FACTS];
 
   /** Writes are numbered from 1, so a link to one that has left needs no clearing. */
   private long first = 1;
 
   private int size;
+  private int inPlace;
 
   int size() {
     return size;
@@ -43,7 +46,16 @@ final class Pending {
   }
 
   Entry entry(int place) {
-    return Objects.requireNonNull(entries[slot(first + place)]);
+    return (Entry) Objects.requireNonNull(held[2 * slot(first + place)]);
+  }
+
+  /** How many of the oldest have already changed the rows. */
+  int inPlace() {
+    return inPlace;
+  }
+
+  Undo undo(int place) {
+    return (Undo) Objects.requireNonNull(held[2 * slot(first + place) + 1]);
   }
 
   long index(int place) {
@@ -55,7 +67,7 @@ final class Pending {
     return fact(first + place, GROUPS);
   }
 
-  /** The size of its changes and its result. */
+  /** The size of its changes, its result and its undo. */
   int bytes(int place) {
     return (int) fact(first + place, BYTES);
   }
@@ -76,13 +88,16 @@ final class Pending {
     return null;
   }
 
-  void add(Entry entry, long groups, int bytes) {
-    if (size == entries.length) {
+  /** It may have an undo only if all before it do. */
+  void add(Entry entry, @Nullable Undo undo, long groups, int bytes) {
+    if (size == slots()) {
       resize(2 * size);
     }
     long number = first + size++;
     int at = slot(number) * FACTS;
-    entries[slot(number)] = entry;
+    held[2 * slot(number)] = entry;
+    held[2 * slot(number) + 1] = undo;
+    inPlace += undo == null ? 0 : 1;
     facts[at + INDEX] = entry.index();
     facts[at + GROUPS] = groups;
     facts[at + BYTES] = bytes;
@@ -91,8 +106,10 @@ final class Pending {
   }
 
   void removeOldest() {
-    entries[slot(first++)] = null;
-    if (--size == 0 && entries.length > WORTH_SHRINKING) {
+    held[2 * slot(first)] = null;
+    held[2 * slot(first++) + 1] = null;
+    inPlace = Math.max(0, inPlace - 1);
+    if (--size == 0 && slots() > WORTH_SHRINKING) {
       resize(SMALL);
     }
   }
@@ -104,13 +121,13 @@ final class Pending {
   }
 
   private void resize(int slots) {
-    @Nullable Entry[] oldEntries = entries;
+    @Nullable Object[] oldHeld = held;
     long[] oldFacts = facts;
-    entries = new Entry[slots];
+    held = new Object[2 * slots];
     facts = new long[slots * FACTS];
     for (long number = first; number < first + size; number++) {
-      int old = (int) number & (oldEntries.length - 1);
-      entries[slot(number)] = oldEntries[old];
+      int old = (int) number & (oldHeld.length / 2 - 1);
+      System.arraycopy(oldHeld, 2 * old, held, 2 * slot(number), 2);
       System.arraycopy(oldFacts, old * FACTS, facts, slot(number) * FACTS, EARLIER);
       link(number);
     }
@@ -121,7 +138,11 @@ final class Pending {
   }
 
   private int slot(long number) {
-    return (int) number & (entries.length - 1);
+    return (int) number & (slots() - 1);
+  }
+
+  private int slots() {
+    return held.length >> 1;
   }
 
   private static long hashOf(Write write) {

@@ -1,6 +1,7 @@
 package dev.understudy.state.memory;
 
 import dev.understudy.state.calls.StoreCalls;
+import dev.understudy.state.machine.Machine;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.work.WorkQueue;
 import java.util.List;
@@ -21,7 +22,9 @@ final class Prefetch implements StoreCalls.Foresight {
   private int fetchedTasks;
   private int count;
   private long[] clients = {};
-  private Contents[] contents = {};
+  private Machine[] machines = {};
+  private int groups;
+  private GroupTable[] tables = {};
   private byte[][] names = {};
 
   /** The sum of what was read ahead. Unless it is kept, the compiler drops the reads. */
@@ -48,9 +51,12 @@ final class Prefetch implements StoreCalls.Foresight {
 
   @Override
   public void expect(StoreCalls.Backing backing, long client, byte[] group) {
-    contents[count] = (Contents) backing;
-    clients[count] = client;
-    names[count++] = group;
+    machines[count] = backing.machine();
+    clients[count++] = client;
+    if (group.length > 0) {
+      tables[groups] = ((Contents) backing).get();
+      names[groups++] = group;
+    }
   }
 
   private void warm(StoreCalls.Job[] jobs, int found, int room) {
@@ -60,21 +66,19 @@ final class Prefetch implements StoreCalls.Foresight {
     }
     count = 0;
     clients = new long[room];
-    contents = new Contents[room];
+    machines = new Machine[room];
+    groups = 0;
+    tables = new GroupTable[room];
     names = new byte[room][];
     for (int i = 0; i < found; i++) {
       jobs[i].foresee(this);
     }
-    GroupTable[] tables = new GroupTable[count];
     for (int i = 0; i < count; i++) {
-      tables[i] = contents[i].get();
+      sum += machines[i].warm(clients[i]);
     }
     for (int i = 0; i < count; i++) {
-      sum += contents[i].machine.warm(clients[i]);
+      sum += machines[i].warmResults(clients[i]);
     }
-    for (int i = 0; i < count; i++) {
-      sum += contents[i].machine.warmResults(clients[i]);
-    }
-    warmth += sum + GroupTable.warm(tables, names, count);
+    warmth += sum + GroupTable.warm(tables, names, groups);
   }
 }
