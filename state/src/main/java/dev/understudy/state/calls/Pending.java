@@ -26,16 +26,13 @@ final class Pending {
 
   private static final int FACTS = 6;
 
-  /** Two for each slot: the entry, and its {@link Undo} if it has been made in place. */
-  private @Nullable Object[] held = new Object[2 * SMALL];
-
+  private @Nullable Entry[] entries = new Entry[SMALL];
   private long[] facts = new long[SMALL * FACTS];
 
   /** Writes are numbered from 1, so a link to one that has left needs no clearing. */
   private long first = 1;
 
   private int size;
-  private int inPlace;
 
   int size() {
     return size;
@@ -46,16 +43,7 @@ final class Pending {
   }
 
   Entry entry(int place) {
-    return (Entry) Objects.requireNonNull(held[2 * slot(first + place)]);
-  }
-
-  /** How many of the oldest have already changed the rows. */
-  int inPlace() {
-    return inPlace;
-  }
-
-  Undo undo(int place) {
-    return (Undo) Objects.requireNonNull(held[2 * slot(first + place) + 1]);
+    return Objects.requireNonNull(entries[slot(first + place)]);
   }
 
   long index(int place) {
@@ -67,7 +55,7 @@ final class Pending {
     return fact(first + place, GROUPS);
   }
 
-  /** The size of its changes, its result and its undo. */
+  /** The size of its changes and its result. */
   int bytes(int place) {
     return (int) fact(first + place, BYTES);
   }
@@ -88,16 +76,13 @@ final class Pending {
     return null;
   }
 
-  /** It may have an undo only if all before it do. */
-  void add(Entry entry, @Nullable Undo undo, long groups, int bytes) {
-    if (size == slots()) {
+  void add(Entry entry, long groups, int bytes) {
+    if (size == entries.length) {
       resize(2 * size);
     }
     long number = first + size++;
     int at = slot(number) * FACTS;
-    held[2 * slot(number)] = entry;
-    held[2 * slot(number) + 1] = undo;
-    inPlace += undo == null ? 0 : 1;
+    entries[slot(number)] = entry;
     facts[at + INDEX] = entry.index();
     facts[at + GROUPS] = groups;
     facts[at + BYTES] = bytes;
@@ -106,10 +91,8 @@ final class Pending {
   }
 
   void removeOldest() {
-    held[2 * slot(first)] = null;
-    held[2 * slot(first++) + 1] = null;
-    inPlace = Math.max(0, inPlace - 1);
-    if (--size == 0 && slots() > WORTH_SHRINKING) {
+    entries[slot(first++)] = null;
+    if (--size == 0 && entries.length > WORTH_SHRINKING) {
       resize(SMALL);
     }
   }
@@ -121,13 +104,13 @@ final class Pending {
   }
 
   private void resize(int slots) {
-    @Nullable Object[] oldHeld = held;
+    @Nullable Entry[] oldEntries = entries;
     long[] oldFacts = facts;
-    held = new Object[2 * slots];
+    entries = new Entry[slots];
     facts = new long[slots * FACTS];
     for (long number = first; number < first + size; number++) {
-      int old = (int) number & (oldHeld.length / 2 - 1);
-      System.arraycopy(oldHeld, 2 * old, held, 2 * slot(number), 2);
+      int old = (int) number & (oldEntries.length - 1);
+      entries[slot(number)] = oldEntries[old];
       System.arraycopy(oldFacts, old * FACTS, facts, slot(number) * FACTS, EARLIER);
       link(number);
     }
@@ -138,11 +121,7 @@ final class Pending {
   }
 
   private int slot(long number) {
-    return (int) number & (slots() - 1);
-  }
-
-  private int slots() {
-    return held.length >> 1;
+    return (int) number & (entries.length - 1);
   }
 
   private static long hashOf(Write write) {

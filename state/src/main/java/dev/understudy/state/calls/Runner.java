@@ -8,11 +8,8 @@ import dev.understudy.service.Dropped;
 import dev.understudy.state.machine.Machine;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.Restoring;
-import dev.understudy.state.rows.Changes;
-import dev.understudy.state.rows.Groups;
 import dev.understudy.state.work.Invocation;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,27 +117,17 @@ final class Runner {
     return new Effect(Effect.Kind.RAN, Dropped.result(methodOf(request) + " " + cause + changes));
   }
 
-  /**
-   * Returns the entry of a write. If it ran, later calls see it.
-   *
-   * @param revocable the rows, if they can take changes that may have to be taken back
-   */
-  Entry keep(Request request, Effect effect, @Nullable Groups revocable) {
+  /** Returns the entry of a write. If it ran, later calls see it. */
+  Entry keep(Request request, Effect effect) {
     Entry entry = request.entry().withEffect(effect);
     Place place = request.write().place();
     if (place != null && effect.status() == Status.OK) {
       shared.chains.onTaken(partition, entry.term(), place);
     }
     if (effect.kind() == Effect.Kind.RAN) {
-      boolean mayBeInPlace =
-          revocable != null && !stepIsPending && pending.inPlace() == pending.size();
-      Undo undo = mayBeInPlace ? Undo.tryMake(entry, revocable) : null;
-      int bytes = effect.length() + effect.result().length + (undo == null ? 0 : undo.bytes());
+      int bytes = effect.length() + effect.result().length;
       pending.add(
-          entry,
-          undo,
-          instance == null ? Uncommitted.ALL_GROUPS : instance.rows.runningGroups(),
-          bytes);
+          entry, instance == null ? Uncommitted.ALL_GROUPS : instance.rows.runningGroups(), bytes);
       open(bytes);
       if (instance != null) {
         instance.rows.onRan();
@@ -159,39 +146,17 @@ final class Runner {
     if (pending.isEmpty() || pending.index(0) != index) {
       throw new IllegalStateException("entry " + index + " is not the oldest that is pending");
     }
-    Entry oldest = pending.inPlace() > 0 ? null : pending.entry(0);
+    Entry oldest = pending.entry(0);
     int bytes = pending.bytes(0);
     pending.removeOldest();
     stepIsPending = false;
     close(bytes);
-    if (instance != null && oldest != null) {
+    if (instance != null) {
       instance.rows.onApplied(oldest);
     }
   }
 
-  /** Whether the write with that index has already changed the rows. */
-  boolean isInPlace(long index) {
-    return pending.inPlace() > 0 && index <= pending.index(pending.inPlace() - 1);
-  }
-
-  /** Does work that must see no uncommitted change in the rows. */
-  <T> T withoutPending(Groups rows, Supplier<T> work) {
-    takeBack();
-    T result = work.get();
-    for (int place = 0; place < pending.inPlace(); place++) {
-      Changes.apply(pending.entry(place), rows);
-    }
-    return result;
-  }
-
-  private void takeBack() {
-    for (int place = pending.inPlace() - 1; place >= 0; place--) {
-      pending.undo(place).takeBack();
-    }
-  }
-
   void end() {
-    takeBack();
     for (int place = 0; place < pending.size(); place++) {
       close(pending.bytes(place));
     }

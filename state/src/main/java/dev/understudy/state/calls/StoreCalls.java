@@ -15,7 +15,6 @@ import dev.understudy.state.work.WorkQueue;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,13 +43,6 @@ public final class StoreCalls {
   /** Where the rows are. All but {@link #onDamaged} is called on the worker. */
   public interface Backing {
     Machine machine();
-
-    /**
-     * Whether the rows may be changed before the commit, as only {@link #whenCommitted} reads them.
-     */
-    default boolean isRevocable() {
-      return false;
-    }
 
     default void beforeCall(Request request) {}
 
@@ -129,15 +121,6 @@ public final class StoreCalls {
     shared.queue.add(new Read(runner(), Request.toRead(command), answer));
   }
 
-  /** Does work on the worker, on the state as of the entries given so far. */
-  public <T> void whenCommitted(Supplier<T> work, Consumer<T> then) {
-    Runner ahead = runner;
-    shared.queue.add(
-        track,
-        ahead == null ? work : () -> ahead.withoutPending(backing.machine().rows(), work),
-        then);
-  }
-
   /** As {@link PartitionState#endTerm}. */
   public void endTerm() {
     if (runner != null) {
@@ -189,10 +172,6 @@ public final class StoreCalls {
       sum += bytes[at];
     }
     return sum;
-  }
-
-  private static boolean isInPlace(Entry entry, @Nullable Runner ranBy) {
-    return ranBy != null && ranBy.isInPlace(entry.index());
   }
 
   private void afterApplying(Entry entry, @Nullable Runner ranBy) {
@@ -311,7 +290,7 @@ public final class StoreCalls {
       if (request != null) {
         backing.beforeCall(request);
       }
-      result = machine.apply(entry, isInPlace(entry, ranBy));
+      result = machine.apply(entry);
       if (request != null) {
         backing.afterCall(false);
       }
@@ -368,10 +347,7 @@ public final class StoreCalls {
         Write write = entry.write();
         Effect effect = entry.effect();
         if (write != null && effect != null) {
-          sight.expect(
-              backing,
-              write.client(),
-              isInPlace(entry, ranBy) ? NOTHING : Changes.firstGroup(effect));
+          sight.expect(backing, write.client(), Changes.firstGroup(effect));
         }
       }
     }
@@ -382,7 +358,7 @@ public final class StoreCalls {
         if (entry.write() != null && entry.effect() == null) {
           throw new IllegalStateException("entry " + entry.index() + " lacks its effect");
         }
-        machine.apply(entry, isInPlace(entry, ranBy));
+        machine.apply(entry);
         afterApplying(entry, ranBy);
       }
       return null;
@@ -499,7 +475,7 @@ public final class StoreCalls {
 
     @Override
     void onOutcome(Effect effect) {
-      ran = by.keep(request, effect, backing.isRevocable() ? backing.machine().rows() : null);
+      ran = by.keep(request, effect);
     }
 
     @Override

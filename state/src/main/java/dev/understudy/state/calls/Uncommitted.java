@@ -30,7 +30,7 @@ final class Uncommitted {
   private final long tableSeed;
   private final Supplier<Changes> running;
 
-  /** How many pending writes are in the layer: the oldest that are not in place. */
+  /** How many of the oldest pending writes are in the layer. */
   private int layered;
 
   private long layeredGroups;
@@ -50,7 +50,7 @@ final class Uncommitted {
     this.applied = applied;
     this.pending = pending;
     this.tableSeed = tableSeed;
-    unlayeredGroups = pending.size() == pending.inPlace() ? 0 : ALL_GROUPS;
+    unlayeredGroups = pending.isEmpty() ? 0 : ALL_GROUPS;
   }
 
   static long bitsOf(byte[] name) {
@@ -84,7 +84,7 @@ final class Uncommitted {
       return latest(name, bits, below).get(key);
     }
     int bytesLeft = SEARCHED_BYTES;
-    for (int place = pending.size() - 1; place >= pending.inPlace() + layered; place--) {
+    for (int place = pending.size() - 1; place >= layered; place--) {
       boolean mayHaveIt = mayHold(pending.groups(place), bits);
       bytesLeft -= mayHaveIt ? pending.bytes(place) + 1 : 1;
       if (bytesLeft < 0) {
@@ -111,18 +111,14 @@ final class Uncommitted {
   /** The running write has ended, and is the newest that is pending. */
   void onRan() {
     runningGroups = 0;
-    if (pending.inPlace() == pending.size()) {
-      runningIsLayered = false;
-      dropLayer();
-      unlayeredGroups = 0;
-    } else if (runningIsLayered) {
+    if (runningIsLayered) {
       // The layer has only its first changes. Making those again does no harm.
       runningIsLayered = false;
       catchUp();
     }
   }
 
-  /** The oldest write, which was not in place, has been applied. */
+  /** The oldest write has been applied. */
   void onApplied(Entry oldest) {
     if (layered == 0) {
       unlayeredGroups = pending.isEmpty() ? 0 : unlayeredGroups;
@@ -134,24 +130,19 @@ final class Uncommitted {
     // The next write to be applied must be in the layer, or the layer would hide it.
     if (layered == 0 || appliedBytes > KEPT_APPLIED_BYTES + layeredBytes) {
       unlayeredGroups |= layered == 0 ? 0 : layeredGroups;
-      dropLayer();
+      layered = 0;
+      layer = null;
+      layeredGroups = 0;
+      layeredBytes = 0;
+      appliedBytes = 0;
     }
-  }
-
-  private void dropLayer() {
-    layered = 0;
-    layer = null;
-    layeredGroups = 0;
-    layeredBytes = 0;
-    appliedBytes = 0;
   }
 
   private void catchUp() {
     Groups target = name -> new Over(name, null);
-    for (; pending.inPlace() + layered < pending.size(); layered++) {
-      Entry entry = pending.entry(pending.inPlace() + layered);
-      Changes.apply(entry, target);
-      layeredBytes += entry.weightBytes();
+    for (; layered < pending.size(); layered++) {
+      Changes.apply(pending.entry(layered), target);
+      layeredBytes += pending.entry(layered).weightBytes();
     }
     if (runningGroups != 0) {
       running.get().giveNewTo(target);

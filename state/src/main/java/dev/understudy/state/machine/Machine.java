@@ -84,11 +84,6 @@ public final class Machine {
 
   /** Applies the next entry, and returns its result. {@link #status} tells the rest. */
   public byte[] apply(Entry entry) {
-    return apply(entry, false);
-  }
-
-  /** The same for an entry whose changes may already be in the rows. */
-  public byte[] apply(Entry entry, boolean rowsAreChanged) {
     if (entry.index() != index + 1) {
       throw new IllegalStateException("entry " + entry.index() + " cannot follow " + index);
     }
@@ -123,9 +118,7 @@ public final class Machine {
         if (verdict == RequestIds.Verdict.REPEATED) {
           throw new IllegalStateException("the write of entry " + index + " ran twice: " + write);
         }
-        if (!rowsAreChanged) {
-          Changes.apply(entry, groups.get());
-        }
+        Changes.apply(entry, groups.get());
         if (RestoreStep.isIn(write.bytes(), write.offset(), write.length())) {
           ids = Restoring.apply(RestoreStep.decode(write.command()), restoration(), idWindowMillis);
         } else {

@@ -36,11 +36,6 @@ final class Contents implements Supplier<GroupTable>, StoreCalls.Backing {
   }
 
   @Override
-  public boolean isRevocable() {
-    return true;
-  }
-
-  @Override
   public GroupTable get() {
     if (table == null) {
       table = new GroupTable(tableSeed);

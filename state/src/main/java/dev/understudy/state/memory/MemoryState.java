@@ -295,7 +295,7 @@ final class MemoryState implements LiveState {
     if (contents == null) {
       failed.accept(new IOException("the state was dropped"));
     } else if (calls != null) {
-      freezeRows(contents, calls, then, failed);
+      freezeRows(contents, calls.track, then, failed);
     } else {
       Contents whole = contents;
       Objects.requireNonNull(heap)
@@ -304,15 +304,16 @@ final class MemoryState implements LiveState {
   }
 
   private void freezeRows(
-      Contents whole, StoreCalls rows, Consumer<Frozen> then, Consumer<IOException> failed) {
-    rows.whenCommitted(
+      Contents whole, Track track, Consumer<Frozen> then, Consumer<IOException> failed) {
+    engine.queue.add(
+        track,
         () -> {
           List<Frozen> made = new ArrayList<>(1);
           Frozen.of(engine.host, partition, whole, made::add, unused -> {});
           return made.get(0);
         },
         frozen -> {
-          Runnable release = () -> engine.queue.add(rows.track, frozen.release());
+          Runnable release = () -> engine.queue.add(track, frozen.release());
           if (closed) {
             release.run();
             failed.accept(new IOException("the state was dropped"));

@@ -1,7 +1,6 @@
 package dev.understudy.state.memory;
 
 import dev.understudy.state.calls.StoreCalls;
-import dev.understudy.state.machine.Machine;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.work.WorkQueue;
 import java.util.List;
@@ -22,9 +21,7 @@ final class Prefetch implements StoreCalls.Foresight {
   private int fetchedTasks;
   private int count;
   private long[] clients = {};
-  private Machine[] machines = {};
-  private int groups;
-  private GroupTable[] tables = {};
+  private Contents[] contents = {};
   private byte[][] names = {};
 
   /** The sum of what was read ahead. Unless it is kept, the compiler drops the reads. */
@@ -51,12 +48,9 @@ final class Prefetch implements StoreCalls.Foresight {
 
   @Override
   public void expect(StoreCalls.Backing backing, long client, byte[] group) {
-    machines[count] = backing.machine();
-    clients[count++] = client;
-    if (group.length > 0) {
-      tables[groups] = ((Contents) backing).get();
-      names[groups++] = group;
-    }
+    contents[count] = (Contents) backing;
+    clients[count] = client;
+    names[count++] = group;
   }
 
   private void warm(StoreCalls.Job[] jobs, int found, int room) {
@@ -66,19 +60,21 @@ final class Prefetch implements StoreCalls.Foresight {
     }
     count = 0;
     clients = new long[room];
-    machines = new Machine[room];
-    groups = 0;
-    tables = new GroupTable[room];
+    contents = new Contents[room];
     names = new byte[room][];
     for (int i = 0; i < found; i++) {
       jobs[i].foresee(this);
     }
+    GroupTable[] tables = new GroupTable[count];
     for (int i = 0; i < count; i++) {
-      sum += machines[i].warm(clients[i]);
+      tables[i] = contents[i].get();
     }
     for (int i = 0; i < count; i++) {
-      sum += machines[i].warmResults(clients[i]);
+      sum += contents[i].machine.warm(clients[i]);
     }
-    warmth += sum + GroupTable.warm(tables, names, groups);
+    for (int i = 0; i < count; i++) {
+      sum += contents[i].machine.warmResults(clients[i]);
+    }
+    warmth += sum + GroupTable.warm(tables, names, count);
   }
 }

@@ -38,46 +38,6 @@ public final class Changes {
   private int givenBytes;
   private byte[] givenGroup = {};
 
-  /** Takes changes in order. Each is in the group that was named last. */
-  public interface Target {
-    void group(byte[] name);
-
-    void put(byte[] key, Text value);
-
-    void delete(byte[] key);
-
-    void deleteRange(byte[] from, byte[] to);
-  }
-
-  private static final class Making implements Target {
-    private final Groups groups;
-    private @Nullable Rows rows;
-
-    Making(Groups groups) {
-      this.groups = groups;
-    }
-
-    @Override
-    public void group(byte[] name) {
-      rows = groups.rows(name);
-    }
-
-    @Override
-    public void put(byte[] key, Text value) {
-      Objects.requireNonNull(rows).put(key, value);
-    }
-
-    @Override
-    public void delete(byte[] key) {
-      Objects.requireNonNull(rows).delete(key);
-    }
-
-    @Override
-    public void deleteRange(byte[] from, byte[] to) {
-      Objects.requireNonNull(rows).deleteRange(from, to);
-    }
-  }
-
   public Changes(Write write) {
     this.write = write;
     searchBytesLeft = (long) SEARCHES * write.length();
@@ -106,24 +66,17 @@ public final class Changes {
   }
 
   /** Makes the changes that came since the last time. */
-  public void giveNewTo(Groups groups) {
-    Making target = new Making(groups);
-    target.group(givenGroup);
-    play(write, new Decoder(out.array(), givenBytes, out.length() - givenBytes), target);
-    givenGroup = Objects.requireNonNullElse(group, givenGroup);
+  public void giveNewTo(Groups target) {
+    Decoder in = new Decoder(out.array(), givenBytes, out.length() - givenBytes);
+    givenGroup = apply(write, in, givenGroup, target);
     givenBytes = out.length();
   }
 
   /** Makes the changes of an entry whose write ran. */
-  public static void apply(Entry entry, Groups groups) {
-    play(entry, new Making(groups));
-  }
-
-  /** Tells of them instead. */
-  public static void play(Entry entry, Target target) {
+  public static void apply(Entry entry, Groups target) {
     Effect effect = Objects.requireNonNull(entry.effect());
     Decoder in = new Decoder(effect.bytes(), effect.offset(), effect.length());
-    play(Objects.requireNonNull(entry.write()), in, target);
+    apply(Objects.requireNonNull(entry.write()), in, new byte[0], target);
   }
 
   /** The {@link Slot} that an entry's write left in one row, or null if it did not change that. */
@@ -161,18 +114,29 @@ public final class Changes {
         : new Decoder(effect.bytes(), effect.offset() + 1, effect.length() - 1).getBytes();
   }
 
-  private static void play(Write write, Decoder in, Target target) {
+  /**
+   * Takes the name of the group that the changes begin in, and returns the one that they end in.
+   */
+  private static byte[] apply(Write write, Decoder in, byte[] firstName, Groups target) {
+    byte[] name = firstName;
+    Rows rows = null;
     while (in.remaining() > 0) {
       int kind = in.getByte();
       byte[] key = in.getBytes();
+      if (kind == GROUP) {
+        name = key;
+        rows = null;
+        continue;
+      }
+      rows = rows == null ? target.rows(name) : rows;
       switch (kind) {
-        case GROUP -> target.group(key);
-        case PUT -> target.put(key, readValue(write, in));
-        case DELETE -> target.delete(key);
-        case DELETE_RANGE -> target.deleteRange(key, in.getBytes());
+        case PUT -> rows.put(key, readValue(write, in));
+        case DELETE -> rows.delete(key);
+        case DELETE_RANGE -> rows.deleteRange(key, in.getBytes());
         default -> throw new MalformedException("a row change of the unknown kind " + kind);
       }
     }
+    return name;
   }
 
   private static Text readValue(Write write, Decoder in) {

@@ -15,7 +15,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UncommittedRowsTest {
   private final GroupTable applied = new GroupTable(1);
   private final GroupTable expected = new GroupTable(2);
-  private final GroupTable committed = new GroupTable(4);
   private final Pending pending = new Pending();
   private Changes changes = new Changes(new Write(0, 0, 0, 0, new byte[0]));
   private Uncommitted rows = new Uncommitted(applied, pending, 3, () -> changes);
@@ -33,12 +32,7 @@ class UncommittedRowsTest {
         takeStep(random, Rows.key(random.nextInt(groups)));
       }
       Entry entry = new Entry(1, index, 0, 0, write).withEffect(changes.toEffect(Rows.key(index)));
-      boolean inPlace = pending.inPlace() == pending.size() && random.nextInt(8) > 0;
-      pending.add(
-          entry,
-          inPlace ? Undo.tryMake(entry, applied) : null,
-          rows.runningGroups(),
-          changes.toEffect(new byte[0]).length());
+      pending.add(entry, rows.runningGroups(), changes.toEffect(new byte[0]).length());
       rows.onRan();
       if (random.nextInt(30) == 0) {
         Entry any = pending.entry(random.nextInt(pending.size()));
@@ -47,9 +41,6 @@ class UncommittedRowsTest {
       }
       if (random.nextInt(10) == 0) {
         applyOldest(random.nextInt(pending.size() + 1));
-      }
-      if (random.nextInt(50) == 0) {
-        checkTakingBack(groups);
       }
       if (random.nextInt(500) == 0) {
         rows = new Uncommitted(applied, pending, 3, () -> changes);
@@ -84,30 +75,12 @@ class UncommittedRowsTest {
     rows.onChanged(bit);
   }
 
-  private void checkTakingBack(int groups) {
-    for (int place = pending.inPlace() - 1; place >= 0; place--) {
-      pending.undo(place).takeBack();
-    }
-    for (int row = 0; row < 4 * groups; row++) {
-      byte[] name = Rows.key(row / 4);
-      byte[] key = Rows.key(row % 4);
-      assertArrayEquals(committed.rows(name).get(key), applied.rows(name).get(key));
-    }
-    for (int place = 0; place < pending.inPlace(); place++) {
-      Changes.apply(pending.entry(place), applied);
-    }
-  }
-
   private void applyOldest(int count) {
     for (int done = 0; done < count; done++) {
       Entry oldest = pending.entry(0);
-      boolean inPlace = pending.inPlace() > 0;
       pending.removeOldest();
-      Changes.apply(oldest, committed);
-      if (!inPlace) {
-        Changes.apply(oldest, applied);
-        rows.onApplied(oldest);
-      }
+      Changes.apply(oldest, applied);
+      rows.onApplied(oldest);
     }
   }
 }
