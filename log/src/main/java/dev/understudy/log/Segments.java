@@ -9,6 +9,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Encoder;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -79,6 +80,19 @@ final class Segments {
   /** The bytes in batches. */
   long usedBytes() {
     return live.values().stream().mapToLong(segment -> segment.usedBytes).sum();
+  }
+
+  /** Where each segment ends after which at least so much is logged, but never the newest. */
+  List<Long> endsBeforeTail(long tailBytes) {
+    List<Long> ends = new ArrayList<>();
+    long afterBytes = usedBytes();
+    for (Segment segment : live.headMap(live.lastKey()).values()) {
+      afterBytes -= segment.usedBytes;
+      if (afterBytes >= tailBytes) {
+        ends.add(segment.end());
+      }
+    }
+    return ends;
   }
 
   /** The size of the files that hold the log. */

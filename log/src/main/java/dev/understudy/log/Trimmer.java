@@ -79,9 +79,31 @@ final class Trimmer {
         release(pinning, holders, end);
         return;
       }
-      holders.forEach(each -> each.raiseBase(each.sections().lastIndexBelow(end)));
-      Segment dropped = segments.detachOldest();
-      log.writer.saveManifest(() -> log.reader.afterOpenReads(() -> segments.retire(dropped)));
+      dropThrough(isOverLimit() ? end : unneededEnd(holders), holders);
+    }
+  }
+
+  /**
+   * The end of the last segment that can go, if the oldest can. A round of checkpoints frees
+   * dozens, and visiting thousands of partitions for each would stop the loop for a tenth of a
+   * second.
+   */
+  private long unneededEnd(List<Partition> holders) {
+    List<Long> ends = log.segments.endsBeforeTail(settings.tailBytes());
+    int last = ends.size() - 1;
+    for (Partition holder : holders) {
+      while (last > 0 && holder.sections().lastIndexBelow(ends.get(last)) > floor(holder)) {
+        last--;
+      }
+    }
+    return ends.get(last);
+  }
+
+  private void dropThrough(long end, List<Partition> holders) {
+    holders.forEach(each -> each.raiseBase(each.sections().lastIndexBelow(end)));
+    while (log.segments.oldest().start < end) {
+      Segment dropped = log.segments.detachOldest();
+      log.writer.saveManifest(() -> log.reader.afterOpenReads(() -> log.segments.retire(dropped)));
     }
   }
 
@@ -90,7 +112,7 @@ final class Trimmer {
   }
 
   private boolean leavesTail() {
-    return log.segments.usedBytes() - log.segments.oldest().usedBytes >= settings.tailBytes();
+    return !log.segments.endsBeforeTail(settings.tailBytes()).isEmpty();
   }
 
   private boolean isOverLimit() {
