@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * serves all of them, and runs only while a lane waits.
  */
 final class Dispatcher implements Link.Listener {
-  private static final long TICK_NANOS = 10_000_000;
-  private static final long LONGEST_TICK_NANOS = 100_000_000;
 
   private static final long STALLED_AFTER_NANOS = 40_000_000;
 
@@ -90,6 +88,7 @@ final class Dispatcher implements Link.Listener {
     long now = call.startedNanos;
     Lane lane = call.lane;
     links.recentNanos = now;
+    links.pace.onCall();
     calls.add(call);
     openBytes += call.command.length;
     lane.add(call);
@@ -107,7 +106,7 @@ final class Dispatcher implements Link.Listener {
     }
     if (!ticking) {
       ticking = true;
-      env.schedule(TICK_NANOS, this::onTick);
+      env.schedule(links.pace.tickNanos(), this::onTick);
     }
   }
 
@@ -115,7 +114,7 @@ final class Dispatcher implements Link.Listener {
     long now = env.nanos();
     links.recentNanos = now;
     List<Lane> troubled = sweep(now);
-    links.pace.onTroubledLanes(troubled.size());
+    links.pace.onTroubledLanes(troubled.size(), now);
     links.onOpenCalls(calls.size());
     for (Lane lane : troubled) {
       while (isOutOfTime(lane, now)) {
@@ -132,9 +131,9 @@ final class Dispatcher implements Link.Listener {
     }
     ticking = !lanes.isEmpty();
     if (ticking) {
-      env.schedule(Math.min(LONGEST_TICK_NANOS, links.pace.stretch(TICK_NANOS)), this::onTick);
+      env.schedule(links.pace.tickNanos(), this::onTick);
     } else {
-      links.pace.onTroubledLanes(0);
+      links.pace.onTroubledLanes(0, now);
     }
   }
 

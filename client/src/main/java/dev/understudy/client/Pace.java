@@ -2,14 +2,25 @@ package dev.understudy.client;
 
 /**
  * Stretches a client's intervals when many of its partitions are in trouble at once, so that its
- * retries and questions together stay near a fixed rate, however large the failure.
+ * retries and questions together stay near the rate of its calls, however large the failure.
  */
 final class Pace {
   private static final long LEAST_STEP_NANOS = 100_000;
   private static final long MOST_SLACK_NANOS = 2_000_000_000L;
 
-  /** Somewhat more than one client has when a rack of a large fleet fails at peak. */
-  private static final int LANES_AT_FULL_PACE = 150;
+  /** Somewhat more than one of many clients has when a rack of a large fleet fails at peak. */
+  private static final int LEAST_LANES_AT_FULL_PACE = 150;
+
+  /** A busy client may have one for each call that it makes in this time. */
+  private static final double FULL_PACE_SECONDS = 0.125;
+
+  private static final double SMOOTHING_SECONDS = 2;
+
+  private static final long TICK_NANOS = 10_000_000;
+  private static final long LONGEST_TICK_NANOS = 100_000_000;
+
+  /** A tick visits each troubled lane, and should take only a part of the loop's time. */
+  private static final long TICK_NANOS_A_LANE = 4_000;
 
   /** Leaves most of the 15 s in which a partition must be back. */
   private static final long LONGEST_NANOS = 2_500_000_000L;
@@ -26,10 +37,26 @@ final class Pace {
   private static final int MOST_PACKETS = 400;
 
   private long usualNanos;
+  private double recentCalls;
+  private long countedNanos;
+  private int troubledLanes;
   private int factor = 1;
 
-  void onTroubledLanes(int count) {
-    factor = 1 + count / LANES_AT_FULL_PACE;
+  void onCall() {
+    recentCalls++;
+  }
+
+  void onTroubledLanes(int count, long now) {
+    recentCalls *= SMOOTHING_SECONDS / (SMOOTHING_SECONDS + (double) (now - countedNanos) / 1e9);
+    countedNanos = now;
+    double lanes = recentCalls / SMOOTHING_SECONDS * FULL_PACE_SECONDS;
+    factor = 1 + (int) (count / Math.max(LEAST_LANES_AT_FULL_PACE, lanes));
+    troubledLanes = count;
+  }
+
+  long tickNanos() {
+    long nanos = Math.max(stretch(TICK_NANOS), troubledLanes * TICK_NANOS_A_LANE);
+    return Math.min(LONGEST_TICK_NANOS, nanos);
   }
 
   long stretch(long nanos) {
