@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ final class EmulatedProcess implements Environment {
   private boolean inTurn;
   private boolean paused;
   private long busyUntil;
+  private long loopNanos;
 
   EmulatedProcess(Machine machine) {
     this.machine = machine;
@@ -149,6 +151,7 @@ final class EmulatedProcess implements Environment {
     }
     busyUntil = now + spentNanos;
     inTurn = false;
+    loopNanos += spentNanos;
     machine.busyNanos += spentNanos;
     machine.longestTurnNanos = Math.max(machine.longestTurnNanos, spentNanos);
     spentNanos = 0;
@@ -161,7 +164,8 @@ final class EmulatedProcess implements Environment {
   }
 
   void did(Work work, long count) {
-    long nanos = machine.world.hardware.prices().nanos(work, count);
+    long nanos =
+        machine.world.hardware.prices().nanos(work, count) * machine.processorPercent / 100;
     machine.work[work.ordinal()] += count;
     if (!work.isOnLoop()) {
       machine.busyNanos += nanos;
@@ -204,6 +208,11 @@ final class EmulatedProcess implements Environment {
   @Override
   public <T> void offload(int worker, Supplier<T> work, Consumer<T> then) {
     workers.offload(worker, work, then);
+  }
+
+  @Override
+  public long[] busyNanos() {
+    return LongStream.concat(LongStream.of(loopNanos), workers.busyNanos()).toArray();
   }
 
   @Override

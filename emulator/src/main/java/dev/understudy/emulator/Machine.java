@@ -39,6 +39,7 @@ public final class Machine {
   long busyNanos;
   long longestTurnNanos;
   long turnGapNanos;
+  long processorPercent = 100;
 
   private final int index;
   private final int rack;
@@ -86,6 +87,11 @@ public final class Machine {
     clock.restartAt(random.nextLong(1_000_000_000L, 1_000_000_000_000_000L));
     process = new EmulatedProcess(this);
     return process;
+  }
+
+  /** Makes all work take this share of its price, as on a slower or faster machine. */
+  public void scaleProcessorTime(int percent) {
+    processorPercent = percent;
   }
 
   /** Ends the process, if any. Its connections are reset, and unsynced writes stay in the cache. */

@@ -1,5 +1,6 @@
 package dev.understudy.emulator;
 
+import dev.understudy.env.Stopwatch;
 import dev.understudy.env.Timer;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** One of a process's threads for work that may block. While it is blocked, the loop turns on. */
 final class Worker {
   private static final long OFFLOAD_NANOS = 50_000;
+
+  /** Only being blocked takes time here. */
+  final Stopwatch busy = new Stopwatch();
 
   private final EmulatedProcess process;
   private long freeAt;
@@ -54,12 +58,14 @@ final class Worker {
       held = new ArrayList<>(List.of(() -> then.accept(result)));
       unblocking = process.schedule(blockedNanos, this::release);
       blockedNanos = 0;
+      busy.start(process.nanos());
     }
   }
 
   private void release() {
     List<Runnable> due = held;
     held = null;
+    busy.stop(process.nanos());
     unblocking = null;
     if (due != null) {
       due.forEach(Runnable::run);

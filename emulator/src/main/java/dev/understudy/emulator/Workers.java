@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** A process's workers. Each draws its own delays, so their work interleaves in every order. */
 final class Workers {
@@ -33,6 +34,10 @@ final class Workers {
   /** Makes the work that is running take this much longer. */
   void block(long nanos) {
     running.block(nanos);
+  }
+
+  LongStream busyNanos() {
+    return workers.stream().mapToLong(worker -> worker.busy.totalNanos(process.nanos()));
   }
 
   void unblock() {

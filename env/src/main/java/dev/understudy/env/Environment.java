@@ -69,6 +69,9 @@ public interface Environment {
     return 0;
   }
 
+  /** For how long the loop, and then each worker that has started, has had work so far. */
+  long[] busyNanos();
+
   Network network();
 
   Disk disk();

@@ -52,6 +52,11 @@ public record OnWorker(Environment loop, int first) implements Environment {
   }
 
   @Override
+  public long[] busyNanos() {
+    return loop.busyNanos();
+  }
+
+  @Override
   public double heapShare() {
     return loop.heapShare();
   }

@@ -1,5 +1,6 @@
 package dev.understudy.runtime;
 
+import dev.understudy.env.Stopwatch;
 import io.netty.channel.Channel;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
@@ -47,6 +48,8 @@ final class Poller implements IoHandler {
         }
       };
 
+  final Stopwatch busy = new Stopwatch();
+
   private final IoHandler epoll;
   private final Ticks ticks;
   private volatile @Nullable Thread resting;
@@ -86,6 +89,7 @@ final class Poller implements IoHandler {
       return epoll.run(NO_WAIT);
     }
     if (context.canBlock()) {
+      busy.stop(System.nanoTime());
       lent = true;
       unattended.release();
     }
@@ -99,7 +103,10 @@ final class Poller implements IoHandler {
   private void rest(IoHandlerContext context, long nanos) {
     resting = Thread.currentThread();
     if (context.canBlock()) {
-      LockSupport.parkNanos(Math.min(nanos, context.delayNanos(System.nanoTime())));
+      long now = System.nanoTime();
+      busy.stop(now);
+      LockSupport.parkNanos(Math.min(nanos, context.delayNanos(now)));
+      busy.start(System.nanoTime());
     }
     resting = null;
   }
@@ -108,6 +115,7 @@ final class Poller implements IoHandler {
     if (lent) {
       lent = false;
       unattended.acquireUninterruptibly();
+      busy.start(System.nanoTime());
     }
   }
 

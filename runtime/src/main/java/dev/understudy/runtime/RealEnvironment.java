@@ -12,6 +12,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -176,6 +177,15 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   @Override
   public LeftThread replaceWorker(int number) {
     return workers.get(number).replaceThread();
+  }
+
+  @Override
+  public long[] busyNanos() {
+    long now = nanos();
+    long[] totals = new long[1 + workers.size()];
+    Arrays.setAll(
+        totals, i -> (i == 0 ? loop.poller().busy : workers.get(i - 1).busy).totalNanos(now));
+    return totals;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.understudy.runtime;
 
+import dev.understudy.env.Stopwatch;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs tasks in order on one thread, which starts with the first and can be replaced. */
 final class Worker implements Executor {
+  final Stopwatch busy = new Stopwatch();
+
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final String name;
   private volatile @Nullable Leash current;
@@ -47,7 +50,12 @@ final class Worker implements Executor {
   private void serve() {
     while (Thread.currentThread().equals(current)) {
       try {
-        tasks.take().run();
+        if (tasks.isEmpty()) {
+          busy.stop(System.nanoTime());
+        }
+        Runnable task = tasks.take();
+        busy.start(System.nanoTime());
+        task.run();
       } catch (InterruptedException ignored) {
         // A service's method may leave its thread's flag set.
       }

@@ -31,6 +31,9 @@ public interface NodeState {
   /** Whether the request ids of all partitions together take more than they may. */
   boolean hasTooManyIds();
 
+  /** Whether applying is falling behind, though writes may not have to be refused yet. */
+  boolean isBehind();
+
   /** Whether applying has fallen so far behind that new writes should be refused. */
   boolean isSaturated();
 

@@ -150,6 +150,11 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
+  public boolean isBehind() {
+    return engine.isBehind();
+  }
+
+  @Override
   public boolean isSaturated() {
     return engine.isSaturated();
   }

@@ -8,6 +8,7 @@ enum Item {
   NANOS("read the clock"),
   WALL_TIME("read the wall clock"),
   RANDOM("draw a random number"),
+  BUSY_NANOS("look how busy its threads are"),
   HEAP_SHARE("look at the heap"),
   TIMER("set a timer"),
   CANCEL("cancel a timer"),

@@ -5,6 +5,7 @@ import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Network;
 import dev.understudy.env.Timer;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -42,6 +43,13 @@ abstract class TapedEnvironment implements Environment {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  @Override
+  public long[] busyNanos() {
+    long[] totals = new long[(int) tape.number(Item.BUSY_NANOS, () -> world().busyNanos().length)];
+    Arrays.setAll(totals, i -> tape.number(Item.BUSY_NANOS, () -> world().busyNanos()[i]));
+    return totals;
   }
 
   @Override

@@ -10,7 +10,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
-/** Evens out primaries and replicas, slowly, among nodes that have been calm for a while. */
+/**
+ * Relieves saturated nodes at once. It evens out primaries and replicas slowly, among nodes that
+ * have been calm for a while.
+ */
 final class Balancer {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long BUSY_PERIOD_NANOS = SECOND_NANOS / 5;
@@ -20,6 +23,7 @@ final class Balancer {
   private final Handovers handovers;
   private final Repairs repairs;
   private final Loads loads;
+  private final Relief relief;
   private long dueNanos;
 
   Balancer(Facts facts, Handovers handovers, Repairs repairs) {
@@ -27,12 +31,14 @@ final class Balancer {
     this.fleet = facts.fleet;
     this.handovers = handovers;
     this.repairs = repairs;
+    relief = new Relief(facts, handovers);
     loads = new Loads(facts);
     facts.agenda.every(BUSY_PERIOD_NANOS, facts.agenda::wake);
   }
 
   /** Starts some moves if it is time. Each started draft goes to the callback at once. */
   void act(Round round, Consumer<Draft> started) {
+    relief.act(round, started);
     long now = facts.agenda.now();
     if (now < dueNanos) {
       return;

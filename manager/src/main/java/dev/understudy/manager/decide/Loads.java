@@ -36,6 +36,7 @@ final class Loads {
   void weigh(long now) {
     Placement placement = facts.state.placement();
     for (NodeView view : facts.fleet.views()) {
+      placement.setFull(view.node(), facts.fleet.strains().isFull(view));
       ReportMessage.Report report = view.report();
       Weighed last = weighed.get(view.node());
       if (report != null && (last == null || last.sequence() != report.sequence())) {

@@ -1,7 +1,11 @@
 package dev.understudy.manager.decide;
 
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.state.Health;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.report.Strain;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -32,9 +36,25 @@ final class Succession {
     } else if (facts.silence.hasMissed(facts.view(draft.primary()), draft.base)
         || isUnableToPropose(draft)) {
       replace(draft, each -> true, "manager: a primary that cannot be told is replaced");
+    } else if (isOverwhelmed(draft)) {
+      replace(draft, each -> true, "manager: an overwhelmed primary is replaced");
     } else if (!draft.isMember(draft.primary().node())) {
       replace(draft, facts::isSure, "manager: a member that is back replaces a former");
     }
+  }
+
+  /** A handover would wait several times in its queues, which takes longer than the grace. */
+  private boolean isOverwhelmed(Draft draft) {
+    NodeView primary = facts.view(draft.primary());
+    ReportMessage.Report report = primary.report();
+    return primary.health() == Health.SLOW
+        && report != null
+        && report.strain().isAtLeast(Strain.Level.HOLDS_UP)
+        && Facts.those(
+                    draft.completeMembers(),
+                    each -> facts.isSound(draft, each) && facts.view(each).health() == Health.UP)
+                .size()
+            > 1;
   }
 
   private boolean isGone(Member life, Draft draft) {

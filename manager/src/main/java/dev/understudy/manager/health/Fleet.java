@@ -52,6 +52,7 @@ public final class Fleet {
   private final Set<NodeView> marked = new LinkedHashSet<>();
   private final Set<Integer> starved = new TreeSet<>();
   private final Backoff probation;
+  private final Strains strains;
   private long lenientUntilNanos;
   private long freshFromNanos;
   long copiesReceived;
@@ -66,6 +67,7 @@ public final class Fleet {
     this.agenda = agenda;
     this.links = links;
     this.raftTerm = raftTerm;
+    strains = new Strains(this);
     probation = new Backoff(agenda, SECOND_NANOS * 5 / 4, 60 * SECOND_NANOS);
     state.entries().forEach(entry -> views.add(entry.record().node(), new NodeView(entry)));
   }
@@ -83,6 +85,10 @@ public final class Fleet {
     views.remove(view.node());
     changed.remove(view);
     marked.remove(view);
+  }
+
+  public Strains strains() {
+    return strains;
   }
 
   public @Nullable NodeView find(int node) {

@@ -52,6 +52,9 @@ public final class NodeView {
   long requestsPerSecond;
   long slowSinceNanos;
 
+  /** When it last reported being busy, or 0. */
+  long busyNanos;
+
   NodeView(NodeEntry entry) {
     this.entry = entry;
     this.record = entry.record();

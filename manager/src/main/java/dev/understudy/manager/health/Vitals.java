@@ -7,9 +7,12 @@ import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.report.Strain;
 import java.util.Objects;
 
-/** Judges nodes by their own reports: stopped and slow disks, leaving, and coming back. */
+/**
+ * Judges nodes by their own reports: stopped and slow disks, overload, leaving, and coming back.
+ */
 public final class Vitals {
   private static final long SECOND_NANOS = 1_000_000_000L;
 
@@ -36,6 +39,7 @@ public final class Vitals {
 
   public void onReport(NodeView view, ReportMessage.Report report) {
     remember(view, report);
+    fleet.strains().onReport(view, report.strain());
     fleet.witness(new Mark(view.life(), report.markPosition()));
     Health health = view.health();
     if (report.diskStopped()) {
@@ -54,7 +58,7 @@ public final class Vitals {
         fleet.judge(view, Health.LEAVING, Event.Kind.NODE_LEAVING, "is about to stop");
       }
     } else {
-      judgeSpeed(view, report.syncNanos());
+      judgeSpeed(view, report);
     }
   }
 
@@ -63,7 +67,8 @@ public final class Vitals {
     if (view.health() == Health.DOWN || view.health() == Health.LEAVING) {
       return SECOND_NANOS / 2;
     }
-    return view.slowSinceNanos != 0 ? SECOND_NANOS : fleet.reportIntervalNanos();
+    long usualNanos = view.slowSinceNanos != 0 ? SECOND_NANOS : fleet.reportIntervalNanos();
+    return fleet.strains().intervalNanos(view, usualNanos, fleet.views().size());
   }
 
   private void remember(NodeView view, ReportMessage.Report report) {
@@ -107,13 +112,21 @@ public final class Vitals {
     view.reportedNanos = now;
   }
 
-  private void judgeSpeed(NodeView view, long syncNanos) {
+  private void judgeSpeed(NodeView view, ReportMessage.Report report) {
+    long syncNanos = report.syncNanos();
     if (view.health() == Health.SLOW) {
       // With no roles it may have no syncs to measure, so after a while it is simply tried again.
       if (!slowness.isActive(view.node())) {
         view.slowSinceNanos = 0;
-        fleet.judge(view, Health.UP, Event.Kind.NODE_BACK, "is tried again after a slow disk");
+        fleet.judge(view, Health.UP, Event.Kind.NODE_BACK, "is tried again after being slow");
       }
+    } else if (report.strain().isAtLeast(Strain.Level.HOLDS_UP)
+        && fleet.strains().peersHaveRoom(view)
+        && hasRoomForSlow()) {
+      agenda.reached("manager: a saturated node is set aside");
+      slowness.strike(view.node());
+      String reason = "is so far behind that its peers' writes wait for it";
+      fleet.judge(view, Health.SLOW, Event.Kind.NODE_SATURATED, reason);
     } else if (syncNanos < SLOW_SYNC_NANOS || syncNanos / SLOW_FACTOR < peersSyncNanos(view)) {
       view.slowSinceNanos = 0;
     } else if (view.slowSinceNanos == 0) {

@@ -13,6 +13,10 @@ final class Holder {
       Comparator.<Holder>comparingInt(holder -> holder.sortedReplicas)
           .thenComparingInt(holder -> holder.scrambledId());
 
+  static final Comparator<Holder> FITTEST_TO_LEAD_FIRST =
+      Comparator.<Holder>comparingInt(holder -> !holder.isUp() ? 2 : holder.full ? 1 : 0)
+          .thenComparingInt(holder -> holder.primaries);
+
   final int id;
   final List<Copyset> copysets = new ArrayList<>();
   int rack;
@@ -25,6 +29,9 @@ final class Holder {
 
   /** Whether its load has been high for long enough to act on. */
   boolean hot;
+
+  /** Whether it has no time for more primaries, however few it leads. */
+  boolean full;
 
   int sortedReplicas;
   boolean unsorted;

@@ -68,6 +68,11 @@ public final class Placement {
     holdings.setPrimary(partition, primary);
   }
 
+  /** A full node gets no primary for the sake of balance, and after a failure only if it must. */
+  public void setFull(int node, boolean full) {
+    holdings.node(node).full = full;
+  }
+
   /** Moves a node's load towards a measurement, by a weight from 0 to 1. */
   public void blendNodeLoad(int node, long requestsPerSecond, double weight) {
     Holder holder = holdings.node(node);
@@ -101,13 +106,15 @@ public final class Placement {
     }
   }
 
-  /** The candidate that should lead: one that is up, and leads least. NONE if there is none. */
+  /**
+   * The candidate that should lead: one that is up, is not full, and leads least. NONE if there is
+   * none.
+   */
   public int choosePrimary(int[] candidates) {
     Holder best = null;
     for (int id : candidates) {
       Holder node = holdings.node(id);
-      if (best == null
-          || (node.isUp() == best.isUp() ? node.primaries < best.primaries : node.isUp())) {
+      if (best == null || Holder.FITTEST_TO_LEAD_FIRST.compare(node, best) < 0) {
         best = node;
       }
     }

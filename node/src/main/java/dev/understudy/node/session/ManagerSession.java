@@ -157,6 +157,11 @@ public final class ManagerSession implements Managers {
   }
 
   @Override
+  public void measureStrain(boolean holdsUp) {
+    reporter.measureStrain(holdsUp);
+  }
+
+  @Override
   public void reportSoon() {
     reporter.reportChange(0);
   }

@@ -40,6 +40,13 @@ public interface Managers {
    */
   void reportDamage(int partition, Runnable heard);
 
+  /**
+   * Has the node's threads measured, which is due at each tick.
+   *
+   * @param holdsUp whether its peers' writes wait for it
+   */
+  void measureStrain(boolean holdsUp);
+
   /** Brings the next status report forward, as an operator should see a change. */
   void reportSoon();
 

@@ -4,7 +4,9 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.report.Strain;
 import dev.understudy.state.NodeState;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,6 +26,7 @@ final class Reporter {
   private final ManagerGroup group;
   private final Managers.Listener node;
   private final LongSupplier syncedVersion;
+  private final StrainGauge gauge;
 
   /** Damaged partitions, each with the sequence of the first report that carries it. */
   private final Map<Integer, Long> damaged = new TreeMap<>();
@@ -39,6 +42,10 @@ final class Reporter {
   private int unsettledReports;
   private long keptAliveNanos;
   private boolean leaving;
+  private Strain.Level reportedLevel = Strain.Level.CALM;
+
+  /** For each level of strain, when reaching it may next bring a report forward. */
+  private final Map<Strain.Level, Long> nextAlertNanos = new EnumMap<>(Strain.Level.class);
 
   Reporter(
       Environment env,
@@ -53,6 +60,7 @@ final class Reporter {
     this.group = group;
     this.node = node;
     this.syncedVersion = syncedVersion;
+    this.gauge = new StrainGauge(env);
     this.keptAliveNanos = env.nanos();
   }
 
@@ -60,6 +68,17 @@ final class Reporter {
     afterDamageHeard.put(partition, heard);
     damaged.put(partition, sequence + 1);
     reportWithin(0);
+  }
+
+  /** The leader must know at once when the strain grows, and then asks for further reports. */
+  void measureStrain(boolean holdsUp) {
+    gauge.sample(state.isBehind(), holdsUp);
+    Strain.Level level = gauge.strain().level();
+    if (level.compareTo(reportedLevel) > 0
+        && env.nanos() >= nextAlertNanos.getOrDefault(level, 0L)) {
+      nextAlertNanos.put(level, env.nanos() + group.spreadNanos());
+      reportWithin(0);
+    }
   }
 
   void leave() {
@@ -124,6 +143,7 @@ final class Reporter {
             syncedVersion.getAsLong(),
             log.mark().position(),
             log.syncNanos(),
+            gauge.strain(),
             vitals.diskStopped(),
             leaving,
             vitals.notServing(),
@@ -138,6 +158,7 @@ final class Reporter {
     group.reach().check();
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;
+    reportedLevel = report.strain().level();
     reportedNanos = env.nanos();
     lastSequenceWithDamage = damaged.isEmpty() ? lastSequenceWithDamage : sequence;
     // The first retry finds a new leader. Later ones must not add up to a herd while there is none.

@@ -50,6 +50,8 @@ public record Event(
     SCHEMA_ENABLED,
     /** Some partitions go on with one copy, as no other node can stand in. */
     ONE_COPY,
-    ALARM
+    ALARM,
+    /** It has more work than time, while its peers have not. */
+    NODE_SATURATED
   }
 }

@@ -117,6 +117,7 @@ public sealed interface ReportMessage {
       long syncedVersion,
       long markPosition,
       long syncNanos,
+      Strain strain,
       boolean diskStopped,
       boolean leaving,
       List<Integer> notServing,

@@ -133,6 +133,11 @@ public final class FaultyEnvironment implements Environment {
   }
 
   @Override
+  public long[] busyNanos() {
+    return real.busyNanos();
+  }
+
+  @Override
   public double heapShare() {
     return real.heapShare();
   }

@@ -81,6 +81,11 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
+  public boolean isBehind() {
+    return queue.isBehind();
+  }
+
+  @Override
   public boolean isSaturated() {
     return queue.isFull();
   }
