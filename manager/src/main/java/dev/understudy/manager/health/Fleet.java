@@ -116,13 +116,18 @@ public final class Fleet {
       view.registeredHere = true;
       view.slowSinceNanos = 0;
     }
+    boolean takesLeave = record.health() == Health.LEAVING && view.health() == Health.UP;
     view.record = record;
     view.changedNanos = agenda.now();
     changed.add(view);
     if (state.isLaidOut()) {
       state.placement().setNode(view.node(), record.rack(), record.use());
     }
-    agenda.reviewAll(view.entry);
+    if (takesLeave) {
+      agenda.reviewGradually(view.entry);
+    } else {
+      agenda.reviewAll(view.entry);
+    }
     if (record.health() == Health.UP) {
       reviewStarved();
     }

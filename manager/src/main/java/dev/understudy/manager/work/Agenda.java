@@ -1,5 +1,7 @@
 package dev.understudy.manager.work;
 
+import java.util.Arrays;
+
 import dev.understudy.env.Environment;
 import dev.understudy.env.Work;
 import dev.understudy.manager.index.PartitionList;
@@ -30,6 +32,10 @@ public final class Agenda {
 
   /** Telling one node takes about as long as this many reviews. */
   private static final int REVIEWS_PER_PUSH = 10;
+
+  private static final int GRADUAL_AT_ONCE = 250;
+  private static final long GRADUAL_NANOS_EACH = 500_000;
+  private static final long LONGEST_GRADUAL_NANOS = 4_000_000_000L;
 
   private final Environment env;
   private final PartitionQueue first = new PartitionQueue();
@@ -93,6 +99,19 @@ public final class Agenda {
 
   public void reviewAll(NodeEntry entry) {
     review(entry.partitions());
+  }
+
+  /**
+   * Spreads the reviews of a large node over a few seconds. Thousands of changes at once would keep
+   * it and its peers from their writes for longer than any one change does.
+   */
+  public void reviewGradually(NodeEntry entry) {
+    int[] partitions = entry.partitions();
+    long eachNanos = Math.min(GRADUAL_NANOS_EACH, LONGEST_GRADUAL_NANOS / (partitions.length + 1));
+    review(Arrays.copyOf(partitions, Math.min(partitions.length, GRADUAL_AT_ONCE)));
+    for (int i = GRADUAL_AT_ONCE; i < partitions.length; i++) {
+      reviewAt(partitions[i], now() + i * eachNanos);
+    }
   }
 
   public void review(int[] partitions) {
