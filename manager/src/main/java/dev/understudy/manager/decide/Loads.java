@@ -36,8 +36,9 @@ final class Loads {
   void weigh(long now) {
     Placement placement = facts.state.placement();
     for (NodeView view : facts.fleet.views()) {
-      placement.setFull(view.node(), facts.fleet.strains().isFull(view));
       ReportMessage.Report report = view.report();
+      int busyPercent = report == null ? 0 : report.strain().busyPercent();
+      placement.setStrain(view.node(), busyPercent, facts.fleet.strains().isFull(view));
       Weighed last = weighed.get(view.node());
       if (report != null && (last == null || last.sequence() != report.sequence())) {
         weighed.put(view.node(), new Weighed(report.sequence(), now));

@@ -15,7 +15,7 @@ final class Holder {
 
   static final Comparator<Holder> FITTEST_TO_LEAD_FIRST =
       Comparator.<Holder>comparingInt(holder -> !holder.isUp() ? 2 : holder.full ? 1 : 0)
-          .thenComparingInt(holder -> holder.primaries);
+          .thenComparingInt(holder -> holder.primaries + holder.handicap);
 
   final int id;
   final List<Copyset> copysets = new ArrayList<>();
@@ -32,6 +32,9 @@ final class Holder {
 
   /** Whether it has no time for more primaries, however few it leads. */
   boolean full;
+
+  /** As how many more primaries its being busy counts, when a successor is chosen. */
+  int handicap;
 
   int sortedReplicas;
   boolean unsorted;

@@ -23,6 +23,12 @@ public final class Placement {
     DRAINING
   }
 
+  /** Up to this share of its time, a node is judged by its count of primaries alone. */
+  private static final int EASY_PERCENT = 50;
+
+  /** Being busier counts for little, as each successor also has a backlog to work off at once. */
+  private static final int PERCENT_AN_EVEN_SHARE = 200;
+
   private final Holdings holdings;
   private final HolderChoice choice;
   private final LoadMoves loadMoves;
@@ -68,9 +74,19 @@ public final class Placement {
     holdings.setPrimary(partition, primary);
   }
 
-  /** A full node gets no primary for the sake of balance, and after a failure only if it must. */
-  public void setFull(int node, boolean full) {
-    holdings.node(node).full = full;
+  /**
+   * Notes how much time a node has left. One that is busy though it leads few is a slow machine, and
+   * must not inherit all of a failed peer's primaries.
+   *
+   * @param full if so, it gets no primary for balance, and after a failure only if it must
+   */
+  public void setStrain(int node, int busyPercent, boolean full) {
+    Holder holder = holdings.node(node);
+    int evenShare = holder.replicas / holdings.replicas;
+    int beyondEasy = busyPercent - EASY_PERCENT;
+    holder.full = full;
+    holder.handicap =
+        beyondEasy <= 0 ? 0 : Math.max(0, evenShare - holder.primaries) + evenShare * beyondEasy / PERCENT_AN_EVEN_SHARE;
   }
 
   /** Moves a node's load towards a measurement, by a weight from 0 to 1. */
