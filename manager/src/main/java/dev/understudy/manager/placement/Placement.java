@@ -75,8 +75,8 @@ public final class Placement {
   }
 
   /**
-   * Notes how much time a node has left. One that is busy though it leads few is a slow machine, and
-   * must not inherit all of a failed peer's primaries.
+   * Notes how much time a node has left. One that is busy though it leads few is a slow machine,
+   * and must not inherit all of a failed peer's primaries.
    *
    * @param full if so, it gets no primary for balance, and after a failure only if it must
    */
@@ -86,7 +86,10 @@ public final class Placement {
     int beyondEasy = busyPercent - EASY_PERCENT;
     holder.full = full;
     holder.handicap =
-        beyondEasy <= 0 ? 0 : Math.max(0, evenShare - holder.primaries) + evenShare * beyondEasy / PERCENT_AN_EVEN_SHARE;
+        beyondEasy <= 0
+            ? 0
+            : Math.max(0, evenShare - holder.primaries)
+                + evenShare * beyondEasy / PERCENT_AN_EVEN_SHARE;
   }
 
   /** Moves a node's load towards a measurement, by a weight from 0 to 1. */

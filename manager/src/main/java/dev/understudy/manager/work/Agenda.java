@@ -1,7 +1,5 @@
 package dev.understudy.manager.work;
 
-import java.util.Arrays;
-
 import dev.understudy.env.Environment;
 import dev.understudy.env.Work;
 import dev.understudy.manager.index.PartitionList;
@@ -11,6 +9,7 @@ import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
