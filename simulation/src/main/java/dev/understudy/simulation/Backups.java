@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import dev.understudy.protocol.Observer;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Address;
@@ -18,6 +19,7 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.snapshot.Identity;
 import dev.understudy.state.snapshot.SnapshotReader;
+import dev.understudy.workload.scenario.Fleet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,15 +46,15 @@ final class Backups implements LogTail.Listener, Snapshots {
   /** The world's thread writes it between windows. */
   private final List<List<Address>> members = new ArrayList<>();
 
-  Backups(World world, Cluster cluster, ArchiveCheck check, int partitions) {
+  Backups(World world, Cluster cluster, ArchiveCheck check, Fleet fleet) {
     this.cluster = cluster;
     this.check = check;
-    this.partitions = partitions;
+    partitions = fleet.partitions();
     members.addAll(Collections.nCopies(partitions, List.of()));
     machine = world.add("archiver");
     env = machine.start();
     switchboard = new Switchboard(env, 0, Member.NOBODY);
-    copies = Copies.receiving(env, switchboard, this, CopySettings.DEFAULTS);
+    copies = new Copies(env, switchboard, this, CopySettings.DEFAULTS, fleet.ballastBytes(), Observer.NONE);
   }
 
   void start() {
@@ -101,7 +103,7 @@ final class Backups implements LogTail.Listener, Snapshots {
 
   @Override
   public void onBroken(int partition, LogTail.Break cause) {
-    env.reached("an archive breaks off");
+    env.reached(cause == LogTail.Break.TRIMMED ? "an archive breaks off" : "an archive meets a recovery");
     machine.tell(() -> check.onBroken(partition, cause));
   }
 

@@ -209,7 +209,7 @@ final class Run implements Injector.Listener {
       new Rescuer(world, cluster, watch, injector, harms, this::onDisturbance).start();
     }
     if (watch.archive != null) {
-      new Backups(world, cluster, watch.archive, scenario.fleet().partitions()).start();
+      new Backups(world, cluster, watch.archive, scenario.fleet()).start();
     }
     clients.begin((driver, done) -> driver.run(start, done));
     world.runUntil(

@@ -17,8 +17,7 @@ public final class LogTail {
   private static final long IDLE_PAUSE_NANOS = 1_000_000_000;
   private static final long PATIENCE_NANOS = 1_000_000_000;
 
-  /** Patience grows with failures, or a slow link would never carry a large entry. */
-  private static final int MOST_PATIENCE = 30;
+  private static final long MOST_PATIENCE_NANOS = 30_000_000_000L;
 
   private final Environment env;
   private final LogLinks links;
@@ -65,7 +64,7 @@ public final class LogTail {
     private final int partition;
     private Position at;
     private List<Address> members = List.of();
-    private int failures;
+    private long patienceNanos = PATIENCE_NANOS;
 
     /** A primary's commit point, and a time before it was asked for that. */
     private long goalIndex = Long.MAX_VALUE;
@@ -81,7 +80,7 @@ public final class LogTail {
       listener.locate(
           partition,
           found -> {
-            members = found;
+            if (!found.equals(members)) { patienceNanos = PATIENCE_NANOS; } members = found;
             if (found.isEmpty()) {
               retry();
             } else {
@@ -91,19 +90,22 @@ public final class LogTail {
     }
 
     private void retry() {
-      failures++;
+      
       env.schedule(BUSY_PAUSE_NANOS, this::locate);
     }
 
     /** A primary that has just had a full copy lacks older entries, which another may have. */
     private void ask(int member, boolean goneSoFar) {
-      long askedMillis = env.wallMillis();
+      long askedMillis = env.wallMillis(); long askedNanos = env.nanos();
       links.ask(
           members.get(member),
           tag -> new LogMessage.Ask(tag, partition, at, member == 0),
-          PATIENCE_NANOS * Math.min(MOST_PATIENCE, 1 + failures / 4),
+          patienceNanos,
           answer -> {
-            boolean gone = goneSoFar && answer instanceof LogMessage.Gone;
+            // Without this, a slow link would never carry a large entry.
+ long wanted = Math.max(patienceNanos / 2, 2 * (env.nanos() - askedNanos));
+ patienceNanos = Math.max(PATIENCE_NANOS, Math.min(MOST_PATIENCE_NANOS, wanted));
+ boolean gone = goneSoFar && answer instanceof LogMessage.Gone;
             if (answer instanceof LogMessage.Found found) {
               onFound(found, member == 0, askedMillis);
             } else if (answer instanceof LogMessage.Forked) {
@@ -120,7 +122,7 @@ public final class LogTail {
     }
 
     private void onFound(LogMessage.Found found, boolean fromPrimary, long askedMillis) {
-      failures = 0;
+      
       for (Entries run : found.runs()) {
         at = new Position(run.lastIndex(), run.term());
         listener.onEntries(partition, run);
