@@ -187,10 +187,16 @@ public final class Replay {
                 entry.index());
   }
 
-  /** Whether the service runs it. The steps of a restore are the framework's. */
+  /**
+   * Whether the service runs it. The steps of a restore are the framework's, and a repeat has no
+   * command.
+   */
   public static boolean isCall(Entry entry) {
     Write write = entry.write();
-    return write != null && !RestoreStep.isIn(write.bytes(), write.offset(), write.length());
+    Effect effect = entry.effect();
+    return write != null
+        && (effect == null || effect.kind() != Effect.Kind.REPEATED)
+        && !RestoreStep.isIn(write.bytes(), write.offset(), write.length());
   }
 
   public static RequestId idOf(Write write) {

@@ -54,7 +54,7 @@ public class Narrator implements Observer {
     } else if (RestoreStep.isIn(write.bytes(), write.offset(), write.length())) {
       return "a step of a restore";
     }
-    return describe(schema, write.command())
+    return (write.length() == 0 ? "a repeat" : describe(schema, write.command()))
         + " with id "
         + new RequestId(write.client(), write.sequence(), write.issuedMillis());
   }
