@@ -27,8 +27,8 @@ final class Pace {
 
   private static final int LEAST_GATHERING_LINKS = 6;
   private static final int LEAST_GATHERED_CALLS = 2;
-  private static final int GATHER_SHARE = 3;
-  private static final long LEAST_GATHER_NANOS = 2_000_000;
+  private static final int GATHER_SHARE = 6;
+  private static final long LEAST_GATHER_NANOS = 1_000_000;
   private static final long LONGEST_GATHER_NANOS = 8_000_000;
 
   /** With very many links it waits longer, so that it sends about 16,000 packets a second. */

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out a process's {@link Pacing}: while there is a gap, its connections are read only once
- * in each. The machine counts as one core. A real loop also holds what it sends for part of the
- * gap, so it has somewhat fewer frames and longer waits than this one.
+ * in each. The machine counts as one core. A real loop holds back its sending for the gap and its
+ * reading for half, so it has somewhat fewer frames and longer waits than this one.
  */
 final class Ticks {
   private final EmulatedProcess process;

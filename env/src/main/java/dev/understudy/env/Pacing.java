@@ -3,8 +3,8 @@ package dev.understudy.env;
 import java.util.function.DoubleSupplier;
 
 /**
- * Decides how long a node leaves its sockets unread, so that one wake-up, one sync and one packet
- * to each peer serve many calls. That costs latency, so the gap is 0 unless all of these hold: the
+ * Decides how long a node holds back what it sends, so that one wake-up, one sync and one packet to
+ * each peer serve many calls. That costs latency, so the gap is 0 unless all of these hold: the
  * processors are getting scarce, many peers are active, and what they send comes in small pieces.
  * The measurements are in journal/pacing.md.
  */
@@ -24,7 +24,7 @@ public final class Pacing {
   /** The gap grows from nothing to its longest between these shares of the processors. */
   private static final double AMPLE_SHARE = 0.4;
 
-  private static final double SCARCE_SHARE = 0.7;
+  private static final double SCARCE_SHARE = 1;
 
   /** Sleeping for less saves nothing. */
   private static final long LEAST_GAP_NANOS = 200_000;
@@ -63,7 +63,7 @@ public final class Pacing {
     readBytes += bytes;
   }
 
-  /** The least time between two readings of the sockets, or 0. */
+  /** The least time between two sendings, or 0. */
   public long gapNanos(long nowNanos) {
     if (nowNanos >= periodEndNanos) {
       boolean sparse = activePeers >= LEAST_ACTIVE_PEERS && readBytes < reads * BATCHED_READ_BYTES;

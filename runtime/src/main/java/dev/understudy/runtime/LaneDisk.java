@@ -139,15 +139,7 @@ final class LaneDisk implements Disk {
             handle().sync();
           },
           lane == Lane.LOG && length <= SMALL_SYNC_BYTES ? loop::runSoonest : loop::execute,
-          lane == Lane.LOG ? awaited(done) : done);
-    }
-
-    private Completion awaited(Completion done) {
-      loop.ticks.onAwaited();
-      return failure -> {
-        loop.ticks.onArrived();
-        done.onComplete(failure);
-      };
+          done);
     }
 
     @Override

@@ -158,15 +158,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     while (workers.size() <= number) {
       workers.add(new Worker(name + "-worker" + (workers.isEmpty() ? "" : "-" + workers.size())));
     }
-    Worker worker = workers.get(number);
-    loop.ticks.onAwaited();
-    runOn(
-        worker,
-        work,
-        result -> {
-          loop.ticks.onArrived();
-          then.accept(result);
-        });
+    runOn(workers.get(number), work, then);
   }
 
   @Override

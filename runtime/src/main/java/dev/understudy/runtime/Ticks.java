@@ -4,20 +4,17 @@ import dev.understudy.env.Pacing;
 import java.util.ArrayDeque;
 
 /**
- * Carries out a loop's {@link Pacing}. While there is a gap, the loop works in ticks of that
- * length. It reads its sockets as a tick begins, and writes to them once, when the syncs and the
- * worker's tasks that it started are done or half the tick is over. Timers and completions run at
- * once. So a prepare and its acknowledgement share a tick, and a connection has a packet each way.
+ * Carries out a loop's {@link Pacing}. While there is a gap, the loop writes to its sockets once in
+ * each, so a connection has one packet each way. It reads them twice as often, since reading costs
+ * no packet and only shares wake-ups and syncs. Timers and completions run at once.
  */
 final class Ticks {
   private final ArrayDeque<Runnable> heldSends = new ArrayDeque<>();
   private Pacing pacing = new Pacing(0, () -> 0);
   private long gapNanos;
   private long readAtNanos;
-  private long sendByNanos;
-  private boolean sendDue;
+  private long sendAtNanos;
   private boolean leftUnread;
-  private int awaited;
 
   void follow(Pacing chosen) {
     pacing = chosen;
@@ -36,15 +33,6 @@ final class Ticks {
     leftUnread = true;
   }
 
-  /** Counts work on another thread whose result is likely to be sent. */
-  void onAwaited() {
-    awaited++;
-  }
-
-  void onArrived() {
-    awaited--;
-  }
-
   void hold(Runnable send) {
     heldSends.add(send);
   }
@@ -52,24 +40,21 @@ final class Ticks {
   /** Called between turns. Sends what is due, and says how long to leave the sockets unread. */
   long restNanos(long nowNanos) {
     gapNanos = pacing.gapNanos(nowNanos);
-    if (!isPacing() || (sendDue && (awaited == 0 || nowNanos >= sendByNanos))) {
+    if (!isPacing() || nowNanos >= sendAtNanos) {
       sendHeld();
+      sendAtNanos = nowNanos + gapNanos;
+      readAtNanos = nowNanos;
     }
     boolean readAgain = leftUnread;
     leftUnread = false;
-    if (!isPacing()) {
+    if (!isPacing() || nowNanos >= readAtNanos) {
+      readAtNanos = nowNanos + gapNanos / 2;
       return 0;
-    } else if (nowNanos < readAtNanos) {
-      return readAgain ? 0 : (sendDue ? sendByNanos : readAtNanos) - nowNanos;
     }
-    readAtNanos = nowNanos + gapNanos;
-    sendByNanos = nowNanos + gapNanos / 2;
-    sendDue = true;
-    return 0;
+    return readAgain ? 0 : Math.min(readAtNanos, sendAtNanos) - nowNanos;
   }
 
   void sendHeld() {
-    sendDue = false;
     for (Runnable send = heldSends.poll(); send != null; send = heldSends.poll()) {
       send.run();
     }

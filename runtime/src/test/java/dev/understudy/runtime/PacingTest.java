@@ -41,7 +41,7 @@ class PacingTest {
   @Test
   void theGapFollowsHowBusyTheMachineIs() {
     assertEquals((double) LONGEST, (double) gapAfter(16, 5, 300), 0.01 * LONGEST);
-    busyShare = 0.55;
+    busyShare = 0.7;
     assertEquals(0.5 * LONGEST, (double) gapAfter(16, 5, 300), 0.01 * LONGEST);
     busyShare = 0.3;
     assertEquals(0, gapAfter(16, 5, 300));
@@ -55,26 +55,25 @@ class PacingTest {
   }
 
   @Test
-  void aTickSendsOnceItsWorkIsDoneOrAtHalfTime() {
+  void aLoopSendsOnceInAGapAndReadsTwice() {
     gapAfter(16, 5, 300);
+    long gap = gapAfter(16, 5, 300);
     Ticks ticks = new Ticks();
     ticks.follow(pacing);
     List<String> sent = new ArrayList<>();
     assertEquals(0, ticks.restNanos(nowNanos));
     ticks.hold(() -> sent.add("prepare"));
-    ticks.onAwaited();
-    assertTrue(ticks.restNanos(nowNanos + MILLISECOND) > 0 && sent.isEmpty());
+    assertEquals(gap / 2 - MILLISECOND, ticks.restNanos(nowNanos + MILLISECOND));
+    assertEquals(0, ticks.restNanos(nowNanos + gap / 2));
     ticks.hold(() -> sent.add("ack"));
-    ticks.onArrived();
-    assertTrue(ticks.restNanos(nowNanos + 2 * MILLISECOND) > 0);
+    assertTrue(ticks.restNanos(nowNanos + gap - MILLISECOND) > 0 && sent.isEmpty());
+    assertEquals(0, ticks.restNanos(nowNanos + gap));
     assertEquals(List.of("prepare", "ack"), sent);
 
     ticks.hold(() -> sent.add("late"));
-    ticks.onAwaited();
-    assertEquals(0, ticks.restNanos(nowNanos + LONGEST));
-    ticks.restNanos(nowNanos + LONGEST + MILLISECOND);
+    ticks.restNanos(nowNanos + gap * 3 / 2);
     assertFalse(sent.contains("late"));
-    ticks.restNanos(nowNanos + LONGEST * 3 / 2);
+    ticks.restNanos(nowNanos + 2 * gap);
     assertTrue(sent.contains("late"));
   }
 
