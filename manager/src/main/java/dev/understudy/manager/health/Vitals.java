@@ -144,7 +144,10 @@ public final class Vitals {
   private long peersSyncNanos(NodeView view) {
     long[] times =
         fleet.peersOf(view).stream()
-            .map(peer -> fleet.view(peer).report)
+            .map(fleet::view)
+            // A dead peer's last figure may date from before every disk became slow.
+            .filter(peer -> peer.health().isAlive() && fleet.isInTouch(peer))
+            .map(peer -> peer.report)
             .filter(Objects::nonNull)
             .mapToLong(ReportMessage.Report::syncNanos)
             .sorted()
