@@ -20,7 +20,7 @@ class Case:
     partitions: int = 0
     loops: int = 1
     clients: int = 2
-    turn_gap_ms: int = 0
+    paced: bool = False
     lost: tuple = ()
     options: list = field(default_factory=list)
 
@@ -61,28 +61,27 @@ mix = {self.mix}
 keep = {self.keep}
 
 [settings]
-turn_gap = "{self.turn_gap_ms}ms"
+{"" if self.paced else 'turn_gap = "0ms"'}
 
 {fault if self.lost else ""}
 """.replace("'", '"')
 
 
-# A turn gap fixes the size of the batches in the dense cases. Without one a loop is busy all the
-# time at any such rate, and its processor time says little about the cost of an item.
+# Pacing follows the whole machine, which the emulator does not have, so no fitted case is paced. The
+# dense ones run at their peak, where batches are so large that their size hardly matters.
 CASES = [
     Case("idle", False, nodes=16, rate=10),
     Case("sparse-writes", True, nodes=6, rate=2250),
     Case("sparse-reads", True, nodes=6, rate=6000, mix=READS),
-    Case("sparse-gap", True, nodes=8, rate=3000, turn_gap_ms=4),
-    Case("dense-writes", True, nodes=3, rate=90_000, mix=APPENDS, body=(20, 20), turn_gap_ms=4),
-    Case("dense-reads", True, nodes=3, rate=150_000, mix=READS, turn_gap_ms=4),
-    Case("large-writes", True, nodes=3, rate=9000, mix=APPENDS, body=(2000, 2000), keep=2,
-         turn_gap_ms=4),
+    Case("sparse-fleet", True, nodes=8, rate=1500),
+    Case("dense-writes", True, nodes=3, in_flight=4096, mix=APPENDS, body=(20, 20)),
+    Case("dense-reads", True, nodes=3, in_flight=4096, mix=READS),
+    Case("large-writes", True, nodes=3, in_flight=1024, mix=APPENDS, body=(2000, 2000), keep=2),
     Case("reports", True, nodes=8, loops=24, partitions=1920, rate=10),
     Case("failure", True, nodes=8, partitions=30_000, rate=500, lost=("rack:1",)),
     Case("production", False, nodes=8, rate=4000, mix=PRODUCTION),
-    Case("production-gap", False, nodes=12, rate=6000, mix=PRODUCTION, turn_gap_ms=5),
-    Case("production-small", False, nodes=12, rate=6000, mix=PRODUCTION, turn_gap_ms=5,
+    Case("production-paced", False, nodes=12, rate=6000, mix=PRODUCTION, paced=True),
+    Case("production-small", False, nodes=12, rate=6000, mix=PRODUCTION, paced=True,
          options=["--small"]),
     Case("medium", False, nodes=3, rate=20_000, mix=PRODUCTION),
     Case("peak", False, nodes=3, in_flight=4096, mix=APPENDS, body=(200, 200)),

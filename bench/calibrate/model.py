@@ -33,7 +33,10 @@ def emulate(case, measured, understudy, prices):
 def rows(case, measured, emulated, idle):
     """A drill asks the managers for their status, so what they take in the idle case is left out."""
     real = measured["per_s"]
-    work = {group: collections.Counter({key.removeprefix("cpu_"): n for key, n in kinds.items()})
+    # At peak the two differ in their rates, so the counts are those for the real one.
+    scale = requests(measured["report"]) / requests(emulated) if case.in_flight else 1
+    work = {group: collections.Counter({key.removeprefix("cpu_"): scale * n
+                                        for key, n in kinds.items()})
             for group, kinds in emulated["work_per_s"].items()}
 
     def on_loop(counts):
@@ -44,7 +47,7 @@ def rows(case, measured, emulated, idle):
 
     yield Row(case, "nodes", on_loop(work["node"]), total("node", "loop_nanos"))
     if case.rate >= 1000 or case.in_flight:
-        # A client has no turn gap, so at a dense load it is always busy, whatever an item costs.
+        # At a dense load a client's time goes on drawing and recording requests, which has no price.
         if not case.dense:
             yield Row(case, "clients", on_loop(work["client"]), total("client", "loop_nanos"))
         if work["node"]["sync"] > 100:
@@ -57,6 +60,10 @@ def rows(case, measured, emulated, idle):
         yield Row(case, "leader", on_loop(counts[0]), nanos[0])
         if case.lost:
             yield Row(case, "followers", on_loop(counts[1] + counts[2]), nanos[1] + nanos[2])
+
+
+def requests(report):
+    return report["writes_per_s"] + report["reads_per_s"]
 
 
 def managers(measured):

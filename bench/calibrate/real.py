@@ -14,9 +14,9 @@ WARMUP_S = 20
 
 
 def kind_of(thread):
-    """The compiler and the collector have cores of their own, and are not in the model."""
+    """The emulator charges a worker's time to its loop, and has no compiler or collector."""
     if re.match(r"(node|manager|client):", thread):
-        return "disk" if re.search(r"-(l|b|w)", thread) else "loop"
+        return "disk" if re.search(r"-(l|b)", thread) else "loop"
     return "other"
 
 
