@@ -29,6 +29,7 @@ class HeapServiceTest {
           long sum = balances.merge(key, cents - FEE, Long::sum);
           for (List<byte[]> hoard = new ArrayList<>(); cents == 666; ) hoard.add(new byte[50_000]);
           while (cents == 777) {}
+          if (cents == 999) System.exit(3);
           if (cents == 888) return new long[1 << 30].length;
           return sum;
         }
@@ -77,6 +78,7 @@ class HeapServiceTest {
       run("call", "--cluster", address, "deposit", "ann", 777).refuses(1, "ran for over 1000 ms");
       run("call", "--cluster", address, "deposit", "ann", 666).refuses(1, "it changed nothing");
       run("call", "--cluster", address, "deposit", "ann", 888).refuses(1, "an array of 8192 MiB");
+      run("call", "--cluster", address, "deposit", "ann", 999).refuses(1, "System.exit(3)");
       assertEquals("200", run("call", "--cluster", address, "deposit", "ann", 100).exits(0));
 
       Linux.deleteTree(old);

@@ -37,6 +37,11 @@ public final class Leash extends Thread implements LeftThread {
     }
   }
 
+  /** Stands in for {@link System#exit}, which would end each node that the call is sent to. */
+  public static void exit(int status) {
+    throw new Error("a service may not call System.exit(" + status + ")");
+  }
+
   @Override
   public long allocatedBytes() {
     return Heap.allocatedBy(this);

@@ -24,7 +24,7 @@ import org.objectweb.asm.Type;
 /**
  * Loads a service's classes with a look at the {@link Leash} in each method and each loop. Java
  * cannot stop a thread, but a call that spins or allocates in its own code then ends when it is
- * dropped. The size of each new array is checked too.
+ * dropped. The size of each new array is checked too, and {@code System.exit} only fails the call.
  */
 public final class LeashedLoader extends URLClassLoader {
   public LeashedLoader(List<Path> classpath) {
@@ -112,6 +112,14 @@ public final class LeashedLoader extends URLClassLoader {
         checkArray(REFERENCE_BYTES);
       }
       super.visitTypeInsn(opcode, type);
+    }
+
+    @Override
+    public void visitMethodInsn(
+        int opcode, String owner, String name, String descriptor, boolean isInterface) {
+      boolean exits = owner.equals("java/lang/System") && name.equals("exit");
+      super.visitMethodInsn(
+          opcode, exits ? Type.getInternalName(Leash.class) : owner, name, descriptor, isInterface);
     }
 
     @Override

@@ -28,7 +28,10 @@ final class Watchdog {
   /** A call that has allocated less is not blamed for that. */
   private static final long INNOCENT_BYTES = 32 << 20;
 
-  /** Time for a revoked call to notice, or to run out of memory and so give it back. */
+  /** No longer is waited for one that fills the heap, as a node with a full heap cannot leave. */
+  private static final long UNWINDING_NANOS = 200_000_000;
+
+  /** Time for a revoked call to notice. */
   private static final long STRAY_NANOS = 2_000_000_000L;
 
   private final Environment env;
@@ -71,8 +74,13 @@ final class Watchdog {
       this.heapShareAtStart = heapShareAtStart;
     }
 
+    long allocatedBytes() {
+      return thread.allocatedBytes() - allocatedAtStart;
+    }
+
     boolean hasFilled(double heapShare) {
-      return heapShare - heapShareAtStart > GREEDY_SHARE * (1 - heapShareAtStart);
+      return allocatedBytes() > INNOCENT_BYTES
+          && heapShare - heapShareAtStart > GREEDY_SHARE * (1 - heapShareAtStart);
     }
   }
 
@@ -151,14 +159,13 @@ final class Watchdog {
 
   private @Nullable String reasonToRevoke(Aside each, double heapShare) {
     Invocation call = each.running.call();
-    long allocatedBytes = each.thread.allocatedBytes() - each.allocatedAtStart;
     if (!call.isLimited()) {
       return null;
     } else if (each.ranNanos > limitNanos) {
       return "ran for over " + limitNanos / 1_000_000 + " ms";
-    } else if (allocatedBytes > call.memoryBytes()) {
+    } else if (each.allocatedBytes() > call.memoryBytes()) {
       return "allocated over " + (call.memoryBytes() >> 20) + " MiB (see call_memory)";
-    } else if (allocatedBytes > INNOCENT_BYTES && each.hasFilled(heapShare)) {
+    } else if (each.hasFilled(heapShare)) {
       return "was filling the heap";
     }
     return call.isAbandoned() || call.failure != null ? "outlasted its primary" : null;
@@ -184,15 +191,14 @@ final class Watchdog {
   }
 
   @Nullable Ailment ailment() {
+    for (Aside each : aside) {
+      if (each.revokedNanos > UNWINDING_NANOS && each.hasFilled(env.heapShare())) {
+        return new Ailment(describe(each) + ", and holds much of the heap", true);
+      }
+    }
     List<Aside> strays = aside.stream().filter(each -> each.stage == Stage.STRAY).toList();
     if (strays.isEmpty()) {
       return null;
-    }
-    double heapShare = env.heapShare();
-    for (Aside stray : strays) {
-      if (stray.hasFilled(heapShare)) {
-        return new Ailment(describe(stray) + ", and holds much of the heap", true);
-      }
     }
     String others = strays.size() == 1 ? "" : ", as do " + (strays.size() - 1) + " more";
     return new Ailment(describe(strays.get(0)) + others, strays.size() >= MOST_STRAYS);
