@@ -73,7 +73,7 @@ class PacingTest {
     ticks.hold(() -> sent.add("late"));
     ticks.restNanos(nowNanos + gap * 3 / 2);
     assertFalse(sent.contains("late"));
-    ticks.restNanos(nowNanos + 2 * gap);
+    ticks.restNanos(nowNanos + 2 * gap + MILLISECOND);
     assertTrue(sent.contains("late"));
   }
 

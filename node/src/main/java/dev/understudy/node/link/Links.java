@@ -23,6 +23,9 @@ public final class Links {
   /** More of a node's peers than the largest of three racks is likely to hold. */
   private static final double CUT_OFF_SHARE = 0.75;
 
+  /** When most peers' answers are this late, it is this node that does not get to read them. */
+  private static final int LATE_HEARTBEATS = 4;
+
   final Environment env;
   final Switchboard switchboard;
   final Timing timing;
@@ -172,6 +175,10 @@ public final class Links {
       doubtsItselfUntil = awake + timing.setbackNanos();
     }
     complain(awake);
+    long lateNanos = now - LATE_HEARTBEATS * timing.heartbeatNanos();
+    managers.measureStrain(
+        health == PeerMessage.Health.SATURATED
+            || shareOfPeers(link -> !link.answeredSince(lateNanos)) > 0.5);
   }
 
   private void setHealth(PeerMessage.Health next) {

@@ -1,0 +1,133 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.client.Callback;
+import dev.understudy.client.Outcome;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.service.TypedMethod;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What happens when machines are too slow for their share of a steady stream of writes. */
+class SaturationTest {
+  private static final int NODES = 6;
+  private static final int PARTITIONS = 240;
+  private static final long CALL_EVERY_NANOS = 500_000;
+  private static final int EVEN_SHARE = PARTITIONS / NODES;
+
+  /** Dear work, so that a stream which is quick to emulate takes about half of each node's time. */
+  private final Story story =
+      new Story(
+          1,
+          "fleet.nodes",
+          NODES,
+          "fleet.racks",
+          NODES,
+          "fleet.partitions",
+          PARTITIONS,
+          "settings.cpu_write",
+          "200us",
+          "settings.cpu_message",
+          "100us");
+
+  private final String[] users = new String[PARTITIONS];
+  private final TreeMap<Long, Long> openSinceNanos = new TreeMap<>();
+  private long calls;
+  private long longestNanos;
+
+  SaturationTest() {
+    for (int user = 0; user < 20 * PARTITIONS; user++) {
+      users[Partitioning.partitionOf("u" + user, PARTITIONS)] = "u" + user;
+    }
+    story.client.machine.scaleProcessorTime(0);
+    story.run(Duration.ofSeconds(3));
+    call();
+  }
+
+  @AfterEach
+  void close() {
+    story.close();
+  }
+
+  @Test
+  void aSlowMachineShedsPrimariesOnceAndGetsThemBackWhenItRecovers() {
+    story.node(0).scaleProcessorTime(250);
+    assertAtMost(1000, longestWaitMillis(1000));
+    assertAtMost(EVEN_SHARE * 2 / 3, led(0));
+    assertAtMost(1000, longestWaitMillis(2000));
+    List<Config> relieved = configs();
+    assertAtMost(50, longestWaitMillis(10_000));
+    assertAtMost(2, configs().stream().filter(config -> !relieved.contains(config)).count());
+    assertEquals(3 * EVEN_SHARE, held(0));
+
+    story.node(0).scaleProcessorTime(100);
+    assertAtMost(50, longestWaitMillis(15_000));
+    assertAtMost(EVEN_SHARE / 10, EVEN_SHARE - led(0));
+  }
+
+  @Test
+  void aMachineThatIsTooSlowEvenForABackupIsSetAside() {
+    story.node(0).scaleProcessorTime(600);
+    assertAtMost(1600, longestWaitMillis(2500));
+    assertEquals(0, held(0));
+    assertAtMost(50, longestWaitMillis(3000));
+  }
+
+  @Test
+  void nothingMovesWhenAllAreEquallySaturated() {
+    List<Config> before = configs();
+    story.nodes().forEach(node -> node.scaleProcessorTime(260));
+    assertTrue(longestWaitMillis(5000) > 100, "the nodes were meant to fall behind");
+    assertEquals(before, configs());
+  }
+
+  private static void assertAtMost(long limit, long actual) {
+    assertTrue(actual <= limit, actual + " is over " + limit);
+  }
+
+  private void call() {
+    TypedMethod append = story.inbox.contract().method("append");
+    TypedMethod unread = story.inbox.contract().method("unread");
+    String user = users[story.client.env.random().nextInt(PARTITIONS)];
+    long call = calls++;
+    openSinceNanos.put(call, story.world.nanos());
+    Callback done =
+        (outcome, result) -> {
+          assertEquals(Outcome.OK, outcome);
+          longestNanos = Math.max(longestNanos, story.world.nanos() - openSinceNanos.remove(call));
+        };
+    if (call % 2 == 0) {
+      story.client.client.write(user, append.encode(user, "hello"), done);
+    } else {
+      story.client.client.read(user, unread.encode(user), done);
+    }
+    story.client.env.schedule(CALL_EVERY_NANOS, this::call);
+  }
+
+  /** Runs for that long. Calls that are still open count too. */
+  private long longestWaitMillis(long millis) {
+    longestNanos = 0;
+    story.run(Duration.ofMillis(millis));
+    long oldestNanos = openSinceNanos.values().stream().findFirst().orElse(story.world.nanos());
+    return Math.max(longestNanos, story.world.nanos() - oldestNanos) / 1_000_000;
+  }
+
+  private long led(int node) {
+    return configs().stream().filter(config -> config.primary().node() == node).count();
+  }
+
+  private long held(int node) {
+    return configs().stream().filter(config -> config.member(node) != null).count();
+  }
+
+  private List<Config> configs() {
+    return Arrays.stream(users).map(story::config).toList();
+  }
+}
