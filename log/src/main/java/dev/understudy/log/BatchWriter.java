@@ -56,6 +56,10 @@ final class BatchWriter {
   private long lastStartNanos;
   private long syncNanos;
 
+  /** The sum of what was read ahead. Unless it is kept, the compiler drops the reads. */
+  @SuppressWarnings("UnusedVariable")
+  private long warmth;
+
   /** What goes into one batch. */
   private static final class Changes {
     final List<Partition> partitions = new ArrayList<>();
@@ -220,6 +224,9 @@ final class BatchWriter {
     }
     int[] changed = new int[changes.partitions.size()];
     for (int i = 0; i < changed.length; i++) {
+      if (i % HINTED_PARTITIONS == 0) {
+        warm(changes.partitions.subList(i, Math.min(changed.length, i + HINTED_PARTITIONS)));
+      }
       Partition partition = changes.partitions.get(i);
       partition.queued = false;
       partition.writeChanges(this, withManifest);
@@ -239,6 +246,12 @@ final class BatchWriter {
     Batch.finish(out);
     bytesSinceManifest += out.length();
     previous = new Batch.Footprint(changes.manifest, changed);
+  }
+
+  private void warm(List<Partition> next) {
+    for (int i = 0; i < next.size(); i++) {
+      warmth += next.get(i).warmForWriting();
+    }
   }
 
   private void putManifest(Segment segment) {

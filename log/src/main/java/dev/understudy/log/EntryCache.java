@@ -28,7 +28,7 @@ final class EntryCache {
   }
 
   long warm() {
-    return runs == 0 ? ring[head] : run(0).bytes()[0];
+    return runs == 0 ? ring[head] : run(0).count();
   }
 
   /** The run that holds an index. */

@@ -166,7 +166,12 @@ final class Partition implements PartitionLog {
   @Override
   public long warm() {
     long sum = storedIndex + shape.lastIndex() + (queued ? 1 : 0);
-    return sum + (cache == null ? 0 : cache.warm()) + (sections == null ? 0 : sections.warm());
+    return sum + (cache == null ? 0 : cache.warm());
+  }
+
+  /** The same for what {@link #writeChanges} needs. */
+  long warmForWriting() {
+    return warm() + (sections == null ? 0 : sections.warm());
   }
 
   @Override

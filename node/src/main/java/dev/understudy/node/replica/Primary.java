@@ -63,6 +63,9 @@ final class Primary implements Role {
   /** Whether this partition is in the node's list of those that need ticks. */
   boolean watched;
 
+  /** False if all that it was listed for has ended since, which spares the tick a visit. */
+  boolean needsTick;
+
   /** Requests since the node last reported its load. */
   int recentRequests;
 
@@ -92,16 +95,6 @@ final class Primary implements Role {
       grace.endBy(replica.graceEndNanos());
     }
     replica.announce(Activity.FENCING);
-  }
-
-  /** See {@link Warmer}. */
-  long warm() {
-    long sum = (long) replica.config().successor() + replica.config().members().size();
-    return sum
-        + share.bytes()
-        + writes.oldestNanos()
-        + followers.warm()
-        + (reads.isEmpty() ? 0 : 1);
   }
 
   /** Whether the log is complete and new writes are logged. */
@@ -329,6 +322,7 @@ final class Primary implements Role {
     replica.commit(index);
     followers.onCommitted();
     attester.onCommitted();
+    needsTick &= !writes.isEmpty() || replica.state.rerun() != null || waitsForSomething();
   }
 
   /** A deposed primary that is still in touch spares its successor the wait. */
@@ -367,13 +361,14 @@ final class Primary implements Role {
     if (reads.isEmpty() && !hasOpenWrite()) {
       askedNanos = 0;
     }
-    boolean unapplied = replica.state.appliedIndex() < replica.commitIndex();
-    if (unapplied) {
+    if (replica.state.appliedIndex() < replica.commitIndex()) {
       replica.node.probeDisk(nowNanos);
     }
-    boolean attesting = attester.advance();
-    return unapplied
-        || attesting
+    return attester.advance() || waitsForSomething();
+  }
+
+  private boolean waitsForSomething() {
+    return replica.state.appliedIndex() < replica.commitIndex()
         || replica.config().successor() != NodeIds.NONE
         || !isSettled()
         || !reads.isEmpty()

@@ -79,12 +79,6 @@ final class Replica {
     return role instanceof Backup backup ? backup : null;
   }
 
-  /** See {@link Warmer}. */
-  long warm() {
-    long sum = commitIndex + state.appliedIndex();
-    return role instanceof Backup backup ? sum + backup.warm() : sum;
-  }
-
   boolean isRemoved() {
     return removed;
   }

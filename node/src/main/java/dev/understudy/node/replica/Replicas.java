@@ -53,6 +53,7 @@ public final class Replicas implements Links.Listener {
   final Links links;
   final Admission admission = new Admission();
   final Warmer warmer = new Warmer();
+  final Appends appends;
   final CatchUps catchUps;
   final Stops stops = new Stops(this);
 
@@ -100,6 +101,7 @@ public final class Replicas implements Links.Listener {
     this.registeredVersion = registeredVersion;
     this.onRouteChanged = onRouteChanged;
     this.catchUps = new CatchUps(parts.env());
+    this.appends = new Appends(parts.env(), warmer);
     this.links = new Links(parts, this);
     this.loadSinceNanos = parts.env().nanos();
   }
@@ -366,7 +368,7 @@ public final class Replicas implements Links.Listener {
     watched = new ArrayList<>();
     for (Primary primary : due) {
       primary.watched = false;
-      if (primary.onTick(now)) {
+      if (primary.needsTick && primary.onTick(now)) {
         watch(primary);
       }
     }
@@ -451,6 +453,7 @@ public final class Replicas implements Links.Listener {
   }
 
   void watch(Primary primary) {
+    primary.needsTick = true;
     if (!primary.watched) {
       primary.watched = true;
       watched.add(primary);

@@ -5,7 +5,7 @@ package dev.understudy.node.replica;
  *
  * <p>A busy turn's traffic pushes every replica's two dozen objects out of the cache, and using
  * them then waits for one miss after another. In short loops over many replicas the misses overlap.
- * Each {@code warm} method returns a sum of what it read, as the compiler would drop unused reads.
+ * What is read means nothing: it is summed only because the compiler would drop unused reads.
  */
 final class Warmer {
   @SuppressWarnings("UnusedVariable")
@@ -14,15 +14,23 @@ final class Warmer {
   void warm(Replica[] replicas, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += replicas[i].warm();
+      sum += replicas[i].commitIndex() + replicas[i].state.appliedIndex();
     }
     for (int i = 0; i < count; i++) {
       sum += replicas[i].log.warm();
     }
     for (int i = 0; i < count; i++) {
       Primary primary = replicas[i].primary();
-      sum += primary == null ? 0 : primary.warm();
+      sum += primary == null ? 0 : read(primary);
     }
     warmth += sum;
+  }
+
+  private static long read(Primary primary) {
+    long sum = primary.replica.config().successor() + primary.share.bytes();
+    for (Follower follower : primary.followers) {
+      sum += follower.ackedIndex() + follower.member.boot();
+    }
+    return sum + primary.writes.oldestNanos();
   }
 }

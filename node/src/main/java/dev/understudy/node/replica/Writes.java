@@ -30,7 +30,6 @@ final class Writes {
 
   private final Primary primary;
   private final Replica replica;
-  private final Runnable logRan = this::logRan;
   private long lastNumberedMillis;
   private int idWindowMillis;
   private boolean mayHoldIds = true;
@@ -155,14 +154,14 @@ final class Writes {
 
   private void onRan(Entry entry) {
     if (ran == null) {
-      ran = new ArrayList<>();
-      replica.node.parts.env().atEndOfTurn(logRan);
+      ran = new ArrayList<>(2);
+      replica.node.appends.add(primary);
     }
     ran.add(entry);
   }
 
   /** A turn's writes share a run, so that every later step visits the partition once for all. */
-  private void logRan() {
+  void logRan() {
     List<Entry> entries = Objects.requireNonNull(ran);
     ran = null;
     for (int next = 0; next < entries.size() && primary.isLeading(); ) {
