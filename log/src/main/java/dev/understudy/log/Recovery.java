@@ -36,6 +36,10 @@ final class Recovery {
     this.node = node;
     this.then = then;
     this.files = env.disk().filesAtStart();
+    queueSegments();
+  }
+
+  private void queueSegments() {
     files.keySet().stream().filter(name -> Segment.numberOf(name) > 0).forEach(unread::add);
   }
 
@@ -71,7 +75,12 @@ final class Recovery {
 
   private void readNext(Scan scan) {
     String name = unread.poll();
-    if (name == null) {
+    if (name == null && scan.skippedASegment && scan.salt != 0) {
+      // Or the next boot would meet that segment's damage, and take it for new.
+      queueSegments();
+      readNext(new Scan(scan.salt));
+      return;
+    } else if (name == null) {
       finish(scan);
       return;
     }

@@ -22,6 +22,9 @@ final class Scan {
   /** 0 until it is known. */
   long salt;
 
+  /** Whether one came before the salt was known, and had no first batch to take it from. */
+  boolean skippedASegment;
+
   long sequence;
   long position;
   @Nullable Manifest manifest;
@@ -38,7 +41,7 @@ final class Scan {
   /** Whether changes since the last manifest may be lost, with no way to tell whose. */
   boolean lostTrack = true;
 
-  /** The damaged batches that were mended, or that a later one shows to have been synced. */
+  /** The damaged batches that a later one shows to have been synced. */
   final List<Damage> damage = new ArrayList<>();
 
   /**
@@ -71,6 +74,7 @@ final class Scan {
     if (salt == 0) {
       Batch first = Batch.at(bytes, 0, length, number);
       if (first == null) {
+        skippedASegment = true;
         return;
       }
       salt = first.salt();
@@ -85,8 +89,6 @@ final class Scan {
     Batch mended = Batch.mended(bytes, last == null ? 0 : last.end(), length, number, salt);
     if (mended != null) {
       mendedTail = true;
-      // Once a batch follows it, a scan will not mend it, and must not take it for new damage.
-      damage.add(new Damage(number, mended.recordsAt(), mended.end(), false));
       onBatch(mended, segment, bytes);
       last = mended;
     }

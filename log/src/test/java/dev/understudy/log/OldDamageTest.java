@@ -38,6 +38,22 @@ class OldDamageTest {
   }
 
   @Test
+  void damageIsFoundAtOnceEvenIfTheIdentityAndTheFirstBatchHaveSomeToo() {
+    writeThrough(6);
+    host.damage(1, 3);
+    String oldest = host.segments().get(0);
+    while (newest().equals(oldest) || batches(newest()).size() < 2) {
+      writeThrough(host.partition(1).lastIndex() + 1);
+    }
+    host.drive.flipBit(oldest, 13);
+    host.drive.flipBit(Identity.FILE, 14);
+    restart();
+    host.settle();
+    spoilALastBatch();
+    assertFalse(host.log().lostUnknownPartitions());
+  }
+
+  @Test
   void aRunOfBadBatchesThatAReadFoundIsNotAnUntracedLossLater() {
     writeThrough(6);
     host.damage(1, 3);
