@@ -43,6 +43,13 @@ final class Harms {
     tell(machine, node -> checkers.disks().onHarm(node, harm), id -> managers.onHarm(id, harm));
   }
 
+  void onDamageFound(Machine machine) {
+    Integer node = nodeIds.get(machine);
+    if (node != null) {
+      checkers.disks().onDamageFound(node);
+    }
+  }
+
   void onBootMemoryLost(Machine machine) {
     tell(machine, checkers.disks()::onBootMemoryLost, managers::onBootMemoryLost);
   }

@@ -31,14 +31,17 @@ final class ManagerDisks {
 
   private int restored;
 
-  /** Damage may lie unread for any time, so no catching up mends it. */
+  /** Damage may lie unread for any time, so only a run that began after it can mend it. */
   private int damaged;
+
+  private final int[] damagedLives;
 
   ManagerDisks(World world, List<Host> managers) {
     this.world = world;
     this.managers = managers;
     everyone = (1 << managers.size()) - 1;
     withMajoritySince = new long[managers.size()];
+    damagedLives = new int[managers.size()];
   }
 
   void onBootMemoryLost(int id) {
@@ -52,6 +55,7 @@ final class ManagerDisks {
     restored |= harm == Monitor.Harm.RESTORED ? 1 << id : 0;
     everLostHalf |= haveLostHalf();
     damaged |= harm == Monitor.Harm.DAMAGED ? 1 << id : 0;
+    damagedLives[id] = managers.get(id).life();
     withMajoritySince[id] = NEVER;
   }
 
@@ -123,6 +127,7 @@ final class ManagerDisks {
         rebooted &= ~bit;
         harmed &= ~bit;
         restored &= ~bit;
+        damaged &= managers.get(id).life() > damagedLives[id] ? ~bit : everyone;
       }
     }
     return majorities;

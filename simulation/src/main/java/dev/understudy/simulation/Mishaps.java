@@ -73,6 +73,9 @@ final class Mishaps implements Monitor {
         && !hasCause(message)) {
       watch.verdicts.broken("alarm", -1, machine + ": " + message);
     }
+    if (level == Environment.Level.ALARM && message.contains("damaged")) {
+      harms.onDamageFound(machine);
+    }
     if (message.startsWith(REFOUNDED)) {
       harms.managers.onRefounded(machine);
     }
@@ -98,7 +101,7 @@ final class Mishaps implements Monitor {
         .anyMatch(config -> config != null && condition.test(config));
   }
 
-  /** The check of P4 never counts on a disk that was once damaged, so it cannot see this. */
+  /** The check of P4 takes any damage that comes to light for a harm, so it cannot see this. */
   private boolean hasServedSinceItsDamage(Machine machine) {
     Host host = cluster.hostOf(machine);
     return host != null && host.damagedNanos < watch.boots(machine).registeredBootNanos;

@@ -91,7 +91,7 @@ public final class Acknowledgements {
   }
 
   private boolean stands(Ack ack) {
-    return ack.harms == disks.harms(ack.life.node()) && !disks.isDamaged(ack.life.node());
+    return ack.harms == disks.harms(ack.life.node());
   }
 
   /**
@@ -164,7 +164,8 @@ public final class Acknowledgements {
   }
 
   private boolean isKeptWithout(Config config, IntPredicate hit) {
-    Predicate<Member> isSpared = life -> !hit.test(life.node()) && disks.isIntact(life);
+    Predicate<Member> isSpared =
+        life -> !hit.test(life.node()) && disks.isIntact(life) && !disks.isDamaged(life.node());
     for (Span span = latest[config.partition()]; span != null; span = span.earlier) {
       if (span.acks.stream().map(Ack::life).noneMatch(isSpared)) {
         return false;

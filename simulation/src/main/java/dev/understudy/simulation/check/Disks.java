@@ -22,7 +22,7 @@ public final class Disks {
     /** Write-offs that may take effect at any moment, even on a later boot. */
     int pendingWriteOffs;
 
-    /** Damage may lie unread for any time, so it taints later boots too. */
+    /** Damage may lie unread for any time, and harms the disk again whenever it comes to light. */
     boolean damaged;
   }
 
@@ -60,6 +60,13 @@ public final class Disks {
     disk.damaged |= harm == Monitor.Harm.DAMAGED;
   }
 
+  /** The node gives up what it has stored since, too, as it cannot tell what else is bad. */
+  public void onDamageFound(int node) {
+    if (isDamaged(node)) {
+      onWrittenOff(node);
+    }
+  }
+
   private void onWrittenOff(int node) {
     allHarms++;
     Disk disk = changing(node);
@@ -81,10 +88,7 @@ public final class Disks {
     Disk disk = of(life.node());
     // A rebuild of the managers names no boot, so then only a disk that was never harmed will do.
     Tally then = life.boot() == Member.DOUBTED ? UNTOUCHED.now : disk.atBoot.get(life.boot());
-    return then != null
-        && then.harms == disk.now.harms
-        && !disk.damaged
-        && disk.pendingWriteOffs == 0;
+    return then != null && then.harms == disk.now.harms && disk.pendingWriteOffs == 0;
   }
 
   /** Whether it is intact, and every restart since that life can be proven. */
@@ -115,7 +119,9 @@ public final class Disks {
   }
 
   public boolean isAnyUnharmed(IntPredicate among) {
-    return disks.keySet().stream().anyMatch(node -> among.test(node) && harms(node) == 0);
+    return disks.keySet().stream()
+        .anyMatch(
+            node -> among.test(node) && harms(node) == 0 && !of(node).life.equals(Member.NOBODY));
   }
 
   boolean anyMayMislead() {

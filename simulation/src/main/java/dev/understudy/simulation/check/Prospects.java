@@ -101,7 +101,7 @@ public final class Prospects {
     boolean isLast = true;
     for (int node : conditions.nodes()) {
       if (NodeIds.machine(node) != NodeIds.machine(leader.node())) {
-        if (reached.test(node) && !disks.isDamaged(node)) {
+        if (reached.test(node)) {
           return Prospect.ON_TWO_MACHINES;
         }
         isLast &= conditions.isOut(node);
