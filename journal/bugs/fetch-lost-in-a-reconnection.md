@@ -1,6 +1,6 @@
 # A takeover waited for a fetch that had died with its connection
 
-Seed 10841812 (`regressions/fetch-lost-in-a-reconnection.toml`), a breach of P4.
+Seed 10841812, a breach of P4.
 
 A new primary asked a member for entries, and that member lost power. The primary forgot such a fetch only if a
 later step found the member unfenced. Here the member restarted and dialled first, so it was detached and fenced

@@ -1,6 +1,6 @@
 # Clocks that were ahead locked writers out
 
-**Found by** exploration, seed 1042342 (`regressions/horizon-in-the-future.toml`), as a request that was
+**Found by** exploration, seed 1042342, as a request that was
 never answered.
 
 **Cause.** Two of three nodes had their wall clocks an hour ahead for 5 s, with an id window of 1 s. Their

@@ -1,6 +1,6 @@
 # A takeover waited for ever on a hung disk
 
-Seed 3081043 (`regressions/hung-disk-during-a-fetch.toml`), a breach of P4.
+Seed 3081043, a breach of P4.
 
 The only member restarted, found that its stand-in had a better log, and fetched the rest. The stand-in's disk
 hung. A node notices that only when a sync is overdue, and this one had nothing to sync, so it kept

@@ -1,6 +1,6 @@
 # An abandoned command removed a manager that had just been replaced
 
-Seed 14296 (`regressions/late-operator-command.toml`), found as a breach of P4.
+Seed 14296, found as a breach of P4.
 
 The operator's client gave up on an attempt at `remove-manager` and succeeded with a later one. The
 manager was then added again. The abandoned attempt, still being retransmitted, arrived after that

@@ -1,6 +1,6 @@
 # A late report of damage condemned an intact member
 
-Seed 11003212 (`regressions/late-report-of-damage.toml`), a breach of P4 with no disk fault.
+Seed 11003212, a breach of P4 with no disk fault.
 
 A former member was named stand-in and told to start afresh. Having no state, it reported that the old copy
 which the managers counted on was gone. The report was held up while the node copied the state and was admitted.

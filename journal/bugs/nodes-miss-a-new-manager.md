@@ -1,6 +1,6 @@
 # Nodes never found a new manager
 
-Seed 308 (`regressions/nodes-miss-a-new-manager.toml`), found as a breach of P4.
+Seed 308, found as a breach of P4.
 
 A manager was removed and added again. Nodes dropped their connection to it when the leader's
 answer to a report no longer listed it. The leader died before the next report, the re-added

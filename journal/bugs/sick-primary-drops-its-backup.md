@@ -1,6 +1,6 @@
 # A sick primary dropped its backup, which then became its heir
 
-Seed 24003 (`regressions/sick-primary-drops-its-backup.toml`), found as a breach of P2. Acknowledged
+Seed 24003, found as a breach of P2. Acknowledged
 writes were lost.
 
 Both members restarted, the backup on an image newer than its last mark. The primary's disk then hung.

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.decidedOn;
 import static dev.understudy.simulation.Seen.event;
 import static dev.understudy.simulation.Seen.logged;
 import static dev.understudy.simulation.Seen.sent;
@@ -12,6 +13,7 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.node.link.PeerMessage.Ack;
+import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.simulation.trace.Step;
 import java.time.Duration;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -242,5 +245,38 @@ class OldDiskTest {
     IntStream.range(0, nodes.size()).forEach(i -> story.rollBack(nodes.get(i), images.get(i)));
     story.world.heal();
     nodes.forEach(story::start);
+  }
+
+  /** It may come back on an image from before that write. */
+  @Test
+  void theAckOfANodeThatHasGoneCommitsNothing() {
+    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.racks", 2, "fleet.nodes", 2)) {
+      story.client.append("before");
+      Drive disk = story.node(story.primary()).drive();
+      int backup = story.backups().get(0);
+      disk.stall(true);
+      StoryClient.Pending write = story.client.sendAppend("acknowledged by the backup");
+      story.run(ofMillis(50));
+      story.stop(backup, Machine::kill);
+      story.run(ofMillis(50));
+      disk.stall(false);
+      story.run(ofSeconds(2));
+      assertNull(write.outcome);
+      story.start(backup);
+      assertEquals(2L, write.result());
+    }
+  }
+
+  @Test
+  void aDamagedLogLosesItsVoteInTheStepThatRegistersIt() {
+    try (Story story = new Story(1)) {
+      List.of("first", "second", "third").forEach(story.client::append);
+      int backup = story.backups().get(0);
+      story.stop(backup, Machine::kill);
+      story.damage(backup, "first");
+      story.start(backup);
+      story.awaitEvent(decidedOn(backup, Event.Kind.NODE_RESTARTED));
+      assertNull(story.config().member(backup));
+    }
   }
 }

@@ -42,10 +42,14 @@ class OutdatedKnowledgeTest {
       // Every node gets an answer that no longer lists it.
       story.run(ofSeconds(5));
 
-      story.world.cut(List.of(story.managers().get(leader)), story.nodes());
+      Runnable mend = story.world.cut(story.managers(), story.nodes());
       host.release();
       operator.finish(
           new OperatorMessage.AddManager(added, story.cluster.managerAddresses.get(added)));
+      // From here on nobody leads, so only a follower can tell.
+      story.cluster.managers.get(leader).hold(Machine::kill);
+      story.world.cut(host.loops, List.of(story.managers().get((leader + 2) % 3)));
+      mend.run();
       story.awaitEvent(
           received(ReportMessage.Ping.class)
               .orElse(received(ReportMessage.Report.class))

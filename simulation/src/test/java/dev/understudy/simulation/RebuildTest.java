@@ -25,6 +25,7 @@ import dev.understudy.protocol.operations.OperatorMessage.RebuildManagers;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
+import dev.understudy.protocol.operations.OperatorMessage.RemoveNode;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
 import java.util.ArrayList;
@@ -207,14 +208,14 @@ class RebuildTest {
       story.client.append("before");
       wipeManagers(story, 2);
       story.node(0).pause();
-      Command command = new Command(story);
-      command.startAndInterrupt();
+      new Command(story).startAndInterrupt();
       story.node(0).isolate();
       story.stop(0, Machine::powerLoss);
-      story.run(ofSeconds(5));
+      story.run(ofSeconds(28));
       story.node(0).rejoin();
       story.start(0);
-      command.run(true);
+      story.run(ofSeconds(4));
+      assertEquals(2, story.count(decided(Event.Kind.LAID_OUT)));
       assertEquals(List.of("before"), story.client.bodies());
     }
   }
@@ -237,6 +238,37 @@ class RebuildTest {
       mend.run();
       story.awaitEvent(decided(Event.Kind.LAID_OUT));
       assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  /** The one node that is left was down when it joined. */
+  @Test
+  void aNodeThatOnlyLostDisksKnewOfKeepsItsCopyForRecover() {
+    try (Story story = new Story(1, "fleet.replicas", 2)) {
+      int wiped = story.primary();
+      int stale = story.backups().get(0);
+      int unknown = 3 - wiped - stale;
+      story.cluster.nodes.get(unknown).mayHalt = true;
+      StoryOperator operator = new StoryOperator(story);
+      operator.finish(new Drain(unknown));
+      operator.finish(new RemoveNode(unknown));
+      story.wipe(unknown);
+      story.run(ofSeconds(5));
+      story.stop(stale, Machine::powerLoss);
+      story.start(unknown);
+      story.client.append("on the newcomer");
+      story.awaitWhole(2);
+      story.stop(unknown, Machine::powerLoss);
+      story.wipe(wiped);
+      wipeManagers(story, 3);
+      Command command = new Command(story);
+      command.startAndInterrupt();
+      List.of(stale, wiped).forEach(story::start);
+      command.run(true);
+      story.start(unknown);
+      story.run(ofSeconds(3));
+      recover(operator);
+      assertEquals(List.of("on the newcomer"), story.client.bodies());
     }
   }
 

@@ -2,14 +2,19 @@ package dev.understudy.simulation;
 
 import static dev.understudy.simulation.Seen.became;
 import static dev.understudy.simulation.Seen.copyReceived;
+import static dev.understudy.simulation.Seen.received;
+import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.node.link.PeerMessage.Ack;
+import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.protocol.Activity;
+import dev.understudy.protocol.report.ReportMessage.Register;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,30 +22,32 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RepairTest {
   private static final int WRITES = 100;
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void oneWhoseReportOfDamageIsHeldUpIsNotStruckOffByItOnceItIsAMember(long seed) {
-    try (Story story = Story.withSmallLog(seed, "memory", "2KB", "settings.log_bytes", "16KB")) {
+  /** If it were admitted first, the report would strike off a member that is whole. */
+  @Test
+  void oneWhoseReportOfDamageIsHeldUpDoesNotCallItselfWhole() {
+    try (Story story = Story.withSmallLog(1, "memory", "2KB", "settings.log_bytes", "16KB")) {
       List<Integer> others = List.of(story.primary(), story.backups().get(0));
       int mended = story.backups().get(1);
+      Machine machine = story.node(mended);
       outgrowTheLog(story);
       story.stop(mended, Machine::kill);
-      Drive disk = story.node(mended).drive();
+      story.cluster.nodes.get(mended).mayHalt = true;
+      Drive disk = machine.drive();
       disk.list().keySet().stream()
           .filter(name -> name.startsWith("checkpoint"))
           .forEach(disk::delete);
-      story.await(() -> story.config().member(mended) == null);
+      Seen whole = sent(Ack.class, ack -> ack.fitness() == Fitness.WHOLE).on(machine);
+      long before = story.count(whole);
       story.start(mended);
-      story.await(() -> !story.config().learners().isEmpty());
-      Runnable heal = story.world.cutOneWay(List.of(story.node(mended)), story.managers());
+      story.awaitEvent(received(Register.class));
+      Runnable heal = story.world.cutOneWay(List.of(machine), story.managers());
       story.awaitEvent(copyReceived());
       story.run(ofSeconds(2));
-      boolean admitted = story.config().member(mended) != null;
-      long version = story.config().version();
+      assertEquals(before, story.count(whole));
       heal.run();
-      story.awaitWhole(3);
+      story.awaitEvent(whole);
       story.run(ofSeconds(2));
-      assertTrue(!admitted || story.config().version() == version);
+      story.awaitWhole(3);
       others.forEach(story::wipe);
       assertEquals(WRITES, story.client.bodies().size());
     }

@@ -1,7 +1,9 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.became;
 import static dev.understudy.simulation.Seen.copyReceived;
 import static dev.understudy.simulation.Seen.sent;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -9,11 +11,13 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.report.ReportMessage.Propose;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -155,6 +159,54 @@ class StandInTest {
       assertEquals(List.of("in the copy", "in the log"), story.client.bodies());
       assertEquals(standIn, story.primary());
     }
+  }
+
+  /** It would owe no grace of its own, so a successor could take over through it too soon. */
+  @Test
+  void itIsNotProposedWhileADeposedPrimaryHoldsALease() {
+    try (Story story = withLongLeases(3)) {
+      Machine successor = story.node(story.backups().get(0));
+      Seen proposed =
+          sent(Propose.class, asked -> asked.proposal().kind() == Proposal.Kind.MEMBERS)
+              .on(successor);
+      long before = story.count(proposed);
+      story.node(story.primary()).isolate();
+      story.run(ofMillis(1400));
+      assertEquals(successor, story.node(story.primary()));
+      assertEquals(before, story.count(proposed));
+      story.client.append("after the lease");
+    }
+  }
+
+  @Test
+  void withoutOneNothingIsReadWhileADeposedPrimaryHoldsALease() {
+    try (Story story = withLongLeases(2)) {
+      story.client.append("before");
+      story.run(ofSeconds(1));
+      int successor = story.backups().get(0);
+      StoryClient.Probe probe = story.client.probe(successor);
+      story.node(story.primary()).isolate();
+      story.awaitEvent(became(Activity.LEADING).on(story.node(successor)));
+      probe.read();
+      story.run(ofMillis(300));
+      assertFalse(probe.answers.contains(Status.OK));
+      assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  private static Story withLongLeases(int nodes) {
+    return new Story(
+        1,
+        "fleet.replicas",
+        2,
+        "fleet.racks",
+        2,
+        "fleet.nodes",
+        nodes,
+        "settings.grace",
+        "1700ms",
+        "settings.lease",
+        "1500ms");
   }
 
   private static Story withTwoReplicas(long seed) {

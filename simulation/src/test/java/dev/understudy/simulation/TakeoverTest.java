@@ -71,24 +71,39 @@ class TakeoverTest {
   }
 
   /**
-   * The stand-in is replaced for its full disk, stores the copy after all, and then its source
-   * dies.
+   * A full disk keeps each stand-in copying. The first is replaced, gets its copy, and then its
+   * source dies.
    */
   @Test
   void aFormerTakesOverFromACopyThatHasOutrunItsLog() {
     try (Story story =
-        new Story(1, "fleet.replicas", 2, "fleet.nodes", 4, "fleet.ballast", "30MB")) {
+        new Story(
+            1,
+            "fleet.replicas",
+            2,
+            "fleet.nodes",
+            4,
+            "fleet.ballast",
+            "30MB",
+            "settings.store",
+            "disk")) {
       int source = story.primary();
       story.stop(story.backups().get(0), Machine::kill);
       story.client.append("before");
       int first = story.standIn();
-      story.node(first).drive().fill(true);
+      Drive disk = story.node(first).drive();
+      disk.fill(true);
+      story.run(ofSeconds(1));
+      disk.stall(true);
+      story.client.append("in its log");
+      story.node(story.standIn()).drive().fill(true);
       story.client.append("beyond its log");
-      story.node(story.standIn()).drive().slow(ofMillis(100));
-      story.node(first).drive().fill(false);
+      disk.stall(false);
+      story.run(ofSeconds(2));
+      disk.fill(false);
       story.awaitEvent(copyReceived().on(story.node(first)));
       story.stop(source, Machine::powerLoss);
-      assertEquals(List.of("before", "beyond its log"), story.client.bodies());
+      assertEquals(List.of("before", "in its log", "beyond its log"), story.client.bodies());
     }
   }
 
