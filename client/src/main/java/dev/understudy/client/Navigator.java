@@ -15,7 +15,7 @@ final class Navigator {
   private static final long RELAY_AFTER_NANOS = 650_000_000;
 
   /** The same if its machine is silent too, which its peers would have acted on much sooner. */
-  private static final long RELAY_AROUND_CUT_AFTER_NANOS = 300_000_000;
+  private static final long RELAY_AROUND_CUT_AFTER_NANOS = 120_000_000;
 
   /** A replica holds a question for a second at most, so after this its answer has been lost. */
   private static final long LOCATE_EVERY_NANOS = 1_100_000_000;
