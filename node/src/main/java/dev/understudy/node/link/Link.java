@@ -226,6 +226,8 @@ public final class Link implements Channel.Handler<PeerMessage> {
         partitions[count++] = prepare.partition();
       } else if (message instanceof PeerMessage.Ack ack) {
         partitions[count++] = ack.partition();
+      } else if (message instanceof PeerMessage.Commit commit) {
+        partitions[count++] = commit.partition();
       }
     }
     links.listener.expect(partitions, count);

@@ -50,10 +50,6 @@ final class Backup implements Role {
     this.forEvidence = open.forEvidence();
   }
 
-  long warm() {
-    return ackedIndex;
-  }
-
   void onMessage(PeerMessage.ToReplica message) {
     if (message instanceof Prepare prepare) {
       onPrepare(prepare);

@@ -110,14 +110,6 @@ final class Followers implements Iterable<Follower> {
     }
   }
 
-  long warm() {
-    long sum = 0;
-    for (Follower follower : all) {
-      sum += follower.ackedIndex() + follower.member.boot() + follower.link.peer();
-    }
-    return sum;
-  }
-
   /** The highest index that every required follower has synced. */
   long ackedByAll() {
     long lowest = Long.MAX_VALUE;
