@@ -28,8 +28,15 @@ final class Recovery {
    *
    * @param lostUnknown whether synced changes may be lost that cannot be traced to partitions
    * @param lastNumber no segment has had a higher number
+   * @param hasIdentity whether the identity file is there and intact
    */
-  record Outcome(Scan scan, long cluster, long epoch, boolean lostUnknown, int lastNumber) {}
+  record Outcome(
+      Scan scan,
+      long cluster,
+      long epoch,
+      boolean lostUnknown,
+      int lastNumber,
+      boolean hasIdentity) {}
 
   Recovery(Environment env, int node, Consumer<Outcome> then) {
     this.env = env;
@@ -128,7 +135,9 @@ final class Recovery {
     }
     int lastFile = scan.segments.stream().mapToInt(segment -> segment.number).max().orElse(0);
     long epoch = Math.max(scan.epoch, identity == null ? 0 : identity.epoch());
-    then.accept(new Outcome(scan, cluster, epoch, lostUnknown, Math.max(promised, lastFile)));
+    then.accept(
+        new Outcome(
+            scan, cluster, epoch, lostUnknown, Math.max(promised, lastFile), identity != null));
   }
 
   private boolean isOurs(int owner) {

@@ -51,6 +51,7 @@ public final class SharedLog implements NodeLog {
   private final Member self;
   private final List<Mark> earlierBoots;
   private final boolean lostUnknown;
+  private final boolean foundIdentity;
   private final long salt;
   private List<Mark> witnessed;
   private long cluster;
@@ -82,6 +83,7 @@ public final class SharedLog implements NodeLog {
     cluster = found.cluster();
     epoch = found.epoch();
     lostUnknown = found.lostUnknown();
+    foundIdentity = found.hasIdentity();
     witnessed = scan.witnessed;
     knownDamage = new Damage.Known(scan.damage);
     salt = scan.salt == 0 ? Batch.newSalt(env.random()) : scan.salt;
@@ -313,7 +315,7 @@ public final class SharedLog implements NodeLog {
     if (segment.usedBytes > 0) {
       newestSynced = segment.number;
       saveIdentity();
-      if (whenOpen != null && env.disk().filesAtStart().containsKey(Identity.FILE)) {
+      if (whenOpen != null && foundIdentity) {
         // As at any other roll, writes need not wait for the file to name the new segment.
         env.atEndOfTurn(this::announceOpen);
       }

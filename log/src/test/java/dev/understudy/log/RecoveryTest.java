@@ -3,6 +3,7 @@ package dev.understudy.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
@@ -176,6 +177,15 @@ class RecoveryTest {
     assertRefused(8, "belongs to node:7");
     assertTrue(host.open().log().self().sameDisk(first));
     assertEquals(2, host.verify(1));
+  }
+
+  /** Otherwise the next boot would count the same damage against a torn tail. */
+  @Test
+  void aDamagedIdentityIsMendedBeforeTheLogOpens() throws Identity.Foreign {
+    host.machine.kill();
+    host.drive.flipBit(Identity.FILE, 25);
+    host.open();
+    assertNotNull(Identity.fromBytes(host.drive.read(Identity.FILE)));
   }
 
   @Test
