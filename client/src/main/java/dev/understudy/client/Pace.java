@@ -35,6 +35,7 @@ final class Pace {
   private static final long PACKET_NANOS = 60_000;
 
   private static final int MOST_PACKETS = 400;
+  private static final int MOST_GATHER_SHARE = 3;
 
   private long usualNanos;
   private double recentCalls;
@@ -76,8 +77,10 @@ final class Pace {
    */
   long gatherNanos(int openCalls, int links) {
     boolean gains = links >= LEAST_GATHERING_LINKS && openCalls >= LEAST_GATHERED_CALLS * links;
-    long longest = Math.max(LONGEST_GATHER_NANOS, Math.min(links, MOST_PACKETS) * PACKET_NANOS);
-    long nanos = Math.min(longest, usualNanos / GATHER_SHARE);
+    long forNodes = Math.min(LONGEST_GATHER_NANOS, usualNanos / GATHER_SHARE);
+    long forItself =
+        Math.min(Math.min(links, MOST_PACKETS) * PACKET_NANOS, usualNanos / MOST_GATHER_SHARE);
+    long nanos = Math.max(forNodes, forItself);
     return gains && nanos >= LEAST_GATHER_NANOS ? nanos : 0;
   }
 
