@@ -21,7 +21,9 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
     /** The floor of the highest version stays. */
     FLOOR_STAYS,
     /** Every member is doubted. */
-    DOUBT_ALL
+    DOUBT_ALL,
+    /** A partition goes on only if no member of the highest version has lost its disk. */
+    EVERY_MEMBER_ANSWERS
   }
 
   /** How far to search. */
@@ -47,6 +49,11 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
 
     int committed;
     int faults;
+
+    /** The disks that were emptied, which shows. Any other fault does not. */
+    int wiped;
+
+    boolean anyRestored;
     int[] stored = new int[NODES];
     int[] ends = new int[NODES];
     int[] acks = new int[NODES];
@@ -69,6 +76,8 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
       copy.attached = attached;
       copy.committed = committed;
       copy.faults = faults;
+      copy.wiped = wiped;
+      copy.anyRestored = anyRestored;
       copy.stored = stored.clone();
       copy.ends = ends.clone();
       copy.acks = acks.clone();
@@ -130,6 +139,8 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
         next.stored[node] = version;
         next.ends[node] = end;
         next.owed[node] = 0;
+        next.anyRestored |= version + end > 0;
+        next.wiped = next.anyRestored ? 0 : next.wiped | Sets.only(node);
         next.attached = Sets.without(next.attached, node);
         next.isAcceptable &= !Sets.has(next.proposed, node);
         next.isPrimaryUp &= node != PRIMARY;
@@ -217,22 +228,32 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
   public String brokenPromise(Cluster state) {
     for (Config old : state.versions) {
       int asked = rules.contains(Rule.ASK_EVERY_NODE) ? Sets.only(NODES) - 1 : old.members();
-      if (losesAWrite(state, asked)) {
+      int highest = highestVersion(state, asked);
+      int kept = highest == 0 ? Model.ANY : keptWrites(state, state.version(highest));
+      if (Arrays.stream(state.owed).anyMatch(write -> write > kept)) {
         return "a rebuild loses a write though a member that acknowledged it is intact";
+      } else if (!state.anyRestored && state.committed > kept && goesOn(state, highest)) {
+        return "a rebuild serves an old copy though no disk was restored";
       }
     }
     return "";
   }
 
-  private boolean losesAWrite(Cluster state, int asked) {
+  private boolean goesOn(Cluster state, int version) {
+    return !rules.contains(Rule.EVERY_MEMBER_ANSWERS)
+        || (state.version(version).members() & state.wiped) == 0;
+  }
+
+  private static int highestVersion(Cluster state, int asked) {
     int highest = 0;
     for (int node = 0; node < NODES; node++) {
       highest = Sets.has(asked, node) ? Math.max(highest, state.stored[node]) : highest;
     }
-    if (highest == 0) {
-      return false;
-    }
-    Config config = state.version(highest);
+    return highest;
+  }
+
+  /** Any number, if no term opens. */
+  private int keptWrites(Cluster state, Config config) {
     int heard = config.members();
     heard |= rules.contains(Rule.VOUCHERS_STAY) ? config.vouchers() : 0;
     if (rules.contains(Rule.LEARNERS_VOUCH)) {
@@ -250,14 +271,14 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
     }
     int taken = rules.contains(Rule.DOUBT_ALL) ? best : worstMember;
     boolean opens = taken >= config.floor() || !rules.contains(Rule.FLOOR_STAYS);
-    return opens && Arrays.stream(state.owed).anyMatch(write -> write > taken);
+    return opens ? taken : Model.ANY;
   }
 
   @Override
   public long fingerprint(Cluster state) {
     int flags = (state.isPrimaryUp ? 2 : 0) + (state.isAcceptable ? 1 : 0);
     long hash = Model.hash(0, state.primaryVersion, flags, state.proposed, state.proposedFloor);
-    hash = Model.hash(hash, state.committed, state.faults, state.attached, 0);
+    hash = Model.hash(hash, state.committed, state.faults, state.attached, state.anyRestored ? -1 : state.wiped);
     for (Config c : state.versions) {
       hash = Model.hash(hash, c.members(), c.learners(), c.vouchers(), c.floor());
     }
