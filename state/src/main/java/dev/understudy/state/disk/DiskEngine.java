@@ -49,6 +49,8 @@ public final class DiskEngine implements Engine {
   /** Every partition that may have something in the store, other than an unfinished import. */
   private final TreeMap<Integer, DiskState> states = new TreeMap<>();
 
+  private @Nullable String damageAtOpening;
+
   private int storeLife;
   private boolean full;
   private long fullSinceNanos;
@@ -78,6 +80,11 @@ public final class DiskEngine implements Engine {
             queue.add(
                 this::findPositions,
                 found -> {
+                  if (damageAtOpening != null) {
+                    env.log(
+                        Environment.Level.ALARM,
+                        "The disk store is damaged, and starts empty: " + damageAtOpening);
+                  }
                   TreeMap<Integer, Position> positions = new TreeMap<>();
                   found.forEach(
                       (area, position) -> {
@@ -104,6 +111,7 @@ public final class DiskEngine implements Engine {
       if (!failure.isDamage()) {
         throw failure;
       }
+      damageAtOpening = failure.getMessage();
       writeBack.startOver();
       found.clear();
     }
