@@ -10,6 +10,7 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.operations.Event;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +46,28 @@ class DeafLeaderTest {
       story.client.append("saved");
       long millis = (story.world.nanos() - start) / 1_000_000;
       assertTrue(millis < 2000, millis + " ms");
+    }
+  }
+
+  /** Another node would rather keep this leader, but waits for nothing. */
+  @Test
+  void itGivesWayForANodeThatMustRegister() {
+    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.nodes", 4)) {
+      story.client.append("before");
+      List<Machine> leader = List.of(story.managers().get(story.cluster.managerLeader()));
+      List<Machine> followers =
+          story.managers().stream().filter(each -> !leader.contains(each)).toList();
+      List<Integer> members = story.config().nodes();
+      int restarted = story.backups().get(0);
+      int other = IntStream.range(0, 4).filter(node -> !members.contains(node)).min().orElseThrow();
+      story.world.cut(List.of(story.node(other)), followers);
+      story.stop(other, Machine::kill);
+      story.start(other);
+      story.run(ofSeconds(10));
+      members.forEach(member -> story.stop(member, Machine::kill));
+      story.world.cut(List.of(story.node(restarted)), leader);
+      story.start(restarted);
+      assertEquals(List.of("before"), story.client.bodies());
     }
   }
 

@@ -16,6 +16,7 @@ import dev.understudy.env.Environment.Level;
 import dev.understudy.manager.Operator;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.operations.OperatorMessage.AddManager;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Drain;
 import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
@@ -25,6 +26,7 @@ import dev.understudy.protocol.operations.OperatorMessage.RebuildManagers;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
+import dev.understudy.protocol.operations.OperatorMessage.RemoveManager;
 import dev.understudy.protocol.operations.OperatorMessage.RemoveNode;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
@@ -269,6 +271,28 @@ class RebuildTest {
       story.run(ofSeconds(3));
       recover(operator);
       assertEquals(List.of("on the newcomer"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void aNodeThatKnowsOnlyBlankManagersLearnsOfTheOneThatAsks() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      StoryOperator operator = new StoryOperator(story);
+      int late = story.cluster.managerLeader() == 0 ? 1 : 0;
+      operator.finish(new RemoveManager(late));
+      story.cluster.managers.get(late).hold(Machine::wipe);
+      story.run(ofSeconds(5));
+      Runnable mend = story.world.cut(List.of(story.node(0)), story.managers());
+      story.cluster.managers.get(late).release();
+      operator.finish(new AddManager(late, story.cluster.managerAddresses.get(late)));
+      List<Host> others = new ArrayList<>(story.cluster.managers);
+      others.remove(late);
+      others.forEach(manager -> manager.hold(Machine::wipe));
+      others.forEach(Host::release);
+      mend.run();
+      new Command(story).run(true);
+      assertEquals(List.of("before"), story.client.bodies());
     }
   }
 

@@ -6,6 +6,7 @@ import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
@@ -55,6 +56,17 @@ class TakeoverTest {
       story.start(former);
       story.client.append("after");
       assertEquals(List.of("before", "after"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void soDoesANewNodeIfTheirLogsAreWhole() {
+    try (Story story = new Story(1, "fleet.replicas", 2)) {
+      List<Integer> members = story.config().nodes();
+      story.client.append("saved");
+      rebootApart(story, members);
+      assertEquals(List.of("saved"), story.client.bodies());
+      assertFalse(members.contains(story.primary()));
     }
   }
 

@@ -88,7 +88,8 @@ class VerdictsTest {
 
   @Test
   void rebootedMembersThatAreCutFromEachOtherDoNotSwapTheRoleWithoutEnd() {
-    try (Story story = new Story(1, "fleet.replicas", 2)) {
+    // A third node that reached both could take over.
+    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.racks", 2, "fleet.nodes", 2)) {
       List<Integer> members = story.config().nodes();
       story.client.append("saved");
       members.forEach(member -> story.stop(member, Machine::powerLoss));

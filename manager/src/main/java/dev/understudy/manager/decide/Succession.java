@@ -39,7 +39,11 @@ final class Succession {
     } else if (isOverwhelmed(draft)) {
       replace(draft, each -> true, "manager: an overwhelmed primary is replaced");
     } else if (!draft.isMember(draft.primary().node())) {
+      int former = draft.primary().node();
       replace(draft, facts::isSure, "manager: a member that is back replaces a former");
+      if (draft.hasNewTerm()) {
+        facts.yields.onDisplaced(draft, former);
+      }
     }
   }
 

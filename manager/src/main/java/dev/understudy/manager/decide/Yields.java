@@ -77,6 +77,11 @@ final class Yields {
     pause(draft, node, 0, true);
   }
 
+  /** It has had a turn, or a member that comes and goes could keep the others from theirs. */
+  void onDisplaced(Draft draft, int node) {
+    pause(draft, node, 1, true);
+  }
+
   private void pause(Draft draft, int node, int newYields, boolean hopeful) {
     long longestNanos = hopeful ? LONGEST_HOPEFUL_NANOS : LONGEST_NANOS;
     Pause last = pauseOf(draft, node);

@@ -108,7 +108,7 @@ public final class ManagerSession implements Managers {
         REGISTER_PATIENCE_NANOS + group.spreadNanos(),
         () -> {
           if (syncedVersion == 0) {
-            group.reach().check();
+            group.reach().checkWhileWaiting();
             askToBeInvited();
             insistOnRegistering();
           }
