@@ -41,6 +41,11 @@ public final class RocksStore implements DiskStore {
   private ReadAhead readAhead = new ReadAhead();
   private Unflushed unflushed = new Unflushed(null);
   private final DiskReads diskReads = new DiskReads();
+  private final Throttle throttle =
+      new Throttle(
+          System.nanoTime(),
+          () -> Tuning.isBehind(db()),
+          rate -> tuning().limiter.setBytesPerSecond(rate));
   private long loads;
 
   /** Keeps the database from being closed under a view that is read beside the worker. */
@@ -295,7 +300,9 @@ public final class RocksStore implements DiskStore {
       if (unflushed.bytes() > CHECKED_UNFLUSHED_BYTES) {
         forgetFlushed();
       }
+      long before = unflushed.bytes();
       unflushed.write(db(), tuning().write, changes);
+      throttle.onWritten(System.nanoTime(), unflushed.bytes() - before);
     } catch (RocksDBException e) {
       throw Failures.of(e);
     }

@@ -10,8 +10,11 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
 
 /** RocksDB's options, and the native objects behind them. */
@@ -30,7 +33,19 @@ final class Tuning implements AutoCloseable {
   /** RocksDB runs the second only when one falls behind. */
   private static final int COMPACTIONS = 2;
 
+  private static final int TABLES_TO_COMPACT = 8;
+
+  /** A throttled thread rests after each piece, which takes it a millisecond or two. */
+  private static final int PIECE_BYTES = 256 << 10;
+
+  private static final long REFILL_MICROS = 4000;
+
+  /** RocksDB slows the writes themselves at 64 GB, but space and reads suffer long before. */
+  private static final long MOST_OWED_BYTES = 4L << 30;
+
   private static int openStores;
+
+  final RateLimiter limiter = new RateLimiter(Throttle.MOST_BYTES_A_SECOND, REFILL_MICROS);
 
   private final LRUCache cache = new LRUCache(CACHE_BYTES, 2, false, INDEX_SHARE);
   private final BloomFilter filter = new BloomFilter(10);
@@ -46,7 +61,7 @@ final class Tuning implements AutoCloseable {
           .setMemtablePrefixBloomSizeRatio(0.02)
           .setMemtableWholeKeyFiltering(true)
           .setCompressionType(CompressionType.NO_COMPRESSION)
-          .setLevel0FileNumCompactionTrigger(8)
+          .setLevel0FileNumCompactionTrigger(TABLES_TO_COMPACT)
           .setLevel0SlowdownWritesTrigger(32)
           .setLevel0StopWritesTrigger(64)
           .setMaxBytesForLevelBase(512 << 20)
@@ -56,6 +71,8 @@ final class Tuning implements AutoCloseable {
           .setSkipStatsUpdateOnDbOpen(true)
           // Without this, a sync of the log can wait behind a whole file's unwritten pages.
           .setBytesPerSync(1 << 20)
+          .setRateLimiter(limiter)
+          .setWritableFileMaxBufferSize(PIECE_BYTES)
           // Or the call that ends the last scan of a flushed memtable or merged table frees it.
           .setAvoidUnnecessaryBlockingIO(true)
           .setAvoidFlushDuringShutdown(true)
@@ -77,6 +94,18 @@ final class Tuning implements AutoCloseable {
 
   Tuning() {
     countStores(1);
+  }
+
+  /** Whether flushes or compactions have more waiting than their usual round. */
+  static boolean isBehind(RocksDB db) {
+    try {
+      return db.getLongProperty("rocksdb.num-immutable-mem-table") > 1
+          || Integer.parseInt(db.getProperty("rocksdb.num-files-at-level0"))
+              > TABLES_TO_COMPACT * 3 / 2
+          || db.getLongProperty("rocksdb.estimate-pending-compaction-bytes") > MOST_OWED_BYTES;
+    } catch (RocksDBException e) {
+      throw Failures.of(e);
+    }
   }
 
   /** A process's stores share RocksDB's threads, of which it would start enough for one. */
@@ -110,6 +139,7 @@ final class Tuning implements AutoCloseable {
     readDurable.close();
     write.close();
     options.close();
+    limiter.close();
     filter.close();
     cache.close();
     countStores(-1);

@@ -357,7 +357,8 @@ final class Page {
   }
 
   void shrinkIfSparse(Slabs slabs) {
-    // Without slabs the rows are a cache, which fills again, and the collector copies each new array.
+    // Without slabs the rows are a cache, which fills again, and the collector copies each new
+    // array.
     int slack = slabs == Slabs.NONE ? 16 : 4;
     if (memoryBytes() - OBJECT_BYTES - nameLength > slack * usedRoom() + EXACT_BYTES) {
       repack(spareFor(rowBytes), slabs);
