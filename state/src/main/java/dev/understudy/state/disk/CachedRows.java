@@ -31,9 +31,6 @@ final class CachedRows implements Groups {
 
   Windows windows;
 
-  /** How often the store has been read. It wraps. */
-  int storeReads;
-
   /** A read that failed, which the service may have caught. */
   DiskStore.@Nullable Failure failure;
 
@@ -110,7 +107,6 @@ final class CachedRows implements Groups {
   }
 
   private byte @Nullable [] storedValue(byte[] key) {
-    storeReads++;
     try {
       return store.get(key);
     } catch (DiskStore.Failure e) {
@@ -120,7 +116,6 @@ final class CachedRows implements Groups {
   }
 
   private void scanStored(byte[] from, byte[] to, boolean descending, Rows.Visitor visitor) {
-    storeReads++;
     try {
       store.scan(from, to, descending, visitor);
     } catch (DiskStore.Failure e) {

@@ -42,8 +42,6 @@ final class StoredPartition implements StoreCalls.Backing {
   /** Why the state is of no more use, if it is not. */
   private @Nullable String damage;
 
-  private int readsBeforeEntry;
-
   StoredPartition(DiskState state, int area, Position written, DiskEngine engine) {
     this.state = state;
     this.area = area;
@@ -87,7 +85,6 @@ final class StoredPartition implements StoreCalls.Backing {
       rows().clearWindows();
     }
     engine.writeBack.onCalled(this);
-    readsBeforeEntry = rows().storeReads;
   }
 
   @Override
@@ -98,9 +95,7 @@ final class StoredPartition implements StoreCalls.Backing {
 
   @Override
   public void afterApplying(Entry entry) {
-    int reads = rows().storeReads - readsBeforeEntry;
-    readsBeforeEntry = rows().storeReads;
-    engine.writeBack.onApplied(this, entry.weightBytes(), reads);
+    engine.writeBack.onApplied(this, entry.weightBytes());
   }
 
   @Override

@@ -21,9 +21,6 @@ final class WriteBack {
   /** How much may be written after a batch only because it is old. */
   private static final long AGED_BYTES_A_BATCH = 256 << 10;
 
-  /** In a large store, replaying an entry costs mostly its reads, so they bring a flush nearer. */
-  private static final long READ_WEIGHT_BYTES = 4096;
-
   /**
    * Changes gather so that a row is written once for many of them, which matters only near peak
    * load. Below it they go to the store after this long, and a restart has less to replay.
@@ -67,13 +64,13 @@ final class WriteBack {
     nowNanos = nanos;
   }
 
-  void onApplied(StoredPartition partition, int entryBytes, int storeReads) {
+  void onApplied(StoredPartition partition, int entryBytes) {
     if (partition.changedAt < 0) {
       partition.changedAt = appliedBytes;
       partition.changedNanos = nowNanos;
       changed.add(partition);
     }
-    appliedBytes += entryBytes + READ_WEIGHT_BYTES * storeReads;
+    appliedBytes += entryBytes;
     windows.charge(partition);
     charge(partition, partition.memoryBytes());
     if (partition.chargedBytes > PARTITION_LIMIT_BYTES) {
