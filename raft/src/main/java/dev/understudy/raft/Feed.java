@@ -83,6 +83,15 @@ final class Feed {
     }
   }
 
+  boolean wasHeardWithin(long ticks) {
+    return answered && silentTicks <= ticks;
+  }
+
+  /** Whether it has answered, but as one that an election must confirm first. */
+  boolean isKnownNotToCount() {
+    return answered && !counts;
+  }
+
   boolean isResponsive() {
     return answered && silentTicks <= RESPONSIVE_TICKS;
   }

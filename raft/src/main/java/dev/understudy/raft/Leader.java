@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** One term of leadership: appends, commits, and gives way when it cannot do either. */
 final class Leader {
   private static final int QUORUM_TICKS = 12;
+
+  /** It ends too, since those that this leader never heard may hear each other. */
+  private static final int IRREPLACEABLE_TICKS = 96;
+
   private static final int HANDOVER_TICKS = 15;
 
   /** With a stopped disk, how long it leads on although too few of the others work. */
@@ -129,7 +133,8 @@ final class Leader {
   void tick() {
     feeds.values().forEach(Feed::tick);
     Membership membership = log.membership();
-    if (!membership.isMajority(this::isInTouch)) {
+    boolean replaceable = membership.isMajority(this::couldElectAnother);
+    if (!membership.isMajority(seat -> isInTouch(seat, replaceable))) {
       replica.noise.onSilenceGivenUpOn();
       replica.stepDown("a majority of the managers has stopped answering, or has been rebooted");
       return;
@@ -173,11 +178,22 @@ final class Leader {
     feeds.values().forEach(Feed::close);
   }
 
-  private boolean isInTouch(Seat seat) {
+  private boolean couldElectAnother(Seat seat) {
     Feed feed = feeds.get(seat.id());
-    return feed == null
-        ? countsItself()
-        : feed.uncountedTicks() <= replica.noise.stretch(quorumTicks);
+    return feed != null && feed.wasHeardWithin(2 * replica.noise.stretch(quorumTicks));
+  }
+
+  /**
+   * Where the others could elect nobody, stepping down for a silence only adds an election to it.
+   */
+  private boolean isInTouch(Seat seat, boolean replaceable) {
+    Feed feed = feeds.get(seat.id());
+    if (feed == null) {
+      return countsItself();
+    }
+    boolean waits = !replaceable && !feed.isKnownNotToCount();
+    return feed.uncountedTicks()
+        <= (waits ? IRREPLACEABLE_TICKS : replica.noise.stretch(quorumTicks));
   }
 
   private long durableAt(Seat seat) {

@@ -73,6 +73,22 @@ class ElectionTest {
   }
 
   @Test
+  void aLeaderThatNobodyCouldReplaceSitsOutASilence() {
+    Group group = Group.running(1, 3);
+    Group.Manager leader = group.awaitLeader();
+    group.followers().get(0).machine.kill();
+    group.world.runFor(ofSeconds(3));
+    group.world.cut(group.world.machines(), Group.machines(leader));
+    group.world.runFor(ofSeconds(2));
+    group.world.heal();
+    assertTrue(group.commitsWithin(ofSeconds(3)));
+    assertEquals(1, group.agreement.elections());
+
+    group.world.cut(group.world.machines(), Group.machines(leader));
+    group.world.await(() -> !leader.leads(), ofSeconds(5));
+  }
+
+  @Test
   void aPauseOfEveryManagerCausesNoElection() {
     Group group = Group.running(1, 5);
     group.world.machines().forEach(Machine::pause);
