@@ -22,6 +22,9 @@ final class Link implements Channel.Handler<CallMessage> {
   /** The share of its patience, as a divisor, after which a second connection races the first. */
   private static final int RACE_AFTER = 8;
 
+  /** So many open calls put the race off by another such share. */
+  private static final int CALLS_PER_SHARE = 4;
+
   /** A node that wakes from a pause greets a new connection and answers an old one together. */
   private static final long HEAD_START_NANOS = 20_000_000;
 
@@ -167,7 +170,10 @@ final class Link implements Channel.Handler<CallMessage> {
       }
       return;
     }
-    long after = links.pace.beyondUsual(links.pace.stretch(patience(current) / RACE_AFTER));
+    // The winner must carry every open call again, so the more there are, the later it pays.
+    int shares = Math.min(RACE_AFTER / 2, 1 + openCalls / CALLS_PER_SHARE);
+    long after =
+        links.pace.beyondUsual(links.pace.stretch(patience(current) / RACE_AFTER * shares));
     if (now - Math.max(askedNanos, rivalNanos) < after || !links.redials.isDue(ticket, now)) {
       return;
     }

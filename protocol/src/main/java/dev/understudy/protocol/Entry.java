@@ -27,14 +27,21 @@ public record Entry(
   private static final int HAS_WRITE = 1;
   private static final int HAS_EFFECT = 2;
   private static final int HAS_NOTE = 4;
-  private static final byte[] NO_NOTE = {};
+  private static final byte[] NO_BYTES = {};
 
   public Entry(long term, long index, long wallMillis, long elapsedMillis, @Nullable Write write) {
-    this(term, index, wallMillis, elapsedMillis, write, null, NO_NOTE);
+    this(term, index, wallMillis, elapsedMillis, write, null, NO_BYTES);
   }
 
+  /** A repeat loses its command. Retries come just when links or disks have no room to spare. */
   public Entry withEffect(Effect found) {
-    return new Entry(term, index, wallMillis, elapsedMillis, write, found, note);
+    Write kept = write;
+    if (kept != null && found.kind() == Effect.Kind.REPEATED) {
+      kept =
+          new Write(
+              kept.client(), kept.sequence(), kept.issuedMillis(), kept.confirmedBelow(), NO_BYTES);
+    }
+    return new Entry(term, index, wallMillis, elapsedMillis, kept, found, note);
   }
 
   public Entry withNote(byte[] added) {
@@ -84,7 +91,7 @@ public record Entry(
         elapsedMillis,
         (parts & HAS_WRITE) == 0 ? null : Write.view(in),
         (parts & HAS_EFFECT) == 0 ? null : Effect.view(in),
-        (parts & HAS_NOTE) == 0 ? NO_NOTE : in.getBytes());
+        (parts & HAS_NOTE) == 0 ? NO_BYTES : in.getBytes());
   }
 
   /** Passes over an entry, refusing whatever {@link #view} would, and returns its length. */

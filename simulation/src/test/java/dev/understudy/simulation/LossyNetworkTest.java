@@ -6,10 +6,13 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.client.RequestId;
 import dev.understudy.node.link.PeerMessage.Open;
+import dev.understudy.node.link.PeerMessage.Prepare;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,6 +44,27 @@ class LossyNetworkTest {
     Scenario scenario = Scenario.parse(EVERY_LINK_LOSES_A_FIFTH);
     Report report = new Simulation(scenario, Subject.inbox(), seed).run().report();
     assertTrue(report.ok(), report.toText());
+  }
+
+  @Test
+  void retriesOfAWriteDoNotCarryItToTheBackupsAgain() {
+    try (Story story = new Story(1)) {
+      String body = "x".repeat(3000);
+      Seen prepared = sent(Prepare.class).on(story.node(story.primary()));
+      Seen carried = sent(Prepare.class, each -> each.entries().weightBytes() > body.length());
+      long before = story.count(prepared);
+      story.nodes().forEach(node -> node.drive().slow(ofMillis(200)));
+      story.client.sendAppend("makes the partition slow");
+      story.run(ofMillis(100));
+      RequestId repeated = story.client.client.newId();
+      StoryClient.Pending first = story.client.sendAppend(repeated, body);
+      story.run(ofMillis(10));
+      StoryClient.Pending whileItWaits = story.client.sendAppend(repeated, body);
+      assertEquals(first.result(), whileItWaits.result());
+      assertEquals(before + 4, story.count(prepared), "two writes, to two backups");
+      assertEquals(first.result(), story.client.sendAppend(repeated, body).result());
+      assertEquals(2, story.count(carried));
+    }
   }
 
   @ParameterizedTest

@@ -163,7 +163,8 @@ public final class Links {
       if (!link.onTick(now)) {
         byPeer.remove(link.peer());
       }
-      gapsNanos[gaps++] = link.recentGapNanos();
+      long gapNanos = link.recentGapNanos();
+      gapsNanos[gaps++] = gapNanos == 0 && !link.isUp() ? Patience.DOWN : gapNanos;
       if (link.complaint(awake) == null && link.tellsTime()) {
         wallOffsets[clocks++] = link.wallOffsetMillis();
       }

@@ -12,6 +12,9 @@ final class Patience {
   /** In setbacks. A longer gap is an outage, and not noise or a slow start. */
   static final int NOISE_SETBACKS = 4;
 
+  /** In place of a gap, for a link that is down. A dead peer does not show a quiet network. */
+  static final long DOWN = -1;
+
   /** The most that patience grows to, since a pause or a cut during the noise costs that long. */
   private static final int MOST_SETBACKS = 4;
 
@@ -29,7 +32,11 @@ final class Patience {
       return suspicionNanos;
     }
     Arrays.sort(gapsNanos, 0, links);
-    long usualNanos = gapsNanos[(links - 1) / 2];
+    int down = 0;
+    while (down < links - 1 && gapsNanos[down] == DOWN) {
+      down++;
+    }
+    long usualNanos = gapsNanos[down + (links - down - 1) / 2];
     return Math.max(
         suspicionNanos, Math.min(GAPS_TO_WAIT * usualNanos, MOST_SETBACKS * timing.setbackNanos()));
   }

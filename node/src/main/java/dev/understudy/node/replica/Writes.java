@@ -6,12 +6,15 @@ import dev.understudy.protocol.CallMessage.WriteRequest;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Place;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.heap.Note;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -27,6 +30,9 @@ final class Writes {
 
   /** Gives, by its index, who waits for the result of a write that runs when it is applied. */
   final LongFunction<PartitionState.@Nullable Answer> callers = this::callerOf;
+
+  /** Sooner than a client sends a write again. */
+  private static final long SLOW_NANOS = 50_000_000L;
 
   private final Primary primary;
   private final Replica replica;
@@ -50,6 +56,19 @@ final class Writes {
   private @Nullable Taken firstUnnumbered;
   private @Nullable Taken newest;
 
+  /**
+   * A retry of one of these waits for its answer. Logging it too would add to the load on links or
+   * disks that are already behind.
+   */
+  private final Map<Id, Taken> takenWhileSlow = new HashMap<>(0);
+
+  /** What makes a request a retry of another. */
+  private record Id(long client, long sequence, long issuedMillis, @Nullable Place place) {
+    static Id of(Write write) {
+      return new Id(write.client(), write.sequence(), write.issuedMillis(), write.place());
+    }
+  }
+
   Writes(Primary primary) {
     this.primary = primary;
     this.replica = primary.replica;
@@ -59,15 +78,24 @@ final class Writes {
   void take(Caller caller, WriteRequest request) {
     long now = replica.node.parts.clock().turnNanos();
     int weight = Admission.weightOf(request.write().command());
-    if ((oldest != null
-            && now - oldest.takenNanos > STUCK_PATIENCES * replica.node.links.patienceNanos())
-        || !primary.canTakeWrites()
+    long waitedNanos = oldest == null ? 0 : now - oldest.takenNanos;
+    Id id = waitedNanos >= SLOW_NANOS ? Id.of(request.write()) : null;
+    Taken original = id == null ? null : takenWhileSlow.get(id);
+    boolean stuck = waitedNanos > STUCK_PATIENCES * replica.node.links.patienceNanos();
+    if ((original == null && (stuck || !primary.canTakeWrites()))
         || !primary.share.tryTake(weight)) {
       replica.node.refused++;
       caller.refuseForNow(request.tag());
       return;
     }
     Taken taken = new Taken(caller, request, weight, now);
+    if (original != null) {
+      original.addRetry(taken);
+      return;
+    } else if (id != null) {
+      taken.id = id;
+      takenWhileSlow.put(id, taken);
+    }
     if (newest == null) {
       oldest = taken;
     } else {
@@ -213,6 +241,9 @@ final class Writes {
   }
 
   private Taken remove(Taken first) {
+    if (first.id != null) {
+      takenWhileSlow.remove(first.id);
+    }
     oldest = first.next;
     // A promoted link would keep all later ones alive through the next young collection.
     first.next = null;
@@ -229,6 +260,8 @@ final class Writes {
     private final long takenNanos;
     private @Nullable Write write;
     private @Nullable Taken next;
+    private @Nullable Id id;
+    private @Nullable List<Taken> retries;
 
     /** 0 until it is numbered. */
     private long index;
@@ -244,6 +277,14 @@ final class Writes {
       this.write = request.write();
       this.weight = weight;
       this.takenNanos = takenNanos;
+    }
+
+    void addRetry(Taken retry) {
+      retry.write = null;
+      if (retries == null) {
+        retries = new ArrayList<>(1);
+      }
+      retries.add(retry);
     }
 
     /** Gives up the write, whose bytes its entry holds from now on. */
@@ -269,11 +310,17 @@ final class Writes {
       primary.share.giveBack(weight);
       replica.node.writes++;
       caller.answer(tag, outcome, body);
+      if (retries != null) {
+        retries.forEach(retry -> retry.accept(outcome, body));
+      }
     }
 
     void redirect(Status reason) {
       primary.share.giveBack(weight);
       caller.redirect(tag, replica.partition, reason);
+      if (retries != null) {
+        retries.forEach(retry -> retry.redirect(reason));
+      }
     }
   }
 }

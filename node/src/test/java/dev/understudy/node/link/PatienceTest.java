@@ -22,6 +22,13 @@ class PatienceTest {
   }
 
   @Test
+  void deadPeersDoNotHideTheNoise() {
+    Timing timing = new Timing(100 * MS, 0, 0, 700 * MS, 1500 * MS);
+    assertEquals(1500 * MS, Patience.of(new long[] {500 * MS, Patience.DOWN}, 2, timing));
+    assertEquals(700 * MS, Patience.of(new long[] {Patience.DOWN, Patience.DOWN}, 2, timing));
+  }
+
+  @Test
   void noiseOnMostLinksAtMostQuadruplesIt() {
     assertEquals(900, patience(300, 0, 400));
     assertEquals(2800, patience(2000, 2000, 2000));
