@@ -318,7 +318,11 @@ public final class Planner {
       Proposal proposal = each.next();
       each.remove();
       if (state.config(proposal.partition()).version() == proposal.version()) {
-        proposals.apply(round.draft(proposal.partition()), proposal);
+        Draft draft = round.draft(proposal.partition());
+        if (registrar.hasWaiting()) {
+          standIns.withdrawOffer(draft);
+        }
+        proposals.apply(draft, proposal);
       }
     }
   }

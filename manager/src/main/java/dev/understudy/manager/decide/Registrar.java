@@ -53,6 +53,10 @@ final class Registrar {
     facts.agenda.wake();
   }
 
+  boolean hasWaiting() {
+    return !waiting.isEmpty();
+  }
+
   /** Takes as many waiting registrations as a batch should hold. */
   void act(Round round) {
     int taken = 0;

@@ -57,6 +57,13 @@ final class StandIns {
     }
   }
 
+  /** A node that asks to register may be the second machine. The review offers again if not. */
+  void withdrawOffer(Draft draft) {
+    if (draft.solo == Config.Solo.OFFERED) {
+      draft.solo = Config.Solo.FORBIDDEN;
+    }
+  }
+
   private boolean isLastMachine(Draft draft) {
     long outSinceNanos = 0;
     for (NodeView view : fleet.views()) {

@@ -191,7 +191,7 @@ public final class Suspicions {
     if (fleet.isLenient() || now - aired < LONE_NANOS) {
       return false;
     }
-    if (!isJustBack(suspect) && isMostPeers(all.size(), suspect)) {
+    if (!isJustBack(suspect) && isMostPeers(all.size(), suspect) && spanMachines(all)) {
       agenda.reached("manager: a live node is outvoted by its peers");
       fleet.judge(suspect, Health.DOWN, Event.Kind.NODE_STALLED, "is alive but stalled" + count);
       return true;
@@ -204,6 +204,11 @@ public final class Suspicions {
     int rack = complaints.get(0).accuser.record.rack();
     return complaints.stream().anyMatch(each -> each.accuser.record.rack() != rack)
         || isMostPeers(complaints.size(), suspect);
+  }
+
+  /** The loops of one machine that is cut off may be most of a node's peers. */
+  private static boolean spanMachines(List<Complaint> complaints) {
+    return Member.spanTwoMachines(complaints.stream().map(Complaint::life).toList());
   }
 
   private boolean recordCuts(NodeView suspect, List<Complaint> open) {
