@@ -17,6 +17,8 @@ final class PackScan {
   private final Environment env;
   private final Packs packs;
   private final List<Pack> found = new ArrayList<>();
+  private Consumer<List<Pack>> then = unused -> {};
+  private int unreadHeads;
 
   PackScan(Environment env, Packs packs) {
     this.env = env;
@@ -24,12 +26,17 @@ final class PackScan {
   }
 
   void start(Consumer<List<Pack>> then) {
+    this.then = then;
     env.disk().filesAtStart().forEach(this::visit);
     if (found.isEmpty()) {
       then.accept(found);
-      return;
+    } else if (unreadHeads == 0) {
+      finish();
     }
-    // The lane completes this after all the reads.
+  }
+
+  private void finish() {
+    // The lane completes this after all the syncs and deletions.
     env.disk()
         .syncDirectory(
             Lane.BULK,
@@ -62,18 +69,40 @@ final class PackScan {
 
   private void readHead(Pack pack) {
     DiskFile file = env.disk().open(pack.name, Lane.BULK);
-    file.sync(this::haltOn);
+    unreadHeads++;
     file.read(
         0,
         Pack.HEAD_BYTES,
-        head -> Pack.decodeHead(head).forEach(pack::list),
+        head -> {
+          Pack.decodeHead(head).forEach(pack::list);
+          settle(pack);
+          onHeadDone();
+        },
         failure -> {
           env.log(
               Environment.Level.ALARM,
               pack.name + " cannot be read, and is set aside: " + failure.getMessage());
           packs.setAside(pack, "damaged-" + pack.name);
+          onHeadDone();
         });
     file.close();
+  }
+
+  /** A killed process may have left a head unsynced. A spare is not worth a sync at this time. */
+  private void settle(Pack pack) {
+    if (pack.listed.isEmpty()) {
+      packs.deleteUnsynced(pack);
+    } else {
+      DiskFile file = env.disk().open(pack.name, Lane.BULK);
+      file.sync(this::haltOn);
+      file.close();
+    }
+  }
+
+  private void onHeadDone() {
+    if (--unreadHeads == 0) {
+      finish();
+    }
   }
 
   private void haltOn(@Nullable IOException failure) {

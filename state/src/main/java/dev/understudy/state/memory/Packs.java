@@ -180,6 +180,12 @@ final class Packs {
     }
   }
 
+  /** The same, if the caller syncs the directory. */
+  void deleteUnsynced(Pack pack) {
+    retire(pack);
+    env.disk().delete(pack.name, Lane.BULK, unused -> {});
+  }
+
   /** Gives the file to the operator, under another name. */
   void setAside(Pack pack, String name) {
     if (retire(pack)) {
