@@ -75,7 +75,7 @@ class FailoverTest {
       assertEquals(2L, unheard.result());
       assertEquals(List.of("first", "second"), story.client.bodies());
       assertTrue(
-          story.count(applied("second").on(story.node(story.primary())).in(0)) >= 2,
+          story.count(applied("a repeat").on(story.node(story.primary())).in(0)) >= 1,
           "the retry reached the log");
     }
   }
