@@ -16,7 +16,6 @@ import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.operations.Event;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -99,9 +98,10 @@ class HungDiskTest {
   }
 
   /** The only disk that it can compare its own with hangs too. */
-  @Test
-  void aNodeWithNoBetterDiskInSightGivesUpInTimeForTheLastToGoOn() {
-    try (Story story = new Story(1)) {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aNodeWithNoBetterDiskInSightGivesUpInTimeForTheLastToGoOn(long seed) {
+    try (Story story = new Story(seed)) {
       story.client.append("before");
       List<Machine> backups = story.backups().stream().map(story::node).toList();
       story.world.cut(List.of(story.node(story.primary())), backups.subList(0, 1));

@@ -80,6 +80,7 @@ final class Primary implements Role {
     this.replica = replica;
     this.parts = replica.node.parts;
     this.term = replica.config().term();
+    askedNanos = replica.writeWaitsSinceNanos;
     share = replica.node.admission.new Share();
     followers = new Followers(this);
     writes = new Writes(this);
@@ -381,6 +382,7 @@ final class Primary implements Role {
   }
 
   void resign() {
+    replica.writeWaitsSinceNanos = isLeading() && hasOpenWrite() ? askedNanos : 0;
     phase = Phase.RESIGNED;
     // The successor hears first, so that it is ready for the clients that are sent to it.
     replica.onResigned(grace.isOver() ? term : 0);

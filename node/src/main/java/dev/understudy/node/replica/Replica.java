@@ -32,6 +32,9 @@ final class Replica {
   /** Whether the emulator has made it give a term up. */
   boolean hasYielded;
 
+  /** Since when a write has waited in this node's terms with nobody followed between, or 0. */
+  long writeWaitsSinceNanos;
+
   private Config config;
   private Role role = Role.Idle.IDLE;
   private long commitIndex;
@@ -209,6 +212,7 @@ final class Replica {
       return;
     }
     followedTerm = config.term();
+    writeWaitsSinceNanos = 0;
     Backup backup = new Backup(this, link, open);
     become(backup);
     backup.onDurable();
