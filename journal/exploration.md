@@ -48,8 +48,8 @@ They are not drawn: the check of P4 would need a rule for calls that give up.
 
 ## Which test guards which bug
 
-Of 13 saved seeds that we [tried](changed-tests.md#many-regression-seeds-no-longer-reach-their-bugs), 8 no longer reached their bugs. The seeds stay, and these fixed bugs
-also have a story or a unit test. `planted/guards` takes each fix out again; each test below then fails, and passes with it.
+Of 13 saved seeds that we [tried](changed-tests.md#many-regression-seeds-no-longer-reach-their-bugs), 8 no longer reached their bugs. These fixed bugs
+have a story or a unit test. `planted/guards` takes each fix out again; each test below then fails, and passes with it.
 
 | Bug | Guard | In `planted/undone/` |
 |---|---|---|
@@ -85,7 +85,7 @@ the rescue, so those two run on six and four seeds.
 **Guards decay too.** On `4694f0f`, two stories passed with their fixes out. The new wait before going on alone saved `deaf-time-counts`, and `fetch-unprobed` counted an early
 verdict from before its hang. Each was made to assert more, and failed again.
 Under recovery by evidence three more did, and so did the 110 stories nearest to them. Three variants of the story for `damaged-stand-in-trusted` passed too, so a unit test took its place.
-The other two undone fixes were removed, and are listed as unguarded below.
+The other two undone fixes were removed, and came back with stricter stories. The guards now run in CI, and 17 of 18 saved seeds that we tried again passed with their fixes out and were deleted.
 
 **Less than it seems.**
 
@@ -96,7 +96,6 @@ The other two undone fixes were removed, and are listed as unguarded below.
 
 | Bug | What it has |
 |---|---|
-| `late-report-of-damage`, `nodes-miss-a-new-manager` | Stories in `RepairTest` and `OutdatedKnowledgeTest`, which **pass with the fix out** |
 | `strayed-log-preferred`, `idle-stand-in-rolled-back`, `heirs-appointed-without-end`, `stand-in-on-the-same-machine`, `undetectable-losses`, and the rest of `witnesses-never-asked` and `heirs-that-could-not-inherit` | Their mechanisms are gone. The rules that replaced them have [planted bugs](../docs/planted-bugs.md) of their own. |
 | `deposed-leader-raises-an-alarm`, `late-planned-stop`, `restart-buries-the-manager` | Saved seeds |
 | `a-cut-that-spreads`, `client-retry-storm`, `one-accept-a-turn`, `raft-outdated-membership`, `removing-the-leading-manager`, `replacement-manager-never-ready` | Tests that we did not run again with the fix out |

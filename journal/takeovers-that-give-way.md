@@ -25,12 +25,13 @@ A new node with the empty state can thus take over for two members that are cut 
 | A rebuild never ends | Two coordinators outbid each other. | The second gives way. | `two-coordinators` |
 | | A dead connection took every question for its node. | Each boot is asked. | `ended-boot-is-asked` |
 | | A node knew only blank managers. | They name the coordinator. | `coordinator-unknown` |
+| | A second disk went before the new group was complete, and the command waited for that group for ever. | It begins again. | `failed-group-awaited` |
 | A restarted node is cut from the leader | It did not count as waiting. | It does. | `registration-waits-unsaid` |
 | A disk given up for old damage, 30918231 | With the identity file and a first batch both damaged, a boot skipped that segment. | It scans again. | `segment-skipped-for-salt` |
 | The undecided key, 30323102 | Reads from a recovered history that had applied nothing, as in [30827605](bugs/two-reports-of-loss.md). That seed's fix alone decides it on the old build. | | |
 
 These have no story, and rest on their seeds having passed: a primary or a stand-in that the managers cannot tell is replaced (30390254, 30714297), a displaced former has had
-its turn (45326804), and a coordinator starts again when a node is promised to a later epoch (30781942). Our story for the first passed with the fix out.
+its turn (45326804), the wait before going on alone carries over to a node's next term (30185236, 30557995), and a coordinator starts again when a node is promised to a later epoch (30781942). Our story for the first passed with the fix out.
 
 Some were errors of the P4 check, which counted on a state that a filling copy no longer had, or on a manager that had missed a rebuild.
 
@@ -41,8 +42,6 @@ Old seed 7300464132 is `ManagerEvidenceTest.aRestoredManagerGivesTheOtherSideOfA
 - For 30918231 we blamed a batch that is mended in memory, and landed that. The guard passed with the fix out, which is how we found the real cause.
 - A shorter limit for every disk that hangs suddenly broke the test in which all syncs take 5 s.
 - Three versions of the story for the copy passed with the fix out. A full disk does not stop a preallocated log, and with the memory store the copy was not ahead of the log.
-
-**Still open.** With a hung disk out of sight, two members that are cut apart can swap the role for 8 s, and each term starts the wait before going on alone anew. Seeds 30185236 and 30557995 wait 16 s.
 
 ## Flipped bits
 

@@ -296,6 +296,25 @@ class RebuildTest {
     }
   }
 
+  @Test
+  void itBeginsAgainIfTheNewGroupLosesADiskBeforeItIsComplete() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      wipeManagers(story, 2);
+      story.run(ofSeconds(1));
+      story.managers().get(0).drive().stall(true);
+      Command command = new Command(story);
+      while (story.count(decided(Event.Kind.LAID_OUT)) < 2) {
+        assertFalse(command.ask(true).done());
+      }
+      story.run(ofSeconds(1));
+      wipeManagers(story, 2);
+      story.managers().get(0).drive().stall(false);
+      command.run(true);
+      assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
   private static void wipeManagers(Story story, int count) {
     List<Host> wiped = story.cluster.managers.subList(0, count);
     wiped.forEach(manager -> manager.hold(Machine::wipe));

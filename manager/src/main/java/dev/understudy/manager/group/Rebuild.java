@@ -56,6 +56,7 @@ final class Rebuild {
   private Reply reply = progress("asking the managers");
   private @Nullable Census census;
   private long roundNanos;
+  private long ledNanos;
   private long longestSurveyNanos = ANSWER_NANOS;
 
   /** False until it is known that no other manager should. */
@@ -268,6 +269,7 @@ final class Rebuild {
       env.reached("manager: the group is rebuilt from the nodes");
       env.log(Environment.Level.WARN, what);
       phase = Phase.FOUNDED;
+      ledNanos = env.nanos();
       reply = progress("the other managers are joining");
       raft.refound(asked.cluster, epoch, learners(), batch.encode());
     }
@@ -367,8 +369,12 @@ final class Rebuild {
             .filter(address -> seats.stream().noneMatch(seat -> seat.address().equals(address)))
             .toList();
     if (raft.epoch() != epoch || raft.leader() == null || seats.isEmpty()) {
+      if (env.nanos() - ledNanos > 2 * ANSWER_NANOS && groupHasFailed.getAsBoolean()) {
+        end(progress("the new group has failed too, so the rebuild begins again"));
+      }
       return;
     }
+    ledNanos = env.nanos();
     // A blank manager that starts late is known to nobody by its number until it answers.
     List<Enlisted> late =
         muster.answers().stream().filter(each -> unseated.contains(each.address())).toList();
