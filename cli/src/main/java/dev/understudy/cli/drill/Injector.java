@@ -68,7 +68,8 @@ final class Injector implements AutoCloseable {
       Victim victim = new Victim(cluster, process, linkMbit);
       victims.put(process.place().machine(), victim);
       sufferers.put(process.place().machine(), victim.sufferer);
-      if (linkMbit > 0) {
+      // A process that first read the file under load would take most of a second to obey it.
+      if (linkMbit > 0 || Limits.needsFaultyProcesses(scenario)) {
         victim.sufferer.publish();
       }
     }
