@@ -3,9 +3,14 @@ package dev.understudy.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.Config;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,6 +113,22 @@ class EarlyVerdictTest {
     String habit = fault(1000, "stall_disk", "'node:1'", 450);
     Report report = run(habit + fault(3000, "stall_disk", "'node:1'", 1300));
     assertTrue(number(report, "longest_write_wait_ms") < 600, report.toText());
+  }
+
+  @Test
+  void aBackupThatAnswersTheManagersALittleLateStillGetsItsShareOfThePrimaries() {
+    try (Story story = new Story(1, "fleet.nodes", 3, "fleet.racks", 3, "fleet.partitions", 60)) {
+      story.run(Duration.ofMillis(3000));
+      story.stop(0, Machine::kill);
+      story.run(Duration.ofMillis(190));
+      story.node(2).pause();
+      story.run(Duration.ofMillis(90));
+      story.node(2).resume();
+      story.run(Duration.ofMillis(500));
+      Stream<Config> configs =
+          IntStream.range(0, 1000).mapToObj(user -> story.config("u" + user)).distinct();
+      assertEquals(30, configs.filter(config -> config.primary().node() == 2).count());
+    }
   }
 
   private static String fault(int atMillis, String kind, String target, int forMillis) {

@@ -83,9 +83,9 @@ public final class Link implements Channel.Handler<PeerMessage> {
   }
 
   /**
-   * Whether the peer has lately been heard without a break, and its disk keeps up. A process that
-   * has just started may be too short of processor time for that, and would hold up every write
-   * that waited for it.
+   * Whether the peer has lately been heard without a break, and its disk and workers keep up. A
+   * process that has just started may be too short of processor time for that, and would hold up
+   * every write that waited for it.
    */
   public boolean isSteady() {
     long awake = links.clock.awakeNanos();
@@ -417,7 +417,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
       syncedAt = links.clock.awakeNanos();
     }
     disk = beat.disk();
-    if (links.disk.isOutdoneHere(disk)) {
+    if (links.disk.isOutdoneHere(disk) || isSaturated()) {
       steadyAt = links.clock.awakeNanos();
     }
     // On an idle link, a heartbeat that leaves now also carries TCP's acknowledgement of this one.
