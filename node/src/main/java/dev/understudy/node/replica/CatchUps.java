@@ -10,8 +10,7 @@ import java.util.Set;
 
 /**
  * Takes turns among the followers that need old entries, so that a returning node does not fill its
- * link and the disk with hundreds of batches at once. Those that writers wait for go first. The
- * others wait while this node is behind with its own work, which has grown by the absent node's.
+ * link and the disk with hundreds of batches at once. Those that writers wait for go first.
  */
 final class CatchUps {
   static final int BATCH_BYTES = 256 << 10;
@@ -23,11 +22,6 @@ final class CatchUps {
    * hardly outrun the new writes.
    */
   private static final int MOST_BATCHES_PER_PEER = 64;
-
-  private static final long PAUSE_NANOS = 20_000_000;
-
-  /** A node that is behind for longer needs the peer back to take some of its work. */
-  private static final long MOST_PAUSED_NANOS = 5_000_000_000L;
 
   private final Environment env;
   private final Map<Integer, Turns> byPeer = new HashMap<>();
@@ -65,8 +59,6 @@ final class CatchUps {
     private final Set<Follower> waiting = new LinkedHashSet<>();
     private final List<Follower> sending = new ArrayList<>();
     private boolean grantDue;
-    private long pausedUntilNanos;
-    private long pausedNanos;
 
     /** A large batch counts at once, and is forgotten gradually. */
     private long usualBytes = BATCH_BYTES;
@@ -91,28 +83,14 @@ final class CatchUps {
                 .filter(Follower::isAwaited)
                 .findFirst()
                 .orElse(waiting.iterator().next());
-        if (!next.isAwaited() && pausesFor(next)) {
-          break;
-        }
         waiting.remove(next);
         sending.add(next);
         next.sendBatch();
       }
       grantDue = false;
-      if (sending.isEmpty() && waiting.isEmpty()) {
-        byPeer.remove(peer, this);
+      if (sending.isEmpty()) {
+        byPeer.remove(peer);
       }
-    }
-
-    private boolean pausesFor(Follower follower) {
-      long now = env.nanos();
-      if (now >= pausedUntilNanos && pausedNanos < MOST_PAUSED_NANOS && follower.isNodeBehind()) {
-        env.reached("a catch-up waits for the node's own work");
-        pausedUntilNanos = now + PAUSE_NANOS;
-        pausedNanos += PAUSE_NANOS;
-        env.schedule(PAUSE_NANOS, this::grantSoon);
-      }
-      return now < pausedUntilNanos;
     }
   }
 }

@@ -102,11 +102,6 @@ final class Follower {
     return isRequired() || primary.followers.isShortOfAMachine();
   }
 
-  /** Whether the worker of this partition has so much queued that other work should wait. */
-  boolean isNodeBehind() {
-    return replica.state.isBehind();
-  }
-
   /** Whether the link's grants cover the partition (L3). */
   boolean isFenced() {
     return stage != Stage.DETACHED && stage != Stage.OPENING;
