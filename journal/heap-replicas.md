@@ -37,8 +37,37 @@ A chain of digests needs a common start, which old checkpoints at different posi
 digest instead, and those that await a check are saved with the state. The order within lists and the text of exceptions are left
 out, since correct services can differ in both.
 
-Not solved: the primary answers before it logs the digest. If it dies within that second, a difference goes unseen. Closing
-the gap would take a second commit for each write.
+## Answering only what a digest covers
+
+At first the primary answered, and logged the digest with its next write or a second later. If it died in that second, a backup that
+differed led, and an acknowledged balance changed with no alarm. Now an answer waits until its check has committed.
+
+Results are not enough. After a write that returns nothing, a read shows what no digest has covered.
+
+| Option for reads | Verdict |
+|---|---|
+| Wait for a sample of the state (fff6d2a) | Built first, as it needs nothing of reads. Good at 4 KB a partition (median 2.5 ms). At 200 KB and 2,500 reads/s the samples filled the worker, and writes and reads took **1.8 s**. I had guessed that it would only double the CPU. |
+| Sample only if the read's own key was written | Not built: hot keys would still sample all the time, and a read that sums over keys would escape. |
+| Log the read, and stop a replica that differs | Not built: the first release let reads use the system clock, and such a service would stop its backups all the time. |
+| **Log the read, and let a difference count only if the term ends before a sample agrees** | Chosen. If all replicas are in doubt the partition goes on with an alarm, since a clock would explain it as well. |
+| Run writes before they are logged, as for a `Store` | Not built. It would save the second commit, but a state that is ahead of the log cannot be saved, and must be rebuilt when a term ends. |
+
+The wallet with 48 partitions at 7,500 writes/s and 2,500 reads/s, on eight cores with a disk that others were using, in the order run. Times are median/p99 in ms.
+
+| Build | Accounts | Cores | Writes | Reads |
+|---|---|---|---|---|
+| 68f7680 | 10,000; 500,000 | 2.82; 3.07 | 1.3/9.4; 1.4/60 | 0.4/3.3; 0.4/10 |
+| Samples for reads | the same | 3.64; 3.50 | 2.6/19; 1,803/4,131 | 2.5/10; 1,890/4,264 |
+| Logged reads | the same | 3.07; 3.51 | 6.0/16; 2.8/49 | 6.2/16; 3.0/79 |
+| 68f7680 | the same | 2.93; 3.08 | 2.8/12; 3.6/61 | 0.7/4.7; 0.9/52 |
+| Logged reads | the same | 2.78; 2.56 | 9.2/28; 9.4/31 | 9.6/29; 9.8/31 |
+
+The disk's noise is as large as the effect, which by construction is one more commit for a write and two for a read. Filling 490,000 accounts with 4,000
+in flight ran at 233,000 and 199,000 writes/s before, and 187,000 and 150,000 after. Under 10% packet loss two commits can be slow: with samples, one of 300 seeds had a
+read wait 16 s, where 68f7680's longest write had waited 3.6 s. With logged reads 400 seeds passed.
+
+The same rule mended a stop. A successor that failed at an earlier term's write used to need `resume`, as the write might have been answered. Now a write that no
+check covers has been seen by nobody, and any primary skips it. Handovers no longer wait for running writes either.
 
 ## Calls that fail
 
@@ -84,3 +113,5 @@ a client gives an unused id a new date when it expires. Keyed without the date, 
 
 With a service in which about 1 write in 100 overflows its stack, 9 of 200 seeds ended with an alarm of a stopped replica, and none with
 a wrong answer. That is expected where a fault falls between a bad write and its skip; the nine were not traced one by one.
+Once any primary could skip, 2 of 300 seeds of a like service still did, because a skip took over a second to commit. A stop that awaits its skip now raises no alarm.
+One of the two then missed P4 instead: with every sync at 0.8 s and a power loss of all nodes, a read waited 15.9 s.

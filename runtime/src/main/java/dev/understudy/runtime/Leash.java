@@ -38,6 +38,7 @@ public final class Leash extends Thread implements LeftThread {
   }
 
   /** Stands in for {@link System#exit}, which would end each node that the call is sent to. */
+  @SuppressWarnings("DoNotCallSuggester") // Only rewritten classes call it.
   public static void exit(int status) {
     throw new Error("a service may not call System.exit(" + status + ")");
   }

@@ -16,6 +16,7 @@ record ValueCodec(JavaType type) implements Codec<@Nullable Object> {
   }
 
   @Override
+  @SuppressWarnings("NullAway") // The declared type says whether it may be null.
   public @Nullable Object decode(byte[] bytes) {
     try {
       Decoder in = new Decoder(bytes);

@@ -4,13 +4,18 @@ import dev.understudy.state.heap.Note;
 import dev.understudy.state.heap.Stop;
 import org.jspecify.annotations.Nullable;
 
-/** What only a heap service's state can do, whose writes every replica runs. */
+/** A state that runs logged calls itself, as a heap service's does, and so may have to stop. */
 public interface Rerun {
   /**
    * Why the state cannot go on, or null if it can. A stopped state still takes entries, but only to
    * look for a {@link Note.Resumption}. {@link NodeState.Listener#onReady} tells of a change.
    */
   @Nullable Stop stop();
+
+  /** Whether it has failed at an entry whose outcome nobody has seen, which a primary will skip. */
+  default boolean awaitsSkip() {
+    return false;
+  }
 
   /** The last entry that has been dealt with, be it by passing over it. */
   long finishedIndex();

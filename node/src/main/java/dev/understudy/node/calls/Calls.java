@@ -24,6 +24,9 @@ public final class Calls {
   /** A client that does not read its answers is not read from either. */
   private static final long MAX_BACKLOG_BYTES = 8 << 20;
 
+  /** Beyond this a large read is refused. With the largest it stays within the limit above. */
+  private static final long READS_BACKLOG_BYTES = 3 << 20;
+
   private static final int BACKLOG_CHECK_BYTES = 64 << 10;
 
   /** What a request takes on the wire, beyond its command. */
@@ -175,7 +178,9 @@ public final class Calls {
     public void onMessage(Channel<CallMessage> from, CallMessage message) {
       if (message instanceof Request request) {
         if (hasRoomFor(request)) {
-          onRequest(meter == null ? this : new Metered(this, request, meter), request);
+          Caller caller = meter == null ? this : new Metered(this, request, meter);
+          onRequest(
+              request instanceof CallMessage.ReadRequest ? new Reader(caller) : caller, request);
         } else {
           if (meter != null) {
             meter.onAnswered(commandOf(request), Status.OVERLOADED, EMPTY, 0);
@@ -227,6 +232,31 @@ public final class Calls {
           to.setReading(false);
           muted.add(this);
         }
+      }
+    }
+
+    /** Keeps large results from piling up ahead of the client's calls to other partitions. */
+    private final class Reader implements Caller {
+      private final Caller client;
+
+      Reader(Caller client) {
+        this.client = client;
+      }
+
+      @Override
+      public void answer(long tag, Status status, byte[] body) {
+        if (body.length > BACKLOG_CHECK_BYTES
+            && Objects.requireNonNull(channel).backlogBytes() > READS_BACKLOG_BYTES) {
+          parts.env().reached("a large read finds its connection behind");
+          client.refuseForNow(tag);
+        } else {
+          client.answer(tag, status, body);
+        }
+      }
+
+      @Override
+      public void redirect(long tag, int partition, Status status) {
+        client.redirect(tag, partition, status);
       }
     }
 

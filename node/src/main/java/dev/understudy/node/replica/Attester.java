@@ -116,10 +116,7 @@ final class Attester {
   }
 
   private void getPast(Rerun rerun, Stop stop) {
-    if (stop instanceof Stop.Failed failed
-        && failed.wasHeld()
-        && rerun instanceof HeapCalls calls
-        && calls.isUnchecked(failed.index())) {
+    if (stop instanceof Stop.Failed failed && rerun.awaitsSkip()) {
       // Nobody has seen a result from this entry on. If the note commits, every later primary has
       // it before it answers anything, so nobody will.
       resumptionIndex = primary.writes.log(failed.skip(false));

@@ -96,7 +96,7 @@ final class Stops {
     Replica replica = each.replica;
     Rerun rerun = replica.state.rerun();
     Stop stop = of(replica);
-    if (rerun != null && stop != null && !replica.isReplaying()) {
+    if (rerun != null && stop != null && !replica.isReplaying() && !rerun.awaitsSkip()) {
       rerun.releaseWaiting();
       node.alarm(
           replica.partition,

@@ -297,9 +297,11 @@ public final class HeapCalls implements Rerun {
     return unlogged.take(samples);
   }
 
-  /** Whether no committed check covers that entry or a later one. */
-  public boolean isUnchecked(long index) {
-    return !unproven.isProven(index);
+  @Override
+  public boolean awaitsSkip() {
+    return stop() instanceof Stop.Failed failed
+        && failed.wasHeld()
+        && !unproven.isProven(failed.index());
   }
 
   /** The service's code, run for one pass. */
@@ -391,7 +393,9 @@ public final class HeapCalls implements Rerun {
     /** A write that has ended well elsewhere must not fail here for making more garbage. */
     @Override
     protected long memoryBytes() {
-      return note != null && isUnchecked(entry.index()) ? super.memoryBytes() : Long.MAX_VALUE;
+      return note != null && !unproven.isProven(entry.index())
+          ? super.memoryBytes()
+          : Long.MAX_VALUE;
     }
 
     @Override
