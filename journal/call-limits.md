@@ -13,9 +13,10 @@ the old generation had grown by half of its free room. By then there had been a 
 | A smaller share of the heap | Not built: what a call keeps shows only after the collection that does the harm. |
 | A small young generation | Not built: it taxes every write, and two pauses in a row still pass 100 ms. |
 | Force a collection to tell garbage from what is kept | Not built: G1 offers that only with a whole marking cycle. |
-| **Meter the thread once the call is set aside, and allow 64 MiB** | Chosen. Quick calls pay nothing. |
+| **Meter the thread once the call is set aside, and allow 64 MiB** | Built, as `call_memory`. Quick calls pay nothing. |
 
-The price is that garbage counts: an honest call that made 1 GB of it used to pass, and now needs `call_memory`. Rows that a call reads raise its allowance, so a scan of 2 million
+The price is that garbage counts, and 64 MiB of it is under a tenth of a second of honest work. The limit was the default at first (35363c1), and is now off:
+it made a correct service fail, by timing, to shorten one pause that only a faulty service causes. "After" below is with the limit set. Rows that a call reads raise its allowance, so a scan of 2 million
 still passes. A heap write that has ended well on its primary is not metered again, or a replica whose compiler is colder could fail at it.
 
 Three nodes of 1 GB on the disk store, once or twice each. The figure is the longest wait of 1,000 writes/s to other partitions, in ms.

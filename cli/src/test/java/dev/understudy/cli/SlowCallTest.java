@@ -42,6 +42,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +77,9 @@ class SlowCallTest implements Host.Events {
 
     @dev.understudy.api.Write
     long addAndLitter(@Key String key);
+
+    @dev.understudy.api.Write
+    long addAfterMuchGarbage(@Key String key);
 
     @Read
     long readWithoutEnd(@Key String key);
@@ -133,6 +137,14 @@ class SlowCallTest implements Host.Events {
         litter = new byte[10_000];
       }
       return litter.length;
+    }
+
+    @Override
+    public long addAfterMuchGarbage(String key) {
+      for (int i = 0; i < 200_000; i++) {
+        litter = new byte[10_000];
+      }
+      return add(key);
     }
 
     @Override
@@ -219,6 +231,12 @@ class SlowCallTest implements Host.Events {
 
     assertEquals(2, Collections.frequency(outcomes, Status.OK));
     assertEquals(18, Collections.frequency(outcomes, Status.OVERLOADED));
+  }
+
+  @Test
+  void garbageIsNoReasonToDropACallUnlessThatIsAskedFor() {
+    start(false, CallLimits.NO_TIME_LIMIT);
+    assertEquals(1L, write(0, "addAfterMuchGarbage").join());
   }
 
   private static void assertDropped(String cause, CompletableFuture<Object> call) {

@@ -80,7 +80,10 @@ public final class LogTail {
       listener.locate(
           partition,
           found -> {
-            if (!found.equals(members)) { patienceNanos = PATIENCE_NANOS; } members = found;
+            if (!found.equals(members)) {
+              patienceNanos = PATIENCE_NANOS;
+            }
+            members = found;
             if (found.isEmpty()) {
               retry();
             } else {
@@ -90,22 +93,23 @@ public final class LogTail {
     }
 
     private void retry() {
-      
+
       env.schedule(BUSY_PAUSE_NANOS, this::locate);
     }
 
     /** A primary that has just had a full copy lacks older entries, which another may have. */
     private void ask(int member, boolean goneSoFar) {
-      long askedMillis = env.wallMillis(); long askedNanos = env.nanos();
+      long askedMillis = env.wallMillis();
+      long askedNanos = env.nanos();
       links.ask(
           members.get(member),
           tag -> new LogMessage.Ask(tag, partition, at, member == 0),
           patienceNanos,
           answer -> {
             // Without this, a slow link would never carry a large entry.
- long wanted = Math.max(patienceNanos / 2, 2 * (env.nanos() - askedNanos));
- patienceNanos = Math.max(PATIENCE_NANOS, Math.min(MOST_PATIENCE_NANOS, wanted));
- boolean gone = goneSoFar && answer instanceof LogMessage.Gone;
+            long wanted = Math.max(patienceNanos / 2, 2 * (env.nanos() - askedNanos));
+            patienceNanos = Math.max(PATIENCE_NANOS, Math.min(MOST_PATIENCE_NANOS, wanted));
+            boolean gone = goneSoFar && answer instanceof LogMessage.Gone;
             if (answer instanceof LogMessage.Found found) {
               onFound(found, member == 0, askedMillis);
             } else if (answer instanceof LogMessage.Forked) {
@@ -122,7 +126,7 @@ public final class LogTail {
     }
 
     private void onFound(LogMessage.Found found, boolean fromPrimary, long askedMillis) {
-      
+
       for (Entries run : found.runs()) {
         at = new Position(run.lastIndex(), run.term());
         listener.onEntries(partition, run);

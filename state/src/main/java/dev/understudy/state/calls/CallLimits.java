@@ -5,12 +5,16 @@ package dev.understudy.state.calls;
  *
  * @param readBytes the keys and values that it may read, since it may keep them all. A loop's open
  *     results and uncommitted changes together may take as much again.
- * @param memoryBytes what it may allocate once it runs aside, beyond what its rows explain. Garbage
- *     counts: only a collection could tell it apart, and that stops every thread for about 1 ms for
- *     each MB that the call has kept.
+ * @param memoryBytes what it may allocate once it runs aside, beyond what its rows explain. It is
+ *     off by default, since garbage counts and honest calls would be dropped. Set it for a service
+ *     whose calls may hoard objects: 64 MiB cuts the collector's pause for one from 480 ms to 70
+ *     (journal/call-limits.md).
  */
 public record CallLimits(long timeNanos, long readBytes, long memoryBytes) {
-  public static final CallLimits DEFAULTS = new CallLimits(5_000_000_000L, 128 << 20, 64 << 20);
+  private static final long BEYOND_REACH_BYTES = 1L << 50;
+
+  public static final CallLimits DEFAULTS =
+      new CallLimits(5_000_000_000L, 128 << 20, BEYOND_REACH_BYTES);
 
   private static final long LEAST_READ_BYTES = 16 << 20;
 
