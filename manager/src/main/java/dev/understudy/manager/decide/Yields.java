@@ -62,6 +62,8 @@ final class Yields {
     if (count(draft, node) >= YIELDS_PER_ALARM
         && !hopeful
         && nobodyWhole
+        && Awaited.by(draft.members(), draft.vouchers(), each -> fleet.view(each).record())
+            .isNobody()
         && reported.add(draft.partition)) {
       agenda.note(
           Event.Kind.ALARM,
