@@ -124,11 +124,13 @@ final class Commands {
    */
   private static List<String> pauselessOptions() {
     long usualMb = (Linux.memoryBytes() >> 20) / 4;
+    // Allocating beyond what was touched at the start has stopped a virtual machine for seconds.
+    long touchedMb = Math.min(usualMb, MOST_TOUCHED_MB);
     return List.of(
         "-XX:+UseShenandoahGC",
-        "-Xms" + Math.min(usualMb, MOST_TOUCHED_MB) + "m",
+        "-Xms" + touchedMb + "m",
         "-Xmx" + 2 * usualMb + "m",
-        "-XX:SoftMaxHeapSize=" + usualMb + "m",
+        "-XX:SoftMaxHeapSize=" + touchedMb + "m",
         "-XX:+AlwaysPreTouch",
         "-XX:+UseTransparentHugePages");
   }
