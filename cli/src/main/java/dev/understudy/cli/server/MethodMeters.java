@@ -59,8 +59,8 @@ final class MethodMeters implements CallMeter {
   }
 
   @Override
-  public void onAnswered(byte[] command, Status status, byte[] body, long tookNanos) {
-    Meter meter = byId.getOrDefault(Glance.methodOf(command), unknown);
+  public void onAnswered(int method, Status status, byte[] body, long tookNanos) {
+    Meter meter = byId.getOrDefault(method, unknown);
     meter.calls++;
     if (status != Status.OK) {
       meter.errors[kindOf(status).ordinal()]++;

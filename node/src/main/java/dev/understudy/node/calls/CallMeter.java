@@ -4,6 +4,10 @@ import dev.understudy.protocol.CallMessage.Status;
 
 /** Hears how each of a node's requests ended, for metrics. */
 public interface CallMeter {
-  /** The time runs from when the request was read until its answer was queued. */
-  void onAnswered(byte[] command, Status status, byte[] body, long tookNanos);
+  /**
+   * The time runs from when the request was read until its answer was queued.
+   *
+   * @param method the id that the command names
+   */
+  void onAnswered(int method, Status status, byte[] body, long tookNanos);
 }

@@ -10,6 +10,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
+import dev.understudy.service.Glance;
 import dev.understudy.service.Service;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -101,25 +102,25 @@ public final class Calls {
   /** Times one request. */
   private final class Metered implements Caller {
     private final Caller client;
-    private final byte[] command;
+    private final int method;
     private final CallMeter listener;
     private final long cameNanos = parts.env().nanos();
 
     Metered(Caller client, Request request, CallMeter listener) {
       this.client = client;
       this.listener = listener;
-      command = commandOf(request);
+      method = Glance.methodOf(commandOf(request));
     }
 
     @Override
     public void answer(long tag, Status status, byte[] body) {
-      listener.onAnswered(command, status, body, parts.env().nanos() - cameNanos);
+      listener.onAnswered(method, status, body, parts.env().nanos() - cameNanos);
       client.answer(tag, status, body);
     }
 
     @Override
     public void redirect(long tag, int partition, Status status) {
-      listener.onAnswered(command, status, EMPTY, parts.env().nanos() - cameNanos);
+      listener.onAnswered(method, status, EMPTY, parts.env().nanos() - cameNanos);
       client.redirect(tag, partition, status);
     }
   }
@@ -183,7 +184,7 @@ public final class Calls {
               request instanceof CallMessage.ReadRequest ? new Reader(caller) : caller, request);
         } else {
           if (meter != null) {
-            meter.onAnswered(commandOf(request), Status.OVERLOADED, EMPTY, 0);
+            meter.onAnswered(Glance.methodOf(commandOf(request)), Status.OVERLOADED, EMPTY, 0);
           }
           replicas.countRefusal();
           send(CallMessage.Response.crowded(request.tag()));

@@ -165,7 +165,9 @@ public final class StoreCalls {
     void expect(Backing backing, long client, byte[] group);
   }
 
-  /** The loop wrote them, on another core. The processor finds longer streams by itself. */
+  /**
+   * They were written on another core, or long ago. The processor finds longer streams by itself.
+   */
   private static int warmBytes(byte[] bytes, int offset, int length) {
     int sum = 0;
     for (int at = offset + Math.min(length, WARMED_BYTES) - 1; at >= offset; at -= LINE_BYTES) {
@@ -476,6 +478,17 @@ public final class StoreCalls {
     @Override
     void onOutcome(Effect effect) {
       ran = by.keep(request, effect);
+    }
+
+    @Override
+    public int warmOutcome() {
+      Effect effect = ran == null ? null : ran.effect();
+      return effect == null
+          ? 0
+          : effect.result().length
+              + warmBytes(effect.bytes(), effect.offset(), effect.length())
+              + warmBytes(request.bytes(), request.offset(), request.length())
+              + request.write().length();
     }
 
     @Override

@@ -29,6 +29,7 @@ public final class WorkQueue {
   /** So many calls at the worker are a backlog, as after a failover. */
   private static final int BACKLOG_CALLS = 384;
 
+  private static final int FINISHED_TOGETHER = 32;
   private static final long FULL_BYTES = 16 << 20;
   private static final long GATHERING_NANOS = 20_000_000;
   private static final long LONGEST_PRETENDED_NANOS = 3_000_000;
@@ -56,6 +57,9 @@ public final class WorkQueue {
   private boolean gatheringEnds;
   private boolean sendDue;
 
+  @SuppressWarnings("UnusedVariable") // Unless it is kept, the compiler drops the reads.
+  private int warmth;
+
   /** Work with a half on each thread. */
   public interface Task {
     /** Null if it touches no one partition's state. */
@@ -76,6 +80,11 @@ public final class WorkQueue {
 
     /** Runs on the worker once that code has returned, thrown or been revoked. */
     default void conclude() {}
+
+    /** Reads what {@link #finish} leads to into the cache. The caller must keep the sum. */
+    default int warmOutcome() {
+      return 0;
+    }
 
     /** Runs on the loop afterwards. */
     void finish();
@@ -315,6 +324,21 @@ public final class WorkQueue {
     }
   }
 
+  /** The first loop is short, so that it fetches many tasks from the worker's core at once. */
+  private void finishAll(List<Task> tasks) {
+    for (int i = 0; i < tasks.size(); i++) {
+      bytes -= tasks.get(i).weightBytes();
+      warmth += tasks.get(i).warmOutcome();
+    }
+    for (int i = 0; i < tasks.size(); i++) {
+      Task task = tasks.get(i);
+      if (task.isCall()) {
+        onCallEnded(task);
+      }
+      task.finish();
+    }
+  }
+
   private void finish(Agenda.Outcome outcome) {
     if (outcome instanceof Agenda.Late late) {
       watchdog.onReturned(late.returned());
@@ -323,12 +347,9 @@ public final class WorkQueue {
     Agenda.Ended ended = (Agenda.Ended) outcome;
     batchesOut--;
     progressNanos = env.nanos();
-    for (Task task : ended.done()) {
-      bytes -= task.weightBytes();
-      if (task.isCall()) {
-        onCallEnded(task);
-      }
-      task.finish();
+    List<Task> done = ended.done();
+    for (int from = 0; from < done.size(); from += FINISHED_TOGETHER) {
+      finishAll(done.subList(from, Math.min(done.size(), from + FINISHED_TOGETHER)));
     }
     for (Agenda.Running delayed : ended.delayed()) {
       env.schedule(env.random().nextLong(LONGEST_PRETENDED_NANOS), () -> resume(delayed));
