@@ -132,7 +132,8 @@ public final class ArchiveCheck {
     return compared;
   }
 
-  private int rollForward(int partition, Followed followed) {
+  @SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole array.
+private int rollForward(int partition, Followed followed) {
     int compared = 0;
     followed.backups.sort(Comparator.comparingLong(saved -> saved.position.index()));
     Saved before = new Saved(Position.EMPTY, new Table(), new byte[0]);
