@@ -46,7 +46,28 @@ The first run proved less than it seemed to. Its load ended about 2 s after the 
 
 The aim was a write p99 within 1.5 times during a backup of 20 GB. At 490 MB on a busy machine the [ratios](../docs/backups.md#cost) were 1.3, 2.0 and 1.4, so that is not shown.
 
+## The archive
+
+Nodes could have pushed their logs, or kept them for a registered reader. Either puts a slow or dead archiver's state into every node. So the command pulls, nodes keep nothing for it, and it fails aloud if it falls behind what they hold.
+
+An archive is worth little without knowing up to when it is complete, and an idle partition's last entry says nothing about that. So each question goes through a linearizable read on the primary: the answer covers all that was acknowledged before it was asked.
+
+A restore does not send the archived entries to the cluster, whose indexes and terms are its own. It folds them into the saved rows and request ids on its side, and sends steps as before.
+
+The code that follows the logs runs on `Environment`, so exploration runs it too. No seed draws it, since another machine would change every existing seed's run. It found these:
+
+| Seen | Cause |
+|---|---|
+| 2 of 250 seeds: told of another history | A new primary serves reads from a state that is ahead of the commit point it knows. The archive now goes by what the read saw. |
+| 2 of 250: lacks a committed entry | The checker's fault. The entries only opened a term, and a read need not see those. It now asks for writes. |
+| 2 of 120: stood still for 16 s | Patience grew with refusals and fell at each answer, so it was long for a silent node and short for a slow link. It now follows how long answers take. |
+
+One of those traces also showed that no emulated backup could finish where a scenario had ballast. Nothing had failed, because nothing was compared. The count of comparisons is now reported: 4,951 in the next 500 seeds, which had the default log sizes and no failure.
+The archive of a partition broke off 6 times in them. In the three that were read, no remaining member had the next entry: all had begun with a full copy after it.
+
+On real processes, four nodes with 225 partitions took 3,000 appends a second. The end stayed 1.0 to 1.3 s behind, and was seen at 2.6 s during a pause of one node. Then all were killed and their directories deleted. The end was 0.73 s before that, and a restore onto three nodes had
+each of the 99,942 appends acknowledged by then, once.
+
 ## Not built
 
-An archive of the log, and with it a restore to a chosen time. Heap services. Another number of partitions. Increments within a partition, for which
-the previous file could be offered to the sender as chunks. The emulator does not run backups or restores, so exploration does not cover them.
+Heap services. Another number of partitions. Increments within a partition, for which the previous file could be offered to the sender as chunks. Resuming an archive. The emulator does not run the steps of a restore.

@@ -53,7 +53,7 @@ final class RecordingReplay {
               : new Trace(out, filter)
                   .stoppingAt(Objects.requireNonNullElse(stopAt, Long.MAX_VALUE));
       Timeline timeline = file == null ? null : new Timeline();
-      Playback playback = new Playback(service::bind, trace, timeline);
+      Playback playback = new Playback(service, trace, timeline);
       boolean allWell = playback.run(recordings);
       if (timeline != null) {
         timeline.write(

@@ -203,13 +203,7 @@ class ReplayTest {
   }
 
   private Run replayRecordings(Path classes) throws IOException {
-    return run(
-        "replay",
-        "--recording",
-        scratch.resolve("cluster/logs"),
-        "--service=Impl",
-        "--classpath",
-        classes);
+    return run("replay", "--recording", scratch.resolve("cluster/logs"), "--classpath", classes);
   }
 
   private static JsonNode lastLine(Run failing) throws Exception {

@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import dev.understudy.protocol.Observer;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Address;
@@ -9,6 +8,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Route;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.simulation.check.ArchiveCheck;
@@ -54,7 +54,9 @@ final class Backups implements LogTail.Listener, Snapshots {
     machine = world.add("archiver");
     env = machine.start();
     switchboard = new Switchboard(env, 0, Member.NOBODY);
-    copies = new Copies(env, switchboard, this, CopySettings.DEFAULTS, fleet.ballastBytes(), Observer.NONE);
+    copies =
+        new Copies(
+            env, switchboard, this, CopySettings.DEFAULTS, fleet.ballastBytes(), Observer.NONE);
   }
 
   void start() {
@@ -103,7 +105,8 @@ final class Backups implements LogTail.Listener, Snapshots {
 
   @Override
   public void onBroken(int partition, LogTail.Break cause) {
-    env.reached(cause == LogTail.Break.TRIMMED ? "an archive breaks off" : "an archive meets a recovery");
+    env.reached(
+        cause == LogTail.Break.TRIMMED ? "an archive breaks off" : "an archive meets a recovery");
     machine.tell(() -> check.onBroken(partition, cause));
   }
 

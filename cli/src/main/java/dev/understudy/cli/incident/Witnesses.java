@@ -36,7 +36,7 @@ public final class Witnesses {
       return text.toString();
     }
 
-    static Start fromText(String text) {
+    public static Start fromText(String text) {
       Map<String, Object> values = new TreeMap<>();
       text.lines()
           .map(line -> line.split("=", 2))

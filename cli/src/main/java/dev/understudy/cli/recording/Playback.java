@@ -1,5 +1,7 @@
 package dev.understudy.cli.recording;
 
+import dev.understudy.cli.incident.Witnesses;
+import dev.understudy.cli.options.ServiceOptions;
 import dev.understudy.env.Environment;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.NamedService;
@@ -21,7 +23,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,15 +30,14 @@ import org.jspecify.annotations.Nullable;
 public final class Playback {
   private static final int LAST_LINES = 12;
 
-  private final Supplier<BoundService> service;
+  private final ServiceOptions service;
   private final @Nullable Trace trace;
   private final @Nullable Timeline timeline;
   private long firstMillis;
   private long endNanos;
 
-  /** The service is asked for only if a node is replayed. */
-  public Playback(
-      Supplier<BoundService> service, @Nullable Trace trace, @Nullable Timeline timeline) {
+  /** The service's class and settings are the recorded ones, unless the options name others. */
+  public Playback(ServiceOptions service, @Nullable Trace trace, @Nullable Timeline timeline) {
     this.service = service;
     this.trace = trace;
     this.timeline = timeline;
@@ -118,15 +118,17 @@ public final class Playback {
 
     /** The given code stands in for every version of a heap service that the node had kept. */
     private Service hosted(Setup setup) {
-      BoundService given = service.get();
       Schema recorded = Schema.decode(setup.schema());
+      service.defaultTo(Witnesses.Start.fromText(setup.description()).service());
+      recorded.settingValues().forEach(service.settings()::putIfAbsent);
+      BoundService given = service.bind();
       Schema own = given.description();
       if (!Arrays.equals(
           new Schema(own.name(), own.methods(), own.state(), own.settings(), recorded.versions())
               .encode(),
           setup.schema())) {
         throw new IllegalArgumentException(
-            "%s was made with the service %s and the settings %s: give the same --service, --classpath and --setting"
+            "%s was made with the service %s and the settings %s: give its jars with --classpath, and no other --service or --setting"
                 .formatted(player.file, recorded.name(), recorded.settingValues()));
       }
       if (recorded.versions().isEmpty()) {

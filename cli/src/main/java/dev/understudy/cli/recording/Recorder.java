@@ -45,8 +45,10 @@ public final class Recorder implements Tape {
   private final Path file;
   private final OutputStream out;
   private final long mostBytes;
+
   @SuppressWarnings("ThreadLocalUsage") // A process has one recorder for each loop, for good.
-private final ThreadLocal<@Nullable Strip> current = new ThreadLocal<>();
+  private final ThreadLocal<@Nullable Strip> current = new ThreadLocal<>();
+
   private Strip block = new Strip();
   private int eventStart;
   private long writtenBytes;

@@ -133,7 +133,7 @@ public final class ArchiveCheck {
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole array.
-private int rollForward(int partition, Followed followed) {
+  private int rollForward(int partition, Followed followed) {
     int compared = 0;
     followed.backups.sort(Comparator.comparingLong(saved -> saved.position.index()));
     Saved before = new Saved(Position.EMPTY, new Table(), new byte[0]);
