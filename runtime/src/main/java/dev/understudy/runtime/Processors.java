@@ -1,5 +1,6 @@
 package dev.understudy.runtime;
 
+import dev.understudy.env.Stopwatch;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,8 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * How busy the whole machine is. Time that a hypervisor took away counts as busy. Work of a low
- * priority, such as a compaction, does not, since it yields.
+ * How busy a loop and its whole machine are. Time that a hypervisor took away counts as busy. Work
+ * of a low priority, such as a compaction, does not, since it yields.
  */
 final class Processors {
   private static final Path STAT = Path.of("/proc/stat");
@@ -17,11 +18,31 @@ final class Processors {
   private static final int IO_WAIT = 5;
   private static final int STEAL = 8;
 
+  private final Stopwatch loop;
+  private long sampledNanos;
+  private long loopNanos;
   private long allTicks;
   private long idleTicks;
 
-  /** The share since the last call, from 0 to 1. */
+  Processors(Stopwatch loop) {
+    this.loop = loop;
+  }
+
+  /** The larger of the two shares since the last call, from 0 to 1. */
   double busyShare() {
+    return Math.max(loopShare(), machineShare());
+  }
+
+  private double loopShare() {
+    long now = System.nanoTime();
+    long total = loop.totalNanos(now);
+    double share = (double) (total - loopNanos) / (double) Math.max(1, now - sampledNanos);
+    loopNanos = total;
+    sampledNanos = now;
+    return share;
+  }
+
+  private double machineShare() {
     String[] fields;
     try (BufferedReader in = Files.newBufferedReader(STAT)) {
       fields = in.readLine().split(" +", -1);

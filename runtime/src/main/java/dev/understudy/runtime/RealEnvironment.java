@@ -106,7 +106,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
 
   /** Lets the loop gather work for up to this long, as {@link Pacing} decides. */
   public void setTurnGap(long nanos) {
-    pace(new Pacing(nanos, new Processors()::busyShare));
+    pace(new Pacing(nanos, new Processors(loop.poller().busy)::busyShare));
   }
 
   void pace(Pacing pacing) {
