@@ -70,6 +70,11 @@ final class Link implements Channel.Handler<CallMessage> {
 
   private long checkedNanos;
 
+  private boolean firstDial;
+
+  /** The most slack that the first dial has been given, as the last of a crowd waits longest. */
+  private long slackNanos;
+
   Link(Links links, int node) {
     this.links = links;
     this.node = node;
@@ -81,8 +86,15 @@ final class Link implements Channel.Handler<CallMessage> {
       address = links.addressOf(node);
       channel = address == null ? null : links.dial(address, this);
       askedNanos = channel == null ? 0 : now;
+      setFirstDial(channel != null && heardNanos == 0 && failedNanos == 0);
     }
     return channel != null;
+  }
+
+  private void setFirstDial(boolean now) {
+    links.firstDials += Boolean.compare(now, firstDial);
+    firstDial = now;
+    slackNanos = 0;
   }
 
   /**
@@ -148,6 +160,12 @@ final class Link implements Channel.Handler<CallMessage> {
     if (askedNanos != 0 && !Objects.equals(address, links.addressOf(node))) {
       lose(askedNanos, false, "it has moved");
       return;
+    }
+    if (firstDial) {
+      slackNanos = Math.max(slackNanos, links.firstDialSlackNanos());
+      if (now - askedNanos < slackNanos) {
+        return;
+      }
     }
     if (!cutOff && unreachableNanos(now) > 0 && now - checkedNanos >= QUIET_NANOS) {
       checkedNanos = now;
@@ -215,6 +233,7 @@ final class Link implements Channel.Handler<CallMessage> {
   }
 
   void close() {
+    setFirstDial(false);
     dropRival();
     if (channel != null) {
       channel.close();
@@ -236,6 +255,7 @@ final class Link implements Channel.Handler<CallMessage> {
   }
 
   private void heard() {
+    setFirstDial(false);
     dropRival();
     heardNanos = links.recentNanos;
     askedNanos = 0;

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's links to nodes, of which there is a limited number. */
 final class Links {
+  private static final int FEW_DIALS = 32;
+  private static final long HANDSHAKE_NANOS = 10_000_000;
+  private static final long MOST_SLACK_NANOS = 8_000_000_000L;
+
   final Environment env;
   final Link.Listener listener;
   final Pace pace = new Pace();
@@ -22,6 +26,9 @@ final class Links {
 
   /** The time of the latest call or tick, which saves reading the clock for each answer. */
   long recentNanos;
+
+  /** How many links wait for the outcome of their first dial. */
+  int firstDials;
 
   private final Switchboard switchboard;
   private final Routes routes;
@@ -67,6 +74,14 @@ final class Links {
 
   Channel<CallMessage> dial(Address address, Channel.Handler<CallMessage> handler) {
     return switchboard.connect(address, Hello.Purpose.CALLS, CallMessage.CODEC, handler);
+  }
+
+  /**
+   * How much longer a first dial may take because of the others. A cold client shares its one
+   * thread among their handshakes, and dialling again would only add to them.
+   */
+  long firstDialSlackNanos() {
+    return Math.min(MOST_SLACK_NANOS, Math.max(0, firstDials - FEW_DIALS) * HANDSHAKE_NANOS);
   }
 
   /** Follows the number of calls that are open. */
