@@ -57,7 +57,7 @@ final class Relief {
       if (room > 0
           && view.record().isAccepting()
           && view.report() != null
-          && fleet.strains().peersHaveRoom(view)) {
+          && fleet.strains().gainsByRelief(view)) {
         room -= relieve(view, room, round, started);
       }
     }

@@ -62,10 +62,15 @@ public final class Strains {
     return view.report != null && hasRested(view, RESTED_FOR_RELIEF_NANOS);
   }
 
-  /** If not, the fleet is too busy and not the node, and moving anything would only add work. */
-  public boolean peersHaveRoom(NodeView view) {
-    Set<Integer> peers = fleet.peersOf(view);
-    return 2 * peers.stream().map(fleet::view).filter(this::hasRoom).count() > peers.size();
+  /**
+   * Whether most of its peers have room. If not, the fleet is too busy and not the node. Nor is
+   * anything gained without requests, as when nodes are busy opening a new cluster's partitions.
+   */
+  public boolean gainsByRelief(NodeView view) {
+    List<NodeView> peers = fleet.peersOf(view).stream().map(fleet::view).toList();
+    return 2 * peers.stream().filter(this::hasRoom).count() > peers.size()
+        && (view.requestsPerSecond > 0
+            || peers.stream().anyMatch(peer -> peer.requestsPerSecond > 0));
   }
 
   /** Whether it should get no role for the mere sake of even counts. */

@@ -121,7 +121,7 @@ public final class Vitals {
         fleet.judge(view, Health.UP, Event.Kind.NODE_BACK, "is tried again after being slow");
       }
     } else if (report.strain().isAtLeast(Strain.Level.HOLDS_UP)
-        && fleet.strains().peersHaveRoom(view)
+        && fleet.strains().gainsByRelief(view)
         && hasRoomForSlow()) {
       agenda.reached("manager: a saturated node is set aside");
       slowness.strike(view.node());
