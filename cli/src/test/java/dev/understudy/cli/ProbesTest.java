@@ -11,6 +11,7 @@ import dev.understudy.runtime.Tls;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -67,14 +69,18 @@ class ProbesTest {
     assertEquals("3", run(call + " divide k 2").exits(0));
     run(call + " divide k 0").exits(1);
 
-    HttpClient probe =
-        client(SslContextBuilder.forClient().trustManager(keys.resolve("ca.pem").toFile()).build());
+    SslContext anonymous =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(keys.resolve("ca.pem").toFile())
+            .build();
+    HttpClient probe = client(((JdkSslContext) anonymous).context());
     assertEquals("ok\n", send(probe, "GET", "/health").body());
     assertEquals("ready\n", send(probe, "GET", "/ready").body());
     assertEquals(403, send(probe, "GET", "/metrics").statusCode());
     assertEquals(List.of("GET, HEAD"), send(probe, "POST", "/health").headers().allValues("Allow"));
     String metrics =
-        send(client(Tls.load(keys, Rights.OPERATOR).dialing()), "GET", "/metrics").body();
+        send(client(Tls.load(keys, Rights.OPERATOR).dialingWithJdk()), "GET", "/metrics").body();
     for (String line :
         List.of(
             "call_seconds_count{loop=\"0\",method=\"divide\"} 2",
@@ -104,8 +110,8 @@ class ProbesTest {
     return classes;
   }
 
-  private static HttpClient client(SslContext tls) {
-    return HttpClient.newBuilder().sslContext(((JdkSslContext) tls).context()).build();
+  private static HttpClient client(SSLContext tls) {
+    return HttpClient.newBuilder().sslContext(tls).build();
   }
 
   private HttpResponse<String> send(HttpClient client, String method, String path)

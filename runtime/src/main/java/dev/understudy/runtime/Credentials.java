@@ -119,14 +119,16 @@ final class Credentials {
     authority = termsByEnd(authorities, authorityFile).get(authorities.length - 1);
     accepting = listener(ClientAuth.REQUIRE);
     acceptingAnyone = listener(ClientAuth.OPTIONAL);
-    // Nodes move between hosts, so a dialer checks the other side's role instead of its name.
-    dialing =
-        SslContextBuilder.forClient()
-            .keyManager(key, chain)
-            .trustManager(authorities)
-            .endpointIdentificationAlgorithm(null)
-            .protocols("TLSv1.3")
-            .build();
+    dialing = dialer().build();
+  }
+
+  /** Nodes move between hosts, so a dialer checks the other side's role instead of its name. */
+  SslContextBuilder dialer() {
+    return SslContextBuilder.forClient()
+        .keyManager(key, chain)
+        .trustManager(authorities)
+        .endpointIdentificationAlgorithm(null)
+        .protocols("TLSv1.3");
   }
 
   private SslContext listener(ClientAuth demand) throws SSLException {

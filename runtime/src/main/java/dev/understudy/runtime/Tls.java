@@ -1,7 +1,9 @@
 package dev.understudy.runtime;
 
 import dev.understudy.env.Rights;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslProvider;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.security.cert.CertificateExpiredException;
@@ -16,6 +18,8 @@ import java.util.concurrent.locks.LockSupport;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +78,11 @@ public final class Tls {
 
   public SslContext dialing() {
     return current.dialing;
+  }
+
+  /** The same for the JDK's own sockets and HTTP client. */
+  public SSLContext dialingWithJdk() throws SSLException {
+    return ((JdkSslContext) current.dialer().sslProvider(SslProvider.JDK).build()).context();
   }
 
   /** When the certificates in use expire, by their file's name. */

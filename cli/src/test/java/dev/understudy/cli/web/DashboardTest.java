@@ -17,7 +17,6 @@ import dev.understudy.protocol.operations.OperatorMessage.Request;
 import dev.understudy.runtime.Keys;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.Tls;
-import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -141,9 +140,7 @@ class DashboardTest {
 
   private int statusOf(Rights role, String method, String path) throws Exception {
     HttpClient client =
-        HttpClient.newBuilder()
-            .sslContext(((JdkSslContext) Tls.load(scratch, role).dialing()).context())
-            .build();
+        HttpClient.newBuilder().sslContext(Tls.load(scratch, role).dialingWithJdk()).build();
     HttpRequest request =
         HttpRequest.newBuilder(URI.create("https://" + address + path))
             .method(method, HttpRequest.BodyPublishers.noBody())
