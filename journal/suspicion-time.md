@@ -78,8 +78,24 @@ and none at 700 ms. Nothing in the emulator or on six real nodes had shown that.
 At 450 ms a blip of 250 ms on the whole network also moved 750 roles, since the emulated TCP needs 600 ms to recover. A node that has lost nearly all its peers therefore waits at least 700 ms. That would have slowed the verdict on a node that
 is heard but hears nothing, so such a node now says so in its heartbeats. At 450 ms that took its cost from 880 to 680 ms.
 
-## Near peak load, and what was not found
+## A peer that was always on time
 
-On three nodes at 70% of peak, the waits at the fault were 0.65 to 0.8 s, and 2 to 7 s some seconds after the node's return ([faults](../docs/faults.md#near-peak-load)). At 50% the return cost nothing.
-We guessed that the node is admitted to some partitions while it still catches up on others, and tried holding every admission back while its peer is sent old entries. The emulator showed no difference, the real runs that were
-meant to decide it were overloaded from their start, and it was not kept. The slow runs were also those from which the host took processor time.
+At 70% of peak a failover adds 300 ms or more to the detection ([returning-node.md](returning-node.md)), so with 700 ms no pause, and no cut link, could cost under 1 s. A shorter time for everyone had failed on the real fleet.
+
+| Option | |
+|---|---|
+| A thread of its own answers for a node, which tells a frozen process from a busy loop | It needs a second connection to each peer or manager, with its own TLS and its own emulation. Not built. |
+| The peer's kernel acknowledges, so the network is not to blame | A starved process looks the same, and it does nothing for a cut. Not built. |
+| **The link's own history** | A starved peer, or one behind a lossy network, is late again and again. Each link already remembered its longest gap for 21 s. |
+
+A link that has been steady for 5 s and has had no gap over 200 ms in that memory now gets 400 ms, and every other link the 700. `bench/suspicion 50-200-240-700`, the worst of three seeds, on one build with and without the rule:
+
+| | Paused for good | Pauses | 1% loss | 5% loss | Read p99 at 1% loss |
+|---|---|---|---|---|---|
+| 700 ms for all | 696 | 602 (0) | 1,092 (200) | 3,720 (3,665) | 258 |
+| **400 ms for a punctual peer** | 396 | 395 (1,024) | 972 (917) | 3,061 (3,846) | 252 |
+
+**The price is needless failovers:** a node's first pause of 400 to 700 ms now costs it its roles, and 1% loss moves over four times as many. No row's longest wait grew, and that is the figure we put first. On real processes, with `bench/unplug`, a pause went from 762 to 429 ms
+and a cut link from 701 to 442. Six pauses of 350 ms gave no verdict, and six of 500 ms gave four. 1% loss for 30 s gave none.
+
+An earlier guess about the waits after a node's return, that it was admitted to some partitions while it still caught up on others, was tried here and showed nothing. The causes lay [elsewhere](returning-node.md).
