@@ -31,10 +31,10 @@ final class Pace {
   private static final long LEAST_GATHER_NANOS = 1_000_000;
   private static final long LONGEST_GATHER_NANOS = 8_000_000;
 
-  /** With very many links it waits longer, so that it sends about 16,000 packets a second. */
-  private static final long PACKET_NANOS = 60_000;
+  /** With very many links it waits longer, so that it sends about 8,000 packets a second. */
+  private static final long PACKET_NANOS = 120_000;
 
-  private static final int MOST_PACKETS = 400;
+  private static final int MOST_PACKETS = 200;
   private static final int MOST_GATHER_SHARE = 3;
 
   private long usualNanos;
