@@ -26,8 +26,8 @@ final class Relief {
   /** As many as a batch of reviews, which a leader decides well within an election's time-out. */
   private static final int MOST_IN_A_ROUND = 2_000;
 
-  /** A receiver is filled up to this, which is well below being saturated itself. */
-  private static final int FILLED_PERCENT = 85;
+  /** A receiver is filled up to this, which leaves it short of being saturated itself. */
+  private static final int FILLED_PERCENT = 88;
 
   /** A partition with one in so many of the node's requests would take the trouble along. */
   private static final int HOT_SHARE = 4;
@@ -122,7 +122,7 @@ final class Relief {
 
   private double busyPercent(int node) {
     NodeView view = fleet.view(node);
-    return fleet.isSteady(view) && fleet.strains().hasRoom(view)
+    return fleet.isSteady(view) && fleet.strains().keepsUp(view)
         ? Objects.requireNonNull(view.report()).strain().busyPercent()
         : 100;
   }

@@ -55,6 +55,9 @@ public final class NodeView {
   /** When it last reported being busy, or 0. */
   long busyNanos;
 
+  /** The same for being behind. */
+  long behindNanos;
+
   NodeView(NodeEntry entry) {
     this.entry = entry;
     this.record = entry.record();

@@ -13,8 +13,7 @@ import java.util.Set;
 public final class Strains {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long BUSY_INTERVAL_NANOS = SECOND_NANOS / 4;
-  private static final long RESTED_FOR_RELIEF_NANOS = SECOND_NANOS / 2;
-  private static final long RESTED_FOR_BALANCE_NANOS = SECOND_NANOS;
+  private static final long RESTED_NANOS = SECOND_NANOS;
 
   private final Fleet fleet;
   private final Agenda agenda;
@@ -34,6 +33,9 @@ public final class Strains {
       view.busyNanos = agenda.now();
     } else {
       busy.remove(view.node());
+    }
+    if (strain.isAtLeast(Level.BEHIND)) {
+      view.behindNanos = agenda.now();
     }
     if (strain.isAtLeast(Level.SATURATED)) {
       saturated.add(view);
@@ -57,30 +59,29 @@ public final class Strains {
     return taken;
   }
 
-  /** Whether it could take work off a saturated peer. */
-  public boolean hasRoom(NodeView view) {
-    return view.report != null && hasRested(view, RESTED_FOR_RELIEF_NANOS);
+  /** Whether it has lately done all its work in time, however busy that has kept it. */
+  public boolean keepsUp(NodeView view) {
+    return view.report != null
+        && !view.report.strain().isAtLeast(Level.BEHIND)
+        && (view.behindNanos == 0 || agenda.now() - view.behindNanos >= RESTED_NANOS);
   }
 
   /**
-   * Whether most of its peers have room. If not, the fleet is too busy and not the node. Nor is
+   * Whether most of its peers keep up. If not, the fleet is too busy and not the node. Nor is
    * anything gained without requests, as when nodes are busy opening a new cluster's partitions.
    */
   public boolean gainsByRelief(NodeView view) {
     List<NodeView> peers = fleet.peersOf(view).stream().map(fleet::view).toList();
-    return 2 * peers.stream().filter(this::hasRoom).count() > peers.size()
+    return 2 * peers.stream().filter(this::keepsUp).count() > peers.size()
         && (view.requestsPerSecond > 0
             || peers.stream().anyMatch(peer -> peer.requestsPerSecond > 0));
   }
 
   /** Whether it should get no role for the mere sake of even counts. */
   public boolean isFull(NodeView view) {
-    return !hasRested(view, RESTED_FOR_BALANCE_NANOS) || relieved.isActive(view.node());
-  }
-
-  private boolean hasRested(NodeView view, long nanos) {
-    return view.busyNanos == 0
-        || (!busy.contains(view.node()) && agenda.now() - view.busyNanos >= nanos);
+    return busy.contains(view.node())
+        || (view.busyNanos != 0 && agenda.now() - view.busyNanos < RESTED_NANOS)
+        || relieved.isActive(view.node());
   }
 
   /** Keeps its roles from coming back soon, for longer each time. Returns whether that is news. */

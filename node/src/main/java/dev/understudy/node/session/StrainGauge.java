@@ -60,11 +60,13 @@ final class StrainGauge {
     if (!flatOut || holdsUp) {
       holdsUpSinceNanos = flatOut ? Math.min(holdsUpSinceNanos, now) : Long.MAX_VALUE;
     }
-    Level level = saturated || share >= BUSY_SHARE ? Level.BUSY : Level.CALM;
+    Level level = share >= BUSY_SHARE ? Level.BUSY : Level.CALM;
     if (holdsUp && now - holdsUpSinceNanos >= HOLDS_UP_FOR_NANOS) {
       level = Level.HOLDS_UP;
     } else if (now - saturatedSinceNanos >= SATURATED_FOR_NANOS) {
       level = Level.SATURATED;
+    } else if (saturated) {
+      level = Level.BEHIND;
     }
     strain = new Strain((int) Math.round(100 * share), level);
   }

@@ -11,6 +11,8 @@ public record Strain(int busyPercent, Level level) {
     CALM,
     /** It should be given no more work. */
     BUSY,
+    /** Work queues up, which may pass. */
+    BEHIND,
     /** Some of its work should go elsewhere. */
     SATURATED,
     /** It is so far behind that its peers' writes wait for it. */
