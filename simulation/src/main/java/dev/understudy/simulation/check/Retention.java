@@ -1,10 +1,13 @@
 package dev.understudy.simulation.check;
 
+import dev.understudy.manager.state.RebuiltState;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Retention {
   private final Map<Integer, Map<Integer, Member>> keepers = new HashMap<>();
+  private final Map<Integer, Set<Integer>> unknownSinceRebuild = new HashMap<>();
   private final Configurations configurations;
   private final Copies copies;
   private final Disks disks;
@@ -44,23 +48,39 @@ final class Retention {
       }
     }
     keeping.values().removeIf(life -> !disks.isIntact(life));
+    Set<Integer> unknown = unknownKeepers(config, keeping);
     if (config.completeMembers() >= replicas) {
       if (keeping
           .keySet()
           .removeIf(node -> config.member(node) == null && config.former(node) == null)) {
         config.members().forEach(member -> copies.of(partition, member.node()).onCountedOn());
       }
-    } else if (isRecovering(config) && before.members().isEmpty()) {
-      // An operator has gone on without any node that a rebuild did not know of.
-      keeping.keySet().retainAll(config.nodes());
     } else if (!isRecovering(before)
-        && !config.members().isEmpty()
-        && keeping.keySet().retainAll(config.nodes())) {
+        && keeping
+            .keySet()
+            .removeIf(node -> !config.nodes().contains(node) && !unknown.contains(node))) {
       verdicts.broken(
           "retention",
           partition,
           "a copy is let go with too few others, from " + before + " to " + config);
     }
+  }
+
+  /**
+   * A rebuild cannot name a node that only lost disks knew of. If the partition then waits, that
+   * node must keep its copy until it is named, or an operator has gone on without it.
+   */
+  private Set<Integer> unknownKeepers(Config config, Map<Integer, Member> keeping) {
+    Set<Integer> unknown =
+        unknownSinceRebuild.computeIfAbsent(config.partition(), key -> new HashSet<>());
+    if (!config.members().isEmpty()) {
+      keeping.keySet().removeAll(unknown);
+      unknown.clear();
+    } else if (config.version() == config.term() && RebuiltState.isUnledSinceRebuild(config)) {
+      unknown.addAll(keeping.keySet());
+    }
+    unknown.removeAll(config.nodes());
+    return unknown;
   }
 
   /** A state may be on a disk unseen, so only a copy that comes later shows that it was not. */
