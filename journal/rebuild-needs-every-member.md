@@ -23,4 +23,4 @@ both losses together only where neither has happened, and while one node is unha
 **What the new draw found.** Seed 45105895: a node joined while the only survivors were down, so no charter that was left named it. The rebuild did not wait for it, and it would have deleted
 the one copy with the latest writes when it registered. It now becomes a former of each partition that has no members.
 
-The model fails without the rule (`without=EVERY_MEMBER_ANSWERS`). On real processes, with three managers and two of three nodes wiped, none of 48 keys was served and `recover` offered the third node's copy.
+With the rule taken out, 16 of 4,845 seeds fail for P1 or P2. The model fails without it too (`without=EVERY_MEMBER_ANSWERS`). On real processes, with three managers and two of three nodes wiped, none of 48 keys was served and `recover` offered the third node's copy.

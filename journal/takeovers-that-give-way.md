@@ -22,6 +22,7 @@ A new node with the empty state can thus take over for two members that are cut 
 | A former has a copy and yields | The copy was ahead of a log that nobody fed any more. A restart would have moved the log. | Its appointment does. | `copy-ahead-of-log-unused` |
 | "No copy in reach", 31 | In the 12 that we traced, pauses for cuts counted as failed takeovers. | Only yields with nobody unheard count. | `cut-taken-for-lost-copies` |
 | The last good node goes on alone too late, 9 | A hung disk could compare itself only with another hung one, and gave up after 30 s. | 7.5 s if a peer is out of sight. | `hung-disk-out-of-sight` |
+| | Two members that were cut apart swapped the role, and each term began the 8 s anew. | A node counts across its terms. | `wait-begins-anew` |
 | A rebuild never ends | Two coordinators outbid each other. | The second gives way. | `two-coordinators` |
 | | A dead connection took every question for its node. | Each boot is asked. | `ended-boot-is-asked` |
 | | A node knew only blank managers. | They name the coordinator. | `coordinator-unknown` |
@@ -31,7 +32,7 @@ A new node with the empty state can thus take over for two members that are cut 
 | The undecided key, 30323102 | Reads from a recovered history that had applied nothing, as in [30827605](bugs/two-reports-of-loss.md). That seed's fix alone decides it on the old build. | | |
 
 These have no story, and rest on their seeds having passed: a primary or a stand-in that the managers cannot tell is replaced (30390254, 30714297), a displaced former has had
-its turn (45326804), the wait before going on alone carries over to a node's next term (30185236, 30557995), and a coordinator starts again when a node is promised to a later epoch (30781942). Our story for the first passed with the fix out.
+its turn (45326804), and a coordinator starts again when a node is promised to a later epoch (30781942). Our story for the first passed with the fix out.
 
 Some were errors of the P4 check, which counted on a state that a filling copy no longer had, or on a manager that had missed a rebuild.
 

@@ -12,6 +12,7 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.node.link.PeerMessage.Fetch;
+import dev.understudy.protocol.Config;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,6 +117,21 @@ class TakeoverTest {
       story.awaitEvent(copyReceived().on(story.node(first)));
       story.stop(source, Machine::powerLoss);
       assertEquals(List.of("before", "in its log", "beyond its log"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void aWriteThatHasWaitedInANodesEarlierTermDoesNotWaitAnew() {
+    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.racks", 2, "fleet.nodes", 2)) {
+      story.client.append("before");
+      story.world.cut(story.nodes().subList(0, 1), story.nodes().subList(1, 2));
+      StoryClient.Pending write = story.client.sendAppend("alone");
+      story.run(ofSeconds(9));
+      story.node(story.primary()).drive().stall(true);
+      story.await(() -> story.config().solo() != Config.Solo.FORBIDDEN);
+      story.run(ofMillis(300));
+      assertEquals(Config.Solo.TAKEN, story.config().solo());
+      assertEquals(2L, write.result());
     }
   }
 

@@ -80,7 +80,6 @@ final class Primary implements Role {
     this.replica = replica;
     this.parts = replica.node.parts;
     this.term = replica.config().term();
-    askedNanos = replica.writeWaitsSinceNanos;
     share = replica.node.admission.new Share();
     followers = new Followers(this);
     writes = new Writes(this);
@@ -142,7 +141,8 @@ final class Primary implements Role {
 
   /** For how long some caller has waited for a write to commit. */
   long writeWaitNanos() {
-    return askedNanos != 0 && hasOpenWrite() ? parts.env().nanos() - askedNanos : 0;
+    long sinceNanos = replica.writeWaitsSinceNanos == 0 ? askedNanos : replica.writeWaitsSinceNanos;
+    return askedNanos != 0 && hasOpenWrite() ? parts.env().nanos() - sinceNanos : 0;
   }
 
   private boolean hasOpenWrite() {
@@ -319,6 +319,7 @@ final class Primary implements Role {
     if (oldestNanos != 0) {
       parts.state().observeWriteLatency(parts.clock().turnNanos() - oldestNanos);
     }
+    replica.writeWaitsSinceNanos = 0;
     askedNanos = index < replica.log.lastIndex() ? parts.clock().turnNanos() : 0;
     replica.commit(index);
     followers.onCommitted();
@@ -382,7 +383,9 @@ final class Primary implements Role {
   }
 
   void resign() {
-    replica.writeWaitsSinceNanos = isLeading() && hasOpenWrite() ? askedNanos : 0;
+    if (replica.writeWaitsSinceNanos == 0 && !writes.isEmpty()) {
+      replica.writeWaitsSinceNanos = askedNanos;
+    }
     phase = Phase.RESIGNED;
     // The successor hears first, so that it is ready for the clients that are sent to it.
     replica.onResigned(grace.isOver() ? term : 0);

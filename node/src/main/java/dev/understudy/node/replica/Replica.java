@@ -32,7 +32,9 @@ final class Replica {
   /** Whether the emulator has made it give a term up. */
   boolean hasYielded;
 
-  /** Since when a write has waited in this node's terms with nobody followed between, or 0. */
+  /**
+   * Since when a write waited in an earlier term here, until this node commits or follows; or 0.
+   */
   long writeWaitsSinceNanos;
 
   private Config config;
