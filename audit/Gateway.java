@@ -1,8 +1,12 @@
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,8 +37,13 @@ final class Gateway {
     }
   }
 
-  Gateway(SSLSocketFactory sockets, int port) {
-    this.sockets = sockets;
+  Gateway(Path keys, int port) throws IOException {
+    SslContextBuilder tls =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(keys.resolve("ca.pem").toFile())
+            .keyManager(keys.resolve("client.pem").toFile(), keys.resolve("client.key").toFile());
+    sockets = ((JdkSslContext) tls.build()).context().getSocketFactory();
     this.port = port;
   }
 

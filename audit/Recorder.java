@@ -11,7 +11,6 @@ import dev.understudy.remote.Cluster;
 import dev.understudy.remote.Remote;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.Tls;
-import io.netty.handler.ssl.JdkSslContext;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -56,6 +55,8 @@ public final class Recorder {
   private static final int OPEN_WRITES_PER_USER = 6;
 
   private static final int OPEN_READS_PER_USER = 12;
+  private static final int PIPELINE_COMMANDS = 60;
+  private static final int OPEN_PIPELINES = 4;
   private static final int WHOLE_INBOX = 1000;
   private static final int FILLING_BYTES = 200;
   private static final int BALLAST_MESSAGES = 1000;
@@ -73,6 +74,7 @@ public final class Recorder {
   private final List<Gateway> gateways = new ArrayList<>();
 
   private final List<User> everyone = new ArrayList<>();
+  private final List<User> pipelining = new ArrayList<>();
   private final User[] byRank = new User[RANKS];
   private final double[] popularity = new double[RANKS];
   private final AtomicInteger open = new AtomicInteger();
@@ -90,6 +92,9 @@ public final class Recorder {
   private volatile boolean readerRests;
   private volatile boolean onlyReads;
   private volatile boolean onlyPatientClients;
+
+  /** An impatient client keeps asking for a read that does this. */
+  private volatile String nagging;
 
   /** No request is tried again, so that none is open when the operator accepts a loss. */
   private volatile boolean givingUp;
@@ -309,16 +314,14 @@ public final class Recorder {
       throws IOException {
     record = new PrintWriter(Files.newBufferedWriter(file));
     random = new Random(seed);
-    Tls tls = Tls.load(keys, Rights.CLIENT);
-    Security security = new Security(tls, false);
+    Security security = new Security(Tls.load(keys, Rights.CLIENT), false);
     for (int client = 0; client < CLIENTS; client++) {
       long patience = client >= FIRST_IMPATIENT ? SECOND * 6 / 10 : 60 * SECOND;
       clusters.add(connect(address, security, patience));
       inboxes.add(clusters.get(client).service(Inbox.class));
     }
     for (String port : gatewayPorts) {
-      JdkSslContext dialing = (JdkSslContext) tls.dialing();
-      gateways.add(new Gateway(dialing.context().getSocketFactory(), Integer.parseInt(port)));
+      gateways.add(new Gateway(keys, Integer.parseInt(port)));
     }
     for (int rank = 0; rank < RANKS; rank++) {
       popularity[rank] = (rank == 0 ? 0 : popularity[rank - 1]) + 1.0 / (rank + 1);
@@ -365,9 +368,14 @@ public final class Recorder {
   }
 
   private User newUser(int rank) {
-    byRank[rank] = new User(run + "-" + everyone.size());
-    everyone.add(byRank[rank]);
+    byRank[rank] = newUser();
     return byRank[rank];
+  }
+
+  private User newUser() {
+    User user = new User(run + "-" + everyone.size());
+    everyone.add(user);
+    return user;
   }
 
   private void fill(int ranks) throws InterruptedException {
@@ -387,10 +395,7 @@ public final class Recorder {
     awaitOpenAtMost(0);
   }
 
-  /**
-   * It goes to the hottest user, so that whatever it leaves behind is read. Its client is patient,
-   * since one that gave up on a slow read would send an endless stream of them.
-   */
+  /** It goes to the hottest user, so that whatever it leaves behind is read. */
   private void misbehave(String method, String misdeed) {
     serial++;
     Request request =
@@ -398,6 +403,34 @@ public final class Recorder {
             ? new Request(serial, byRank[0], method, "!" + misdeed + " " + serial, Role.PERSISTENT)
             : new Request(serial, byRank[0], method, -1 - Moody.MISDEEDS.indexOf(misdeed), Role.READ);
     request.begin(READER + 1);
+  }
+
+  /** It gives up before any answer can come, so only what it does to the others is recorded. */
+  private void nag() {
+    String misdeed = nagging;
+    if (misdeed != null) {
+      int limit = -1 - Moody.MISDEEDS.indexOf(misdeed);
+      inboxes.get(FIRST_IMPATIENT).async(null, inbox -> inbox.list(byRank[0].name, limit));
+    }
+  }
+
+  /** Appends and reads for a new user, all sent at once on one connection. */
+  private void sendPipeline() {
+    pipelining.removeIf(user -> user.openWrites.get() + user.openReads.get() == 0);
+    if (gateways.isEmpty() || onlyReads || pipelining.size() >= OPEN_PIPELINES) {
+      return;
+    }
+    User user = newUser();
+    pipelining.add(user);
+    int client = CLIENTS + random.nextInt(gateways.size());
+    for (int n = 0; n < PIPELINE_COMMANDS; n++) {
+      serial++;
+      Request request =
+          random.nextInt(4) == 0
+              ? new Request(serial, user, "list", 3, Role.READ)
+              : new Request(serial, user, "append", serial + ".", Role.PLAIN);
+      request.begin(client);
+    }
   }
 
   private static boolean wasDropped(Throwable failure) {
@@ -443,6 +476,10 @@ public final class Recorder {
       long due = (long) ((now() - began) / 1e9 * rate);
       for (sent = Math.max(sent, due - rate / 10); sent < due; sent++) {
         sendOne();
+        if (sent % (rate / 2) == 0) {
+          sendPipeline();
+          nag();
+        }
       }
       for (Runnable task; (task = betweenRequests.poll()) != null; ) {
         task.run();
@@ -480,6 +517,10 @@ public final class Recorder {
       awaitOpenAtMost(15); // More full inboxes at once would outlast that client's patience.
     }
     awaitOpenAtMost(0);
+    endRecord();
+  }
+
+  private void endRecord() {
     record.println(Json.of(List.of("end", serial)));
     record.close();
   }
@@ -510,8 +551,11 @@ public final class Recorder {
         case "toggle keeping for repeats" -> keepsForRepeats = !keepsForRepeats;
         case "toggle patience" -> onlyPatientClients = !onlyPatientClients;
         case "toggle writes" -> onlyReads = !onlyReads;
+        case "nag with sleep", "nag with spin" -> nagging = words[2];
+        case "stop nagging" -> nagging = null;
         case "add ballast" -> addBallast();
         case "give up" -> giveUp();
+        case "end the record" -> endRecord();
         default -> throw new IllegalArgumentException(order);
       }
     }

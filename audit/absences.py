@@ -17,6 +17,7 @@ class Absences(Changes):
         "manager_killed_while_another_is_away", "manager_rebooted_while_another_is_away",
         "old_images_after_a_reboot", "old_images_without_a_reboot", "old_image_of_a_clean_stop",
         "old_image_of_a_manager", "managers_lose_their_disks", "returns_after_minutes",
+        "rebuild_with_old_images", "rebuild_with_an_empty_node", "blackout_with_a_late_manager_and_an_empty_node",
     ]
 
     # These must resume unaided, so the outage ends while some are still away.
@@ -185,6 +186,47 @@ class Absences(Changes):
             self.cluster.ask("rebuild-managers", "--yes")
         self.cluster.await_whole()
         self.lose_two_disks()
+
+    def _rebuild_after(self, old=(), empty=()):
+        lost = self.random.sample(self.cluster.managers, self.random.choice([2, 3]))
+        with self._window("outage"):
+            self._note("manager loss", lost)
+            self._any_crash([*lost, *old, *empty])
+            self._bring_back([*lost, *old, *empty], empty=[*lost, *empty], old=old)
+            self._note("rebuild of the managers", lost)
+            self.cluster.ask("rebuild-managers", "--yes")
+
+    def rebuild_with_old_images(self):
+        """The images name members of before, and only the third holder knows better."""
+        *old, intact = self._holders()
+        for name in old:
+            self.cluster.photograph(name)
+        self._pause([intact], 2)
+        self.cluster.await_whole()
+        self._rebuild_after(old=old)
+        self._recover_what_waits()
+
+    def rebuild_with_an_empty_node(self):
+        self._rebuild_after(empty=self._nodes())
+        self._recover_what_waits()
+
+    def blackout_with_a_late_manager_and_an_empty_node(self):
+        """Every manager returns with its disk, and each partition keeps two. Nobody should need an operator."""
+        late = [self.random.choice(self.cluster.managers)]
+        with self._window("outage"):
+            self._cut_power(self.cluster.everyone)
+            self._return_without(late, self.cluster.everyone, empty=self._nodes())
+            time.sleep(12)
+            self.cluster.impose(late, loss=None)
+        time.sleep(LASTING_SECONDS)
+
+    def _recover_what_waits(self):
+        """A rebuild cannot tell whether a lost member went on alone. None did, so `recover` must lose nothing."""
+        with self._window("outage"):
+            time.sleep(5)
+            for offer in self._offers():
+                self._note("recover", f"{offer['partition']}: {offer['loss']}")
+                self.cluster.ask("recover", "--accept-loss", offer["version"], offer["partition"])
 
     def returns_after_minutes(self):
         """One slept as a primary, and one crashed. Both have been replaced meanwhile."""

@@ -5,6 +5,7 @@ import json
 import signal
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Broken
 from promises import Window
@@ -62,6 +63,20 @@ class Injector:
     def _holders(self):
         """The three nodes of some partition. Three that are drawn freely seldom share one."""
         return self.random.sample(self._placement(self.random.randrange(1000)), 3)
+
+    def _offers(self):
+        """What `recover` would do for each partition that waits."""
+        with ThreadPoolExecutor(3) as pool:
+            return [offer for offer in pool.map(self._offer, range(self.cluster.status()["partitions"])) if offer]
+
+    def _offer(self, partition):
+        """None if it needs no `recover`."""
+        try:
+            return json.loads(self.cluster.ask("recover", "--json", partition).splitlines()[-1])
+        except Broken as refusal:
+            if "has a live primary" in str(refusal):
+                return None
+            raise
 
     def _all_but(self, names):
         return [name for name in self.cluster.everyone if name not in names]

@@ -88,10 +88,7 @@ class Lasting(Absences):
         self._bring_back([self.busiest])
 
     def lasting_slow_disks(self):
-        """A client that gives up within one sync can get nothing, so those rest."""
-        self.tell_recorder("toggle patience")
         self._lose_a_node_under("slow disk", sync_nanos=800_000_000)
-        self.tell_recorder("toggle patience")
 
     def lasting_packet_loss(self):
         self._lose_a_node_under("packet loss", loss=0.02)

@@ -5,7 +5,6 @@ logs no longer reach it, and the other two lose their disks during its full copi
 all that was acknowledged before it went down.
 """
 
-import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -66,8 +65,7 @@ class Losses(Injector):
         self.diary("  " + ", ".join(f"{key} {status[key]}" for key in ("under_replicated", "copies_running")))
 
     def _recover_all(self):
-        with ThreadPoolExecutor(3) as pool:
-            offers = [offer for offer in pool.map(self._offer, range(self.cluster.status()["partitions"])) if offer]
+        offers = self._offers()
         if not offers:
             raise Broken("no partition needed `recover`, so this run shows nothing", "audit")
         time.sleep(OPERATOR_READS_SECONDS)
@@ -75,15 +73,6 @@ class Losses(Injector):
             self._note("recover", f"{offer['partition']}: {offer['loss']}")
         with ThreadPoolExecutor(3) as pool:
             list(pool.map(self._accept, offers))
-
-    def _offer(self, partition):
-        """None if its copy had ended in time."""
-        try:
-            return json.loads(self.cluster.ask("recover", "--json", partition).splitlines()[-1])
-        except Broken as refusal:
-            if "has a live primary" in str(refusal):
-                return None
-            raise
 
     def _accept(self, offer):
         """Nothing has happened since the offer, so it must hold. If not, new ones let the data be judged still."""

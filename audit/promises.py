@@ -82,7 +82,8 @@ def _check_user(calls, lost):
     for same in by_number.values():
         if len(same) > 1 and len({call.result for call in same if call.outcome == "ok"}) > 1:
             yield Violation("P3", "double apply", same)
-    yield from _check_pipelines(same[0] for same in by_number.values() if len(same) == 1)
+    unrepeated = [same[0] for same in by_number.values() if len(same) == 1]
+    yield from _check_pipelines(unrepeated, any(call.method == "delete" for call in calls))
     requests = [_merged(same) for same in by_number.values()]
     possible = [
         call
@@ -109,12 +110,17 @@ def _merged(same):
     return best._replace(start=min(call.start for call in same))
 
 
-def _check_pipelines(unrepeated):
-    """One user's appends on one connection to a gateway must get their ids in the order of sending."""
-    piped = [call for call in unrepeated if call.piped and call.method == "append" and call.attempts == 1]
+def _check_pipelines(unrepeated, has_deletes):
+    """One user's appends and lists on one connection to a gateway must take effect in the order of sending."""
+    piped = [call for call in unrepeated if call.piped and call.method in ("append", "list") and call.attempts == 1]
     for earlier, later in pairwise(sorted(piped, key=lambda call: call.piped)):
-        if earlier.piped[0] == later.piped[0] and earlier.result > later.result:
+        went_back = _newest_id(later) < _newest_id(earlier) + (later.method == "append")
+        if earlier.piped[0] == later.piped[0] and went_back and (later.method == "append" or not has_deletes):
             yield Violation("gateway", "commands out of order", (earlier, later))
+
+
+def _newest_id(call):
+    return call.result if call.method == "append" else max((message for message, *_ in call.result), default=0)
 
 
 def _check_messages(calls, bodies):

@@ -3,12 +3,13 @@
 import time
 
 from lasting import Lasting
+from promises import LASTING_SECONDS
 
 CALL_TIME_SECONDS = 5
 
 
 class Services(Lasting):
-    OWN = ["behaviour_changes", "half_an_upgrade", "bad_calls", "slow_calls", "bad_call_and_crash"]
+    OWN = ["behaviour_changes", "half_an_upgrade", "bad_calls", "slow_calls", "nagging_reader", "bad_call_and_crash"]
 
     def _upgrade(self, name):
         self._note("changed behaviour", name)
@@ -54,6 +55,15 @@ class Services(Lasting):
             for method in ("append", "list"):
                 self._misbehave(misdeed, method)
                 time.sleep(CALL_TIME_SECONDS + 3)
+        self.blackout()
+
+    def nagging_reader(self):
+        """A client gives up on a read that never ends, and asks again, twice a second."""
+        for misdeed in ("sleep", "spin"):
+            self._note("repeated bad call", f"list, {misdeed}")
+            self.tell_recorder(f"nag with {misdeed}")
+            time.sleep(LASTING_SECONDS)
+        self.tell_recorder("stop nagging")
         self.blackout()
 
     def bad_call_and_crash(self):
