@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * An inbox that behaves differently after each upgrade, and badly on request. An append puts the
@@ -20,6 +21,7 @@ public abstract class Moody implements Inbox {
   static final List<String> MISDEEDS = List.of("overflow", "error", "hoard", "spin", "sleep");
 
   private static final long IDS_PER_EDITION = 1_000_000_000;
+  private static final long DAWDLING_NANOS = 15_000_000;
   private static final int EDITION = readEdition();
 
   private final Inbox inbox;
@@ -60,6 +62,7 @@ public abstract class Moody implements Inbox {
   /** A body of the form {@code !MISDEED ...} asks for one. */
   @Override
   public long append(String user, String body) {
+    dawdleIfAsked();
     long id = inbox.append(user, body + "#" + EDITION);
     if (body.startsWith("!")) {
       commit(body.substring(1, body.indexOf(' ')));
@@ -89,6 +92,13 @@ public abstract class Moody implements Inbox {
   @Override
   public int unread(String user) {
     return inbox.unread(user);
+  }
+
+  /** A file on the class path names the process that is to be too slow for its load. */
+  private static void dawdleIfAsked() {
+    if (Moody.class.getResource("/slow-" + ProcessHandle.current().pid()) != null) {
+      LockSupport.parkNanos(DAWDLING_NANOS);
+    }
   }
 
   private static void commit(String misdeed) {

@@ -91,7 +91,9 @@ public final class Recorder {
   private volatile boolean stopped;
   private volatile boolean readerRests;
   private volatile boolean onlyReads;
-  private volatile boolean onlyPatientClients;
+
+  /** A read that has timed out is tried through any client, as a write is, and not its own. */
+  private volatile boolean readsMoveOn;
 
   /** An impatient client keeps asking for a read that does this. */
   private volatile String nagging;
@@ -294,7 +296,7 @@ public final class Recorder {
         hopeless |= role == Role.FINAL;
         finish(doubtful ? "unknown" : "refused", reason);
       } else {
-        int next = reads() && client < CLIENTS && !onlyPatientClients ? client : anyWriter();
+        int next = reads() && client < CLIENTS && !readsMoveOn ? client : anyWriter();
         timer.schedule(() -> attempt(next), 20, TimeUnit.MILLISECONDS);
       }
     }
@@ -347,8 +349,7 @@ public final class Recorder {
   }
 
   private int anyWriter() {
-    int client = ThreadLocalRandom.current().nextInt(READER + 1, CLIENTS + gateways.size());
-    return onlyPatientClients && client < CLIENTS ? READER + 1 : client;
+    return ThreadLocalRandom.current().nextInt(READER + 1, CLIENTS + gateways.size());
   }
 
   private User drawUser() {
@@ -549,7 +550,7 @@ public final class Recorder {
         case "name the hottest user" -> {}
         case "toggle reader" -> readerRests = !readerRests;
         case "toggle keeping for repeats" -> keepsForRepeats = !keepsForRepeats;
-        case "toggle patience" -> onlyPatientClients = !onlyPatientClients;
+        case "toggle moving on" -> readsMoveOn = !readsMoveOn;
         case "toggle writes" -> onlyReads = !onlyReads;
         case "nag with sleep", "nag with spin" -> nagging = words[2];
         case "stop nagging" -> nagging = null;

@@ -168,6 +168,11 @@ class Cluster:
         (classes / "edition").write_text(str(self.edition))
         understudy("cluster", "up", "--dir", self.root, "--classpath", classes)
 
+    def slow_down_service(self, name):
+        """Of Moody.java, until that process ends."""
+        for classes in self.root.parent.glob("classes*"):
+            (classes / f"slow-{self._pid(name)}").touch()
+
     def add_node(self):
         ever = json.loads((self.root / "cluster.json").read_text())["shape"]["nodes"]
         self.nodes.append(f"node:{ever}")
@@ -190,6 +195,9 @@ class Cluster:
         if not (answer := self.ask("status", "--nodes", "--json", fine=(0, 1))):
             raise Broken("`status` gave no answer")
         return json.loads(answer)
+
+    def managers_have_logged(self, words):
+        return any(words in log.read_text() for log in (self.root / "logs").glob("manager-*.log"))
 
     def await_whole(self, seconds=120):
         seen = {}

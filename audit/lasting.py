@@ -1,5 +1,6 @@
 """Episodes whose fault outlasts P4's limit, so that its end cannot stand in for a failover."""
 
+import contextlib
 import time
 
 from absences import Absences
@@ -87,8 +88,16 @@ class Lasting(Absences):
         self.cluster.impose(self.cluster.everyone, **dict.fromkeys(conditions))
         self._bring_back([self.busiest])
 
+    @contextlib.contextmanager
+    def _answers_take_long(self):
+        """A client that always gives up sooner than any answer can come would read nothing."""
+        self.tell_recorder("toggle moving on")
+        yield
+        self.tell_recorder("toggle moving on")
+
     def lasting_slow_disks(self):
-        self._lose_a_node_under("slow disk", sync_nanos=800_000_000)
+        with self._answers_take_long():
+            self._lose_a_node_under("slow disk", sync_nanos=800_000_000)
 
     def lasting_packet_loss(self):
         self._lose_a_node_under("packet loss", loss=0.02)

@@ -9,7 +9,10 @@ CALL_TIME_SECONDS = 5
 
 
 class Services(Lasting):
-    OWN = ["behaviour_changes", "half_an_upgrade", "bad_calls", "slow_calls", "nagging_reader", "bad_call_and_crash"]
+    OWN = [
+        "behaviour_changes", "half_an_upgrade", "bad_calls", "slow_calls", "nagging_reader", "bad_call_and_crash",
+        "overloaded_node",
+    ]
 
     def _upgrade(self, name):
         self._note("changed behaviour", name)
@@ -59,11 +62,25 @@ class Services(Lasting):
 
     def nagging_reader(self):
         """A client gives up on a read that never ends, and asks again, twice a second."""
-        for misdeed in ("sleep", "spin"):
-            self._note("repeated bad call", f"list, {misdeed}")
-            self.tell_recorder(f"nag with {misdeed}")
-            time.sleep(LASTING_SECONDS)
+        with self._answers_take_long():
+            for misdeed in ("sleep", "spin"):
+                self._note("repeated bad call", f"list, {misdeed}")
+                self.tell_recorder(f"nag with {misdeed}")
+                time.sleep(LASTING_SECONDS)
         self.tell_recorder("stop nagging")
+        self.blackout()
+
+    def overloaded_node(self):
+        """Its roles should move. Others fail meanwhile, and at the end it loses power with whatever it is behind."""
+        slow = [self.busiest]
+        self._note("overload", slow)
+        self.cluster.slow_down_service(self.busiest)
+        with self._answers_take_long():
+            time.sleep(self.random.uniform(2, 6))
+            self._lose_for_long([self.random.choice([name for name in self.cluster.nodes if name not in slow])])
+            self._any_passing_fault()
+        if self.cluster.managers_have_logged(f"{slow[0]} cannot keep up"):
+            self._note("shed load", slow)
         self.blackout()
 
     def bad_call_and_crash(self):
