@@ -175,3 +175,37 @@ These are as strict, or stricter:
 | The audit's upgrade is one blackout. A full inbox may push out its oldest message. | The upgrade is no longer rolling. Only a message 1,000 ids behind the newest may be missing, and the search for an order checks which. |
 | Exploration fails a storm of events, draws several workers, and loses the managers' disks. | Stricter. |
 | `StandInTest`, `NetworkTest`, `ClusterTest`, `CheckersTest`, `FaultRun`, `ScriptedService`, `PatienceTest`, `LeasesTest`. | As strict, or only signatures have changed. |
+
+## Since 68f7680
+
+Judged by another model that wrote none of these changes, by reading unless a run is named.
+
+| Objected to | Why, and what became of it |
+|---|---|
+| The check of retention skipped every configuration without members, and every `recover` from one. | It was meant for a node that a rebuild could not know, but also hid a forgotten former member in an ordinary outage. It now holds only for the configuration that a rebuild founds. |
+| The audit's impatient clients rested on slow disks. | Tried without: their writes were answered in time, so they are back. A client that tries a read only with 0.6 s of patience got nothing for all 34 s, since a read waits for the writes that it could have seen. Such a read is now retried through any client, as a write is. That is still a concession. |
+| The audit sent each bad call once. | `nagging_reader` now repeats an endless read twice a second. A `Store` service passes, with the same concession. A heap service did not. |
+
+These are looser, and stay:
+
+| Change | Verdict |
+|---|---|
+| A first pause must move nothing up to 330 ms, not 550 ms. | The product's choice, made to shorten the wait. The limits for a pause and a cut fell with it, and 550 ms still holds for a node that was lately late. |
+| A read in a recovered history shows which writes it has lost. | Right. Only entries after the one that the operator accepted are given up, as they would be at the next write. |
+| P4 is not owed to a filling member whose state has not been seen since its disk was harmed or its history given up. | Right, and narrower than the form that was refused before: a filling member that has merely applied nothing still counts. |
+| A manager that is away when its group is founded anew counts as harmed until it has caught up. | Right: it holds none of the new log. |
+| A partition waits for `recover` after a rebuild if a member is written off, emptied or damaged. | It did resume, sometimes from a stale copy. P4 yields to P1 here. The story demands the wait, and then the data. |
+| The story of two rebooted members that are cut from each other has no third node. | A third now takes over, and another story asserts that. |
+| Elections are counted when the leader's first decision commits. | Hardly looser. `doubted-manager-votes` still fails the story that depends on it. |
+| Seventeen saved scenarios are deleted. | All pass on the later code, so none went for failing. They also passed with their fixes out, and stories that do not have taken their place. |
+
+These are as strict, or stricter:
+
+| Change | Verdict |
+|---|---|
+| Stories match typed events, not the trace's wording. | Each match was compared. A count of zero can no longer hold because a sentence changed. `DropTest` now also demands that the rollback is seen once. |
+| A flipped bit is harm when it flips and when it is found, not for good. | Stricter, for P1 and P4. |
+| Seeds lose the managers' disks and a partition's members together. | Stricter. They still spare that where a restored or given-up copy could mislead, so that case stays unexplored. |
+| A retry's entry is found as a repeat, not by its command. | The entry no longer holds the command. The inbox is checked as before. |
+| `RepairTest`'s held-up report, `OutdatedKnowledgeTest`'s followers, `planted/guards`. | Stricter: the two stories passed with their fixes out, and the guards now run in CI. |
+| `PacingTest`, `EntryCodecsTest`, `UncommittedRowsTest`, `DamageTest`, `ReleasedDataTest`. | They follow a changed mechanism, and assert as much. |
