@@ -19,9 +19,6 @@ final class Lane {
   /** Long enough to have asked the replicas, a relay and a manager, each more than once. */
   private static final long SEARCH_NANOS = 5_000_000_000L;
 
-  /** A node holds a request at least this long before it refuses others for that reason. */
-  private static final long STUCK_NANOS = 2_000_000_000L;
-
   private static final long NEVER = Long.MAX_VALUE;
 
   final int partition;
@@ -62,7 +59,6 @@ final class Lane {
   private int writesInFlight;
 
   private long progressNanos;
-  private long movedNanos;
   private boolean stalled;
   private boolean overloaded;
   private int window = Integer.MAX_VALUE;
@@ -255,8 +251,7 @@ final class Lane {
    * all the calls that were sent together.
    */
   void backOff(boolean forOverload, long now, Pace pace, RandomGenerator random) {
-    // A partition that has long answered nothing is stuck. Once it answers, it can take everything.
-    overloaded = forOverload && now - Math.max(movedNanos, oldest().startedNanos) < STUCK_NANOS;
+    overloaded = forOverload;
     if (now >= resumeNanos) {
       // With thousands of partitions leaderless, quick repeats would be most of the traffic.
       long first = forOverload ? FIRST_PAUSE_NANOS : pace.stretch(pace.stretch(FIRST_PAUSE_NANOS));
@@ -283,7 +278,6 @@ final class Lane {
     // Reads can be answered while every write is stuck.
     if (call.id != null || call.older == null) {
       progressNanos = now;
-      movedNanos = now;
       if (stalled) {
         stalled = false;
         Objects.requireNonNull(target).outbox.movingCalls += inFlight;
