@@ -92,3 +92,42 @@ while most links have gaps of a second, a pause or a cut takes 2.8 s to notice. 
 
 **Connections that came late.** After a cut healed, the dials that a peer had given up arrived one after another, and each displaced the live link and then closed. A counter in the greeting would have ordered them, but not shown
 that the peer still wanted one. An accepted connection now counts only once a heartbeat comes on it, and only if that is later than the last on the live one. This also keeps a node that dials the wrong address from disturbing whoever answers.
+
+## Retries, and leaders that step down
+
+On `dd7171c`, 518 of a million seeds failed that lose packets for good, nearly all a fifth on some link. Four in five of them write bodies of up to 3,000 bytes.
+
+Each row is 384 emulated runs: three or five nodes, 20% loss and 80 ms for a round trip on every link, and a primary that fails, in half of them with the leading manager.
+A cell is the mean of the longest write wait in seconds, and the runs that failed a check.
+
+| | 40 requests/s, up to 100 bytes | 100 requests/s, up to 3,000 bytes |
+|---|---|---|
+| Before | 7.2, 11 | 14.5, 168 |
+| A leader that nobody could replace waits 4.8 s for a majority, not 0.6 | 6.7, 8 | 13.9, 155 |
+| Also a client with many open calls races its connection later | 6.5, 1 | 13.3, 148 |
+| Also a repeat is logged without its command | 6.6, 4 | 10.4, 76 |
+| Also dead peers do not count in a node's patience | 6.3, 4 | 9.3, 47 |
+
+The largest gain was a loop of feedback. Each new connection made the client send its open writes again, and each went to the backups whole, on links that were already behind.
+A retry of a write that is still pending now also waits for that write's answer, and is not logged at all. With that alone 108 runs failed, and with the missing command too, 61.
+Those two figures are from a later build, which gives up a punctual peer sooner and has as many reconfigurations as the first row.
+
+| Tried and dropped | Heavy load | |
+|---|---|---|
+| The leadership moves only after 2 s while the managers' links are noisy | 77, against 76 | No gain. |
+| The client never sends a call again on the same connection | 73, against 77 | Too little to give up the safety net. |
+| Patience of six gaps, not three | 61, against 47 | |
+| A silent link is kept for 2.1 s | 131, against 47 | |
+| It is replaced after 0.9 s, or 0.7 s | 75 and 88, against 108 | A gain, but a peer that pauses for a second would then have every partition opened again. |
+
+### What is left is mostly overload
+
+The model stalls a connection for each frame that meets a loss. A frame of two segments does so with a chance of 0.36, for a round trip, and one time in five for 560 ms more, doubling from there.
+That is 0.36 × (80 + 0.2 × 560 / 0.6) = 96 ms a frame, so a link carries about ten such frames, or 20 KB, a second. Real cubic was no better: above, it fell behind at 20 KB/s with a round trip of 2 ms.
+At 250 requests/s the draw appends 110 bodies of 1.5 KB a second, which is 170 KB/s to each backup of a busy partition, and its lists answer with up to 30 KB each.
+With twice what a link carries offered for 16 s, the last request waits 16 s.
+
+So one connection for each pair of processes cannot meet P4 there. That is no proof against every protocol: some ten connections for each pair, or another congestion control, might.
+
+One change should pass many of these seeds, and we did not make it. The model recovers all the losses in one frame together, so holding messages back and sending 64 KB at a time would carry ten times as much.
+A real TCP knows nothing of frames, and would gain nothing.

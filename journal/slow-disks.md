@@ -37,5 +37,5 @@ primaries to finish a sync dropped the backups that had not. One slow disk among
 
 ## Left open
 
-A disk that hangs *while* all others take 0.8 s is told apart only after about 5 s, and the failover that follows is ten or more syncs in a row. Such runs waited 15 to 18 s.
+A disk that hangs *while* all others take 0.8 s is told apart only after about 5 s, and the failover that followed was ten or more syncs in a row. Such runs waited 15 to 18 s. It has [fewer now](serial-syncs.md).
 Lowering the factor from 4 to 3 did not save the first that we tried, and it cannot go below 2.5, which equal disks reach by chance.
