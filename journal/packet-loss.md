@@ -110,7 +110,10 @@ A cell is the mean of the longest write wait in seconds, and the runs that faile
 
 The largest gain was a loop of feedback. Each new connection made the client send its open writes again, and each went to the backups whole, on links that were already behind.
 A retry of a write that is still pending now also waits for that write's answer, and is not logged at all. With that alone 108 runs failed, and with the missing command too, 61.
-Those two figures are from a later build, which gives up a punctual peer sooner and has as many reconfigurations as the first row.
+Those two figures are from a later build, which gives up a punctual peer sooner. The table's last row also let a node with a single link grow patient, and what we kept does not.
+That saves a third of the reconfigurations, but on 200,000 drawn seeds 74 failed with it and 77 without.
+
+**Exploration gained far less than these runs did.** Of 500,000 new seeds, 204 with lasting loss still fail, which is 408 in a million against 518. An earlier 150,000 had given 46.
 
 | Tried and dropped | Heavy load | |
 |---|---|---|

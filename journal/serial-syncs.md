@@ -15,7 +15,7 @@ We sorted the failures by their lasting fault, and ran only the one new seed in 
 | Also the managers' two changes, and the early answer to an opening | 200,000, with those | 3,658 | 28 | 140 |
 | Also no stored proposal, the quicker start, and shared erasures | the same | 3,658 | 8 | 40 |
 | The same with small changes, on seeds never read | 300,000 | 5,599 | 20 | 67 |
-DISKROW
+| With spares deleted, on other new seeds | 500,000 | about 9,200 | 19 | 38 |
 
 The row with 8 flatters us, since we had read those seeds' failures. Changes that share a row were not run apart.
 
