@@ -108,7 +108,7 @@ public final class ManagerSession implements Managers {
         REGISTER_PATIENCE_NANOS + group.spreadNanos(),
         () -> {
           if (syncedVersion == 0) {
-            group.reach().checkWhileWaiting();
+            group.reach().checkWhileWaiting(group.hasLeader() ? 0 : REGISTER_PATIENCE_NANOS);
             askToBeInvited();
             insistOnRegistering();
           }

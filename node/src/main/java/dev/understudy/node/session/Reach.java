@@ -30,7 +30,12 @@ final class Reach {
 
   /** Something waits for the leader, and has not been answered at the first try. */
   void checkWhileWaiting() {
-    waitingUntilNanos = env.nanos() + WAITING_NANOS;
+    checkWhileWaiting(0);
+  }
+
+  /** The same, if the next try comes only after that time. */
+  void checkWhileWaiting(long pauseNanos) {
+    waitingUntilNanos = Math.max(waitingUntilNanos, env.nanos() + pauseNanos + WAITING_NANOS);
     check();
   }
 
@@ -51,7 +56,8 @@ final class Reach {
     }
     toldOfLoss = loss;
     // A connection that only lost a few packets must not stay accused until the next report.
-    if (!recheckDue && links.stream().anyMatch(link -> link.isOpen() && !reached.contains(link))) {
+    boolean mayRecover = links.stream().anyMatch(link -> link.isOpen() && !reached.contains(link));
+    if (!recheckDue && (mayRecover || (loss && reach.waiting()))) {
       recheckDue = true;
       env.schedule(
           RECHECK_NANOS,
