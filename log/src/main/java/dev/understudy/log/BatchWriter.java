@@ -56,10 +56,6 @@ final class BatchWriter {
   private long lastStartNanos;
   private long syncNanos;
 
-  /** The sum of what was read ahead. Unless it is kept, the compiler drops the reads. */
-  @SuppressWarnings("UnusedVariable")
-  private long warmth;
-
   /** What goes into one batch. */
   private static final class Changes {
     final List<Partition> partitions = new ArrayList<>();
@@ -224,9 +220,7 @@ final class BatchWriter {
     }
     int[] changed = new int[changes.partitions.size()];
     for (int i = 0; i < changed.length; i++) {
-      if (i % HINTED_PARTITIONS == 0) {
-        warm(changes.partitions.subList(i, Math.min(changed.length, i + HINTED_PARTITIONS)));
-      }
+      log.warmer.before(changes.partitions, i, Partition::warmForWriting);
       Partition partition = changes.partitions.get(i);
       partition.queued = false;
       partition.writeChanges(this, withManifest);
@@ -248,19 +242,16 @@ final class BatchWriter {
     previous = new Batch.Footprint(changes.manifest, changed);
   }
 
-  private void warm(List<Partition> next) {
-    for (int i = 0; i < next.size(); i++) {
-      warmth += next.get(i).warmForWriting();
-    }
-  }
-
   private void putManifest(Segment segment) {
     int start = out.length();
     Manifest.CODEC.encode(log.manifest(segment.fileBytes), out.putByte(Batch.MANIFEST));
     if (log.epoch() > 0) {
       out.putByte(Batch.EPOCH).putVar(log.epoch());
     }
-    for (Partition partition : log.all()) {
+    List<Partition> all = log.all();
+    for (int i = 0; i < all.size(); i++) {
+      log.warmer.before(all, i, Partition::warmShape);
+      Partition partition = all.get(i);
       if (partition.exists()) {
         putShape(partition);
         CommitPoints.put(partition, out);

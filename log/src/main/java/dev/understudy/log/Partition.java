@@ -169,6 +169,16 @@ final class Partition implements PartitionLog {
     return sum + (cache == null ? 0 : cache.warm());
   }
 
+  /** The same for a manifest. */
+  long warmShape() {
+    return shape.warm() + note.length;
+  }
+
+  /** The same for a review of what can be dropped. */
+  long warmSections() {
+    return shape.lastIndex() + checkpointedIndex + (sections == null ? 0 : sections.bytes());
+  }
+
   /** The same for what {@link #writeChanges} needs. */
   long warmForWriting() {
     return warm() + (sections == null ? 0 : sections.warm());

@@ -92,6 +92,11 @@ final class Shape {
     lastTermIndex = other.lastTermIndex;
   }
 
+  /** Reads what {@link #encode} needs into the cache. The caller must keep the sum. */
+  long warm() {
+    return runs.get(0).term();
+  }
+
   void encode(Encoder out) {
     out.putVar(runs.size());
     for (int i = 0; i < runs.size(); i++) {

@@ -38,6 +38,7 @@ public final class SharedLog implements NodeLog {
   final EntryReader reader;
   final Trimmer trimmer;
   final Proofs proofs;
+  final Warmer warmer = new Warmer();
   final RunTable cachedRuns = new RunTable();
   Listener listener = new Deaf();
   Damage.Known knownDamage;

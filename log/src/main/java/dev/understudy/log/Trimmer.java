@@ -5,6 +5,7 @@ import dev.understudy.protocol.Entry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,10 @@ final class Trimmer {
   private final LogSettings settings;
   private @Nullable Timer timer;
   private boolean soon;
+
+  /** Whether the log was over its limit when the present step of a review began. */
+  private boolean keepsNothingForOthers;
+
   private int carries;
   private int asksThisStep;
 
@@ -66,14 +71,15 @@ final class Trimmer {
     if (segments.count() == 1 || !(isOverLimit() || leavesTail())) {
       return;
     }
-    List<Partition> holders = log.all().stream().filter(Partition::hasEntries).toList();
+    List<Partition> holders = those(log.all(), Partition::hasEntries);
     while (segments.count() > 1 && (isOverLimit() || leavesTail())) {
       long end = segments.oldest().end();
+      keepsNothingForOthers = isOverLimit();
       if (segments.liveBytes() <= settings.replayBytes()
           && holders.stream().anyMatch(each -> pins(each, end))) {
         return;
       }
-      List<Partition> pinning = holders.stream().filter(each -> pins(each, end)).toList();
+      List<Partition> pinning = those(holders, each -> pins(each, end));
       if (!pinning.isEmpty()) {
         timer = log.env.schedule(AGAIN_NANOS, this::onStep);
         release(pinning, holders, end);
@@ -107,6 +113,17 @@ final class Trimmer {
     }
   }
 
+  private List<Partition> those(List<Partition> partitions, Predicate<Partition> wanted) {
+    List<Partition> found = new ArrayList<>();
+    for (int i = 0; i < partitions.size(); i++) {
+      log.warmer.before(partitions, i, Partition::warmSections);
+      if (wanted.test(partitions.get(i))) {
+        found.add(partitions.get(i));
+      }
+    }
+    return found;
+  }
+
   private boolean pins(Partition partition, long end) {
     return partition.sections().lastIndexBelow(end) > floor(partition);
   }
@@ -121,7 +138,7 @@ final class Trimmer {
 
   /** The entries after this index must stay. */
   private long floor(Partition partition) {
-    return isOverLimit() ? partition.checkpointedIndex() : partition.unneededIndex();
+    return keepsNothingForOthers ? partition.checkpointedIndex() : partition.unneededIndex();
   }
 
   /** About what the entries after an index take. */
