@@ -162,7 +162,10 @@ final class Backup implements Role {
     Fitness fitness = fitness();
     if (durableIndex > ackedIndex || fitness != ackedFitness) {
       ackedIndex = durableIndex;
-      ackedFitness = fitness;
+      // The collector rescans an old object after any store of a reference, even the same one.
+      if (fitness != ackedFitness) {
+        ackedFitness = fitness;
+      }
       link.send(new PeerMessage.Ack(replica.partition, ticket, durableIndex, fitness));
     }
   }
