@@ -59,4 +59,4 @@ Few busy clients that gather their calls get batches without a second hop.
 - The C prototype's second hop cost nothing, as its 16 nodes shared a loop. With many node processes on a machine, an entry *on that machine* would keep the second hop off the network. The emulator gives each node its own machine, so it cannot show that.
 - Spread entries would suit short-lived clients, which never repay a handshake. A [gateway](../docs/gateway.md) already serves those.
 - The trial lets a client name the address that a node dials. A real version needs nodes that learn every address from the managers. It was never explored against the promises.
-- A cold client of a large fleet still dials every node, and that stall is not fixed.
+- A client still holds a connection to every node that it has called. [Its cold start](cold-clients.md) was mended another way.

@@ -7,7 +7,7 @@ waited for five turns, because its sync and its call on the worker each ended in
 All figures are from 18 virtual machines of 4 cores, one node each, with the disk store and TLS, and 24 to 30 clients. They are single runs.
 The machines share their hosts, which took from none to a third of a machine's time, so a p99 can differ by half between two runs.
 
-## What was built
+## What was built first
 
 - **A node works in ticks.** It reads its sockets as a tick begins. Timers, syncs and the worker's results run at once. It writes each socket
   once, when what it started is done or half the tick is over. So a write waits for three ticks, and a connection has one packet each way in a tick.
@@ -21,6 +21,27 @@ The machines share their hosts, which took from none to a third of a machine's t
 | Default | 193% | 48% | 32% | 17,000 | 29 ms | 61 ms |
 
 Before any of this, with G1 and a growing heap, the same machines were 230% busy at 3,300 writes/s a node, with a p99 of 285 ms. The clients' gathering was not measured alone.
+
+## Sending once, reading twice
+
+At the fleet's load the median write took 40 to 45 ms, of which its primary had it for 30 to 38. Histograms inside the nodes showed no one slow step: the worker took 3 to 7 ms, a sync 0.5 and a round trip about 6.
+The rest was the ticks. Each hop waited to be sent and again to be read. Under load some task was always out, so nothing left before half time, and a call that ran past that waited for the next tick.
+
+Reading costs no packet, so it need not wait as long. These are 20 s phases of one run, on 16 nodes at 12,100 writes/s each with 12 clients that gathered for at most 4 ms. Where there are two figures, the phase came twice.
+
+| Sends | Reads | p50, ms | Median second's p99, ms |
+|---|---|---|---|
+| At half of each 8 ms tick | 8 ms | 43, 43 | 118, 136 |
+| At half of each 4 ms tick | 4 ms | 32, 34 | 84, 98 |
+| Every 8 ms | 2 ms | 36, 36 | 115, 108 |
+| **Every 4 ms** | **2 ms** | 28 | 108 |
+| Every 4 ms | 1 ms | 27, 28 | 79, 72 |
+| Every 2 ms | 0.5 ms | 26 | 102 |
+
+The machines were 250 to 285% busy in all of them, and the same setting differed by as much from one phase to the next as the settings did. So the loop now sends once in a gap and reads twice, and no longer counts what it awaits.
+The gap reaches 8 ms only on a full machine and is 4 ms at 70%. It follows the loop's own busy share if that is higher, and leaves out niced work such as compactions. A client gathers for a sixth of its usual answer time.
+
+With 124 links one client thread spent most of its time on packets: at 16,000 a second, 6 of 30 load machines fell behind by seconds. Such a client now aims at 8,000.
 
 ## Designs that were only reasoned about
 
@@ -39,5 +60,4 @@ The limit was [the store](real-fleet.md#15-million-writes-a-second).
 
 ## Not covered
 
-- The share is the whole machine's. A container that has used up its quota on an idle host is not paced.
 - The emulator holds back only the reading, and counts a machine as one core.
