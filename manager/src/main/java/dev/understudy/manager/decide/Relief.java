@@ -75,7 +75,7 @@ final class Relief {
     // Neighbours share their members, so striding over them spreads the work.
     for (int first = 0; first < STEP; first++) {
       for (int i = first; i < led.length && count < wanted; i += STEP) {
-        if (isMovable(led[i], view, round) && tryMove(led[i], percentEach, round, started)) {
+        if (isMovable(led[i], view, round) && tryMove(led[i], view, percentEach, round, started)) {
           count++;
         }
       }
@@ -99,12 +99,13 @@ final class Relief {
                         && load.requestsPerSecond() * HOT_SHARE > from.requestsPerSecond());
   }
 
-  private boolean tryMove(int partition, double percent, Round round, Consumer<Draft> started) {
+  private boolean tryMove(
+      int partition, NodeView from, double percent, Round round, Consumer<Draft> started) {
     Config config = facts.state.config(partition);
     int best = NodeIds.NONE;
     double least = FILLED_PERCENT - percent;
     for (Member member : config.members()) {
-      double busy = filled.computeIfAbsent(member.node(), this::busyPercent);
+      double busy = filled.computeIfAbsent(member.node(), node -> busyPercent(node, from));
       if (busy <= least && !facts.cuts.isDoubted(member.node(), config.members())) {
         best = member.node();
         least = busy;
@@ -120,9 +121,9 @@ final class Relief {
     return true;
   }
 
-  private double busyPercent(int node) {
+  private double busyPercent(int node, NodeView from) {
     NodeView view = fleet.view(node);
-    return fleet.isSteady(view) && fleet.strains().keepsUp(view)
+    return fleet.isSteady(view) && fleet.strains().doesBetter(view, from)
         ? Objects.requireNonNull(view.report()).strain().busyPercent()
         : 100;
   }

@@ -15,6 +15,9 @@ public final class Strains {
   private static final long BUSY_INTERVAL_NANOS = SECOND_NANOS / 4;
   private static final long RESTED_NANOS = SECOND_NANOS;
 
+  private static final int FLAT_OUT_PERCENT = 95;
+  private static final int CLEAR_PERCENT = 6;
+
   private final Fleet fleet;
   private final Agenda agenda;
   private final Set<Integer> busy = new HashSet<>();
@@ -59,20 +62,26 @@ public final class Strains {
     return taken;
   }
 
-  /** Whether it has lately done all its work in time, however busy that has kept it. */
-  public boolean keepsUp(NodeView view) {
-    return view.report != null
-        && !view.report.strain().isAtLeast(Level.BEHIND)
-        && (view.behindNanos == 0 || agenda.now() - view.behindNanos >= RESTED_NANOS);
+  /** Whether a peer has lately had no queue, or else clearly more time than the saturated node. */
+  public boolean doesBetter(NodeView peer, NodeView than) {
+    if (peer.report == null
+        || than.report == null
+        || peer.report.strain().isAtLeast(Level.SATURATED)) {
+      return false;
+    }
+    return peer.behindNanos == 0
+        || agenda.now() - peer.behindNanos >= RESTED_NANOS
+        || (than.report.strain().busyPercent() >= FLAT_OUT_PERCENT
+            && peer.report.strain().busyPercent() <= FLAT_OUT_PERCENT - CLEAR_PERCENT);
   }
 
   /**
-   * Whether most of its peers keep up. If not, the fleet is too busy and not the node. Nor is
+   * Whether most of its peers do better. If not, the fleet is too busy and not the node. Nor is
    * anything gained without requests, as when nodes are busy opening a new cluster's partitions.
    */
   public boolean gainsByRelief(NodeView view) {
     List<NodeView> peers = fleet.peersOf(view).stream().map(fleet::view).toList();
-    return 2 * peers.stream().filter(this::keepsUp).count() > peers.size()
+    return 2 * peers.stream().filter(peer -> doesBetter(peer, view)).count() > peers.size()
         && (view.requestsPerSecond > 0
             || peers.stream().anyMatch(peer -> peer.requestsPerSecond > 0));
   }

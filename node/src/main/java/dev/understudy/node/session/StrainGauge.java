@@ -22,6 +22,9 @@ final class StrainGauge {
   /** A worker that is so busy for a while has calls waiting, even with little to apply. */
   private static final double FLAT_OUT_SHARE = 0.96;
 
+  /** Any busy loop has a long turn now and then. */
+  private static final long BEHIND_FOR_NANOS = 150_000_000;
+
   /** Both leave time to work off what a pause of the collector or of the host has left. */
   private static final long SATURATED_FOR_NANOS = 400_000_000;
 
@@ -65,7 +68,7 @@ final class StrainGauge {
       level = Level.HOLDS_UP;
     } else if (now - saturatedSinceNanos >= SATURATED_FOR_NANOS) {
       level = Level.SATURATED;
-    } else if (saturated) {
+    } else if (now - saturatedSinceNanos >= BEHIND_FOR_NANOS) {
       level = Level.BEHIND;
     }
     strain = new Strain((int) Math.round(100 * share), level);
