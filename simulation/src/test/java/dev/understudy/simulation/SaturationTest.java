@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.client.Callback;
 import dev.understudy.client.Outcome;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.TypedMethod;
 import java.time.Duration;
@@ -62,9 +63,13 @@ class SaturationTest {
     assertAtMost(1000, longestWaitMillis(1000));
     assertAtMost(EVEN_SHARE * 2 / 3, led(0));
     assertAtMost(1000, longestWaitMillis(2000));
-    List<Config> relieved = configs();
-    assertAtMost(50, longestWaitMillis(10_000));
-    assertAtMost(2, configs().stream().filter(config -> !relieved.contains(config)).count());
+    for (int quarter = 0; quarter < 60; quarter++) {
+      // It may get back what it can carry, but nothing moves twice, nor between the others.
+      List<Config> before = configs();
+      assertAtMost(50, longestWaitMillis(250));
+      assertTrue(configs().stream().allMatch(now -> before.contains(now) || goesToSlowNode(now)));
+    }
+    assertAtMost(EVEN_SHARE / 4, led(0));
     assertEquals(3 * EVEN_SHARE, held(0));
 
     story.node(0).scaleProcessorTime(100);
@@ -86,6 +91,11 @@ class SaturationTest {
     story.nodes().forEach(node -> node.scaleProcessorTime(260));
     assertTrue(longestWaitMillis(5000) > 100, "the nodes were meant to fall behind");
     assertEquals(before, configs());
+  }
+
+  private static boolean goesToSlowNode(Config config) {
+    return config.successor() == 0
+        || (config.primary().node() == 0 && config.successor() == NodeIds.NONE);
   }
 
   private static void assertAtMost(long limit, long actual) {

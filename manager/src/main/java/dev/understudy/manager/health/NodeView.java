@@ -48,7 +48,8 @@ public final class NodeView {
   long complainedNanos;
   @Nullable PartitionList waitingPartitions;
   ReportMessage.@Nullable Report report;
-  long reportedNanos;
+  long countedNanos;
+  long countedRequests;
   long requestsPerSecond;
   long slowSinceNanos;
 

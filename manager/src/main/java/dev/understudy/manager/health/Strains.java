@@ -75,15 +75,31 @@ public final class Strains {
             && peer.report.strain().busyPercent() <= FLAT_OUT_PERCENT - CLEAR_PERCENT);
   }
 
-  /**
-   * Whether most of its peers do better. If not, the fleet is too busy and not the node. Nor is
-   * anything gained without requests, as when nodes are busy opening a new cluster's partitions.
-   */
+  /** Whether most of its peers do better. If not, the fleet is too busy and not the node. */
   public boolean gainsByRelief(NodeView view) {
-    List<NodeView> peers = fleet.peersOf(view).stream().map(fleet::view).toList();
+    List<NodeView> peers = peersOf(view);
     return 2 * peers.stream().filter(peer -> doesBetter(peer, view)).count() > peers.size()
-        && (view.requestsPerSecond > 0
-            || peers.stream().anyMatch(peer -> peer.requestsPerSecond > 0));
+        && takesRequests(view, peers);
+  }
+
+  /** This goes by the whole fleet, since a node that holds up its peers also burdens them. */
+  boolean gainsByAbsence(NodeView view) {
+    long keepingUp = fleet.views().stream().filter(Strains::keepsUp).count();
+    return 2 * keepingUp > fleet.views().size() && takesRequests(view, peersOf(view));
+  }
+
+  private static boolean keepsUp(NodeView view) {
+    return view.report != null && !view.report.strain().isAtLeast(Level.SATURATED);
+  }
+
+  /** Nothing is gained without any, as when nodes are busy opening a new cluster's partitions. */
+  private static boolean takesRequests(NodeView view, List<NodeView> peers) {
+    return view.requestsPerSecond > 0
+        || peers.stream().anyMatch(peer -> peer.requestsPerSecond > 0);
+  }
+
+  private List<NodeView> peersOf(NodeView view) {
+    return fleet.peersOf(view).stream().map(fleet::view).toList();
   }
 
   /** Whether it should get no role for the mere sake of even counts. */

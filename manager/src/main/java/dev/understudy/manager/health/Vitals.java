@@ -25,6 +25,8 @@ public final class Vitals {
   /** At most one node in this many is set aside as slow, so overload cannot empty the fleet. */
   private static final int SLOW_SHARE = 20;
 
+  private static final long LEAST_COUNTED_NANOS = SECOND_NANOS / 5;
+
   private final Fleet fleet;
   private final Suspicions suspicions;
   private final Agenda agenda;
@@ -74,10 +76,7 @@ public final class Vitals {
   private void remember(NodeView view, ReportMessage.Report report) {
     long now = agenda.now();
     ReportMessage.Report before = view.report;
-    if (before != null && now > view.reportedNanos) {
-      double requests = (double) Math.max(0, report.requests() - before.requests());
-      view.requestsPerSecond = Math.round(requests * SECOND_NANOS / (now - view.reportedNanos));
-    }
+    countRequests(view, report.requests(), now);
     // The totals in the first report of an older life were counted by earlier leaders.
     if (before != null || view.registeredHere) {
       fleet.copiesReceived +=
@@ -109,7 +108,19 @@ public final class Vitals {
       }
     }
     view.report = report;
-    view.reportedNanos = now;
+  }
+
+  /** Reports that were sent apart can arrive together, which would make any rate of them. */
+  private static void countRequests(NodeView view, long total, long now) {
+    if (view.report != null) {
+      if (now - view.countedNanos < LEAST_COUNTED_NANOS) {
+        return;
+      }
+      double requests = (double) Math.max(0, total - view.countedRequests);
+      view.requestsPerSecond = Math.round(requests * SECOND_NANOS / (now - view.countedNanos));
+    }
+    view.countedRequests = total;
+    view.countedNanos = now;
   }
 
   private void judgeSpeed(NodeView view, ReportMessage.Report report) {
@@ -121,8 +132,8 @@ public final class Vitals {
         fleet.judge(view, Health.UP, Event.Kind.NODE_BACK, "is tried again after being slow");
       }
     } else if (report.strain().isAtLeast(Strain.Level.HOLDS_UP)
-        && fleet.strains().gainsByRelief(view)
-        && hasRoomForSlow()) {
+        && hasRoomForSlow()
+        && fleet.strains().gainsByAbsence(view)) {
       agenda.reached("manager: a saturated node is set aside");
       slowness.strike(view.node());
       String reason = "is so far behind that its peers' writes wait for it";

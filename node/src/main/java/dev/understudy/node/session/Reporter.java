@@ -74,10 +74,12 @@ final class Reporter {
   void measureStrain(boolean holdsUp) {
     gauge.sample(state.isBehind(), holdsUp);
     Strain.Level level = gauge.strain().level();
-    if (level.compareTo(reportedLevel) > 0
+    if (syncedVersion.getAsLong() != 0
+        && level.compareTo(reportedLevel) > 0
         && env.nanos() >= nextAlertNanos.getOrDefault(level, 0L)) {
       nextAlertNanos.put(level, env.nanos() + group.spreadNanos());
-      reportWithin(0);
+      // A timer would wait for the next turn, and this node's are long.
+      report();
     }
   }
 
