@@ -44,7 +44,7 @@ Two runs on real processes, from the disk store to memory and the reverse, had 2
 
 The first run proved less than it seemed to. Its load ended about 2 s after the command was started, which showed only because no write at all was missing. The second ran longer.
 
-The aim was a write p99 within 1.5 times during a backup of 20 GB. At 490 MB on a busy machine the [ratios](../docs/backups.md#cost) were 1.3, 2.0 and 1.4, so that is not shown.
+The aim was a write p99 within 1.5 times during a backup of 20 GB. At 490 MB on a busy machine the ratios were 1.3, 2.0 and 1.4, so that is not shown.
 
 ## The archive
 
@@ -67,6 +67,21 @@ The archive of a partition broke off 6 times in them. In the three that were rea
 
 On real processes, four nodes with 225 partitions took 3,000 appends a second. The end stayed 1.0 to 1.3 s behind, and was seen at 2.6 s during a pause of one node. Then all were killed and their directories deleted. The end was 0.73 s before that, and a restore onto three nodes had
 each of the 99,942 appends acknowledged by then, once.
+
+## Fewer copies at once
+
+Three nodes with 1.5 to 2 GB took 5,000 appends a second. These are the write p99 during the first 15 to 20 s of a backup, over that of the run before.
+
+| | Ratios |
+|---|---|
+| Three at once, with the archive, onto the nodes' own disk | 1.7, 0.8, 5.5 |
+| The same into memory, as for a disk of its own | 1.5, 1.9, 1.9, 2.1 |
+| Three at once, no archive | 1.2, 2.0, 2.1 |
+| One at a time, no archive | 0.8, 1.3, 1.0 |
+| One at a time, with the archive | 1.1, 1.3, 0.7, 0.9 |
+
+The first guess was that the command's own syncs held up the logs, and the second was the archive. Neither was the cause. One copy at a time moved as many bytes as three, within a tenth. Probably that is because each sender's pace seeks 1.5 times its usual tail, and a write here waits for all three
+nodes. So the default is now one copy for every three nodes, and at most three. 20 GB was not tried, for lack of disk.
 
 ## Not built
 

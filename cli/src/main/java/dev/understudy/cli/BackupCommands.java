@@ -34,7 +34,8 @@ final class BackupCommands {
     @Option(
         names = "--parallel",
         paramLabel = "N",
-        description = "How many partitions to move at once. Default: 3, and 16 for a restore.")
+        description =
+            "How many partitions to move at once. Default: one for every three nodes, at most 3; 16 for a restore.")
     private @Nullable Integer parallel;
 
     @Option(
@@ -53,9 +54,12 @@ final class BackupCommands {
       return Ranges.require("--parallel", Objects.requireNonNullElse(parallel, byDefault), 1, 256);
     }
 
-    /** A node sends four copies at once, so this leaves room for a repair on every node. */
-    int copiesAtOnce() {
-      return atOnce(3);
+    /**
+     * A node sends four copies at once, so three leave room for a repair on every node. In a small
+     * cluster they would slow every write, and be no faster than one: see journal/backups.md.
+     */
+    int copiesAtOnce(Partitions partitions) {
+      return atOnce(Math.max(1, Math.min(3, partitions.nodes / 3)));
     }
   }
 
@@ -102,7 +106,7 @@ final class BackupCommands {
               : Duration.ofSeconds(Ranges.require("--archive", archiveSeconds, 0, 31 * 86_400));
       try (Partitions partitions = connect()) {
         Saver.Report saved =
-            new Saver(partitions, directory, copiesAtOnce()).save(resume, archiving);
+            new Saver(partitions, directory, copiesAtOnce(partitions)).save(resume, archiving);
         System.out.println(
             json
                 ? Json.line(saved)
@@ -160,7 +164,7 @@ final class BackupCommands {
       OutputStream out =
           new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
       try (Partitions partitions = connect()) {
-        long rows = new Exporter(partitions, out).export(scratch, copiesAtOnce());
+        long rows = new Exporter(partitions, out).export(scratch, copiesAtOnce(partitions));
         System.err.printf("Exported %,d rows.%n", rows);
         return 0;
       }

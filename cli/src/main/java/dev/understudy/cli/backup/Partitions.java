@@ -53,6 +53,7 @@ public final class Partitions implements AutoCloseable {
 
   final long cluster;
   public final int count;
+  public final int nodes;
   public final Schema schema;
   final Security security;
 
@@ -88,6 +89,7 @@ public final class Partitions implements AutoCloseable {
     }
     cluster = status.cluster();
     count = status.partitions();
+    nodes = status.nodes();
     ClientSettings settings = ClientSettings.DEFAULTS.withCluster(clusterId());
     try (Cluster client =
         Cluster.connect(options.managers(), security, settings.withLoadAllRoutes(false))) {
