@@ -6,26 +6,23 @@ import java.util.function.ToLongFunction;
 
 /** The processor time of each kind of work. */
 public final class Prices {
-  /**
-   * As {@code bench/calibrate/run} fitted them to real processes. The two of a manager were later
-   * scaled by what {@code bench/managers/run} measured before and after a change of its code.
-   */
+  /** As {@code bench/calibrate/run} fitted them to real processes. */
   public static final Prices MEASURED =
       new Prices(
           work ->
               switch (work) {
-                case WAKE_UP -> 19_500;
-                case FRAME -> 25_300;
-                case MESSAGE -> 660;
-                case BYTE -> 2_150;
-                case CONNECTION -> 41_700;
-                case DISK_CALL -> 47_200;
-                case WRITE -> 1_030;
-                case ROLE -> 59_000;
-                case DECISION -> 7_300;
-                case CONFIGURATION -> 1_600;
-                case SYNC -> 131_000;
-                case DISK_BYTE -> 990;
+                case WAKE_UP -> 36_600;
+                case FRAME -> 10_200;
+                case MESSAGE -> 620;
+                case BYTE -> 1_240;
+                case CONNECTION -> 53_500;
+                case DISK_CALL -> 8_900;
+                case WRITE -> 2_850;
+                case ROLE -> 175_000;
+                case DECISION -> 7_600;
+                case CONFIGURATION -> 2_800;
+                case SYNC -> 105_000;
+                case DISK_BYTE -> 14;
               });
 
   private final long[] nanosPerLot;

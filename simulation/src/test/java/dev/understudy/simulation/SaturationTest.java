@@ -23,7 +23,10 @@ class SaturationTest {
   private static final long CALL_EVERY_NANOS = 500_000;
   private static final int EVEN_SHARE = PARTITIONS / NODES;
 
-  /** Dear work, so that a stream which is quick to emulate takes about half of each node's time. */
+  /**
+   * Prices of its own, so that a stream which is quick to emulate takes about half of each node's
+   * time.
+   */
   private final Story story =
       new Story(
           1,
@@ -36,7 +39,27 @@ class SaturationTest {
           "settings.cpu_write",
           "200us",
           "settings.cpu_message",
-          "100us");
+          "100us",
+          "settings.cpu_wake_up",
+          "19500ns",
+          "settings.cpu_frame",
+          "25300ns",
+          "settings.cpu_kb",
+          "2150ns",
+          "settings.cpu_connection",
+          "41700ns",
+          "settings.cpu_disk_call",
+          "47200ns",
+          "settings.cpu_role",
+          "59us",
+          "settings.cpu_decision",
+          "7300ns",
+          "settings.cpu_configuration",
+          "1600ns",
+          "settings.cpu_sync",
+          "131us",
+          "settings.cpu_disk_kb",
+          "990ns");
 
   private final String[] users = new String[PARTITIONS];
   private final TreeMap<Long, Long> openSinceNanos = new TreeMap<>();
