@@ -9,6 +9,11 @@
   <artifactId>understudy-cli</artifactId>
   <description>The command line.</description>
 
+  <properties>
+    <!-- Each test has a cluster of its own, and mostly waits for it. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-simulation</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-remote</artifactId></dependency>

@@ -9,6 +9,7 @@ package dev.understudy.api;
  * version passes over them.
  */
 public interface Codec<T> {
+  /** Throws {@link IllegalArgumentException} for a null that the type does not allow. */
   byte[] encode(T value);
 
   /** Throws {@link IllegalArgumentException} if the bytes cannot be a value of this type. */
