@@ -278,7 +278,10 @@ final class Follower {
     }
     noteProgress();
     ackedIndex = Math.min(ack.index(), nextIndex - 1);
-    fitness = ack.fitness();
+    // The collector rescans an old object after any store of a reference, even the same one.
+    if (fitness != ack.fitness()) {
+      fitness = ack.fitness();
+    }
     behindCommits = behindCommits && ackedIndex < replica.commitIndex();
     if (stage == Stage.CATCHING_UP && ackedIndex == nextIndex - 1 && !reading && !queued) {
       replica.node.catchUps.leave(this);
