@@ -22,8 +22,6 @@ final class ScenarioDraw {
   /** Several times what the busiest seeds take. A storm would otherwise exhaust the memory. */
   private static final long MOST_EVENTS = 2_000_000;
 
-  private static final int LARGEST_SEGMENT_KB = 32;
-
   private final Dice dice;
   private Scenario scenario;
 
@@ -87,9 +85,6 @@ final class ScenarioDraw {
       faults.addAll(Disasters.draw(fate));
       faults.sort(Comparator.comparingLong(Fault::atNanos));
     }
-    if (base == null) {
-      drawn = withoutOverload(drawn, faults);
-    }
     // A file's limits are for its own faults. The promises hold under any.
     Map<String, Double> expect = inbox && base == null ? Map.of("undecided_keys", 0.0) : Map.of();
     return new Scenario(
@@ -100,27 +95,6 @@ final class ScenarioDraw {
         faults,
         expect,
         drawn.origin());
-  }
-
-  /** On slow hardware, random refusals or a sync for each tiny segment make a lasting overload. */
-  private static Scenario withoutOverload(Scenario drawn, List<Fault> faults) {
-    List<Fault.Kind> lasting =
-        faults.stream().filter(fault -> fault.forNanos() == Fault.NEVER).map(Fault::kind).toList();
-    boolean slowDisk = lasting.contains(Fault.Kind.SLOW_DISK);
-    Scenario eased = drawn;
-    if (slowDisk || lasting.contains(Fault.Kind.BAD_NETWORK)) {
-      eased = eased.with("settings.rare_branches", null);
-    }
-    long segment = drawn.settings().number("segment_bytes", Long.MAX_VALUE);
-    if (slowDisk && segment < LARGEST_SEGMENT_KB * 1000) {
-      for (String key : List.of("log_bytes", "checkpoint_bytes", "segment_bytes")) {
-        eased =
-            eased.with(
-                "settings." + key,
-                drawn.settings().number(key, 0) / segment * LARGEST_SEGMENT_KB + "KB");
-      }
-    }
-    return eased;
   }
 
   private void fleet() {
@@ -146,7 +120,7 @@ final class ScenarioDraw {
       set("settings.min_copies", 2);
     }
     if (!dice.oneIn(3)) {
-      int segmentKb = dice.pick(2, 8, LARGEST_SEGMENT_KB);
+      int segmentKb = dice.pick(2, 8, 32);
       set("settings.segment_bytes", segmentKb + "KB");
       set("settings.checkpoint_bytes", segmentKb * dice.pick(1, 4) + "KB");
       set("settings.log_bytes", segmentKb * dice.pick(4, 16, 1000) + "KB");
