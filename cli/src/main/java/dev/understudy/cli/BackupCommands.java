@@ -139,7 +139,6 @@ final class BackupCommands {
 
     @Override
     public Integer call() throws IOException {
-
       try (Partitions partitions = connect()) {
         Restorer.Report restored = new Restorer(partitions, directory, time, atOnce(16)).restore();
         System.out.println(

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** A machine's disk, which outlives its processes: its faults, and a look at what it holds. */
 public final class Drive {
@@ -18,10 +17,6 @@ public final class Drive {
   private final SeededRandom random;
   private final List<Runnable> hung = new ArrayList<>();
   private long syncNanos;
-  private @Nullable StoredFile lastLogFile;
-  private long lastLogStart;
-  private long lastLogEnd;
-  private int lastLogWriteFlips;
   private int syncsToFail;
   private boolean stalled;
 
@@ -95,21 +90,6 @@ public final class Drive {
   public void flipBit(String name, long position) {
     onDamage.run();
     file(name).flipBit(position, random.nextInt(Byte.SIZE));
-    if (file(name) == lastLogFile && position >= lastLogStart && position < lastLogEnd) {
-      lastLogWriteFlips++;
-    }
-  }
-
-  /** How many flipped bits lie in the log lane's latest write, which they make look torn. */
-  public int flipsInLastLogWrite() {
-    return lastLogWriteFlips;
-  }
-
-  void onLogWrite(StoredFile file, long start, long end) {
-    lastLogFile = file;
-    lastLogStart = start;
-    lastLogEnd = end;
-    lastLogWriteFlips = 0;
   }
 
   public Snapshot snapshot() {

@@ -202,9 +202,6 @@ final class EmulatedDisk implements Disk {
           throw new IOException(name + ": no space left on device");
         }
         target.write(position, source, length);
-        if (lane == log && length > 0) {
-          drive.onLogWrite(target, position, position + length);
-        }
       }
 
       @Override

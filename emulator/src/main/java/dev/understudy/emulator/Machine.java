@@ -127,11 +127,6 @@ public final class Machine {
     world.monitor.onBootMemoryLost(this);
   }
 
-  /** Whether the next process would find anything in that memory. */
-  public boolean hasBootMemory() {
-    return bootMemory.length > 0;
-  }
-
   /** A power loss, after which the disk is empty. */
   public void wipe() {
     powerLoss();

@@ -16,7 +16,6 @@ public final class LogTail {
   private static final long BUSY_PAUSE_NANOS = 200_000_000;
   private static final long IDLE_PAUSE_NANOS = 1_000_000_000;
   private static final long PATIENCE_NANOS = 1_000_000_000;
-
   private static final long MOST_PATIENCE_NANOS = 30_000_000_000L;
 
   private final Environment env;
@@ -93,7 +92,6 @@ public final class LogTail {
     }
 
     private void retry() {
-
       env.schedule(BUSY_PAUSE_NANOS, this::locate);
     }
 
@@ -126,7 +124,6 @@ public final class LogTail {
     }
 
     private void onFound(LogMessage.Found found, boolean fromPrimary, long askedMillis) {
-
       for (Entries run : found.runs()) {
         at = new Position(run.lastIndex(), run.term());
         listener.onEntries(partition, run);

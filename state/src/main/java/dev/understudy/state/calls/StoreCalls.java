@@ -11,7 +11,6 @@ import dev.understudy.state.machine.Machine;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Track;
-import dev.understudy.state.work.WorkQueue;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -24,13 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class StoreCalls {
   private static final byte[] NOTHING = {};
   private static final int JOB_BYTES = 256;
-  private static final int LINE_BYTES = 64;
-  private static final int WARMED_BYTES = 4096;
 
   public final Track track;
-  private final CallHost shared;
+  final CallHost shared;
+  final Backing backing;
   private final int partition;
-  private final Backing backing;
   private final ArrayDeque<Read> held = new ArrayDeque<>(0);
   private @Nullable Runner runner;
 
@@ -159,23 +156,6 @@ public final class StoreCalls {
     runnerTerm = 0;
   }
 
-  /** Hears what jobs will need. */
-  public interface Foresight {
-    /** Takes the client whose ids will be used, and a guess at the first group. */
-    void expect(Backing backing, long client, byte[] group);
-  }
-
-  /**
-   * They were written on another core, or long ago. The processor finds longer streams by itself.
-   */
-  private static int warmBytes(byte[] bytes, int offset, int length) {
-    int sum = 0;
-    for (int at = offset + Math.min(length, WARMED_BYTES) - 1; at >= offset; at -= LINE_BYTES) {
-      sum += bytes[at];
-    }
-    return sum;
-  }
-
   private void afterApplying(Entry entry, @Nullable Runner ranBy) {
     backing.afterApplying(entry);
     Effect effect = entry.effect();
@@ -184,90 +164,7 @@ public final class StoreCalls {
     }
   }
 
-  /** Work on this partition's state. What is public is for fetching ahead. */
-  public abstract class Job implements WorkQueue.Task {
-    private @Nullable String damage;
-
-    public final Backing backing() {
-      return backing;
-    }
-
-    /** Whether the worker may touch the state now. */
-    public final boolean isAtHand() {
-      return !closed && !track.isAside();
-    }
-
-    /** Reads its bytes into the processor's cache. The caller must keep the sum. */
-    public int warm() {
-      Request request = request();
-      return request == null ? 0 : warmBytes(request.bytes(), request.offset(), request.length());
-    }
-
-    /** Tells of each write or call in it. */
-    public void foresee(Foresight sight) {
-      Request request = request();
-      if (request != null) {
-        sight.expect(backing, request.isWrite() ? request.write().client() : 0, likelyGroup());
-      }
-    }
-
-    /** What the service will run, if anything. */
-    public abstract @Nullable Request request();
-
-    /** A guess at the first group that it will use, or an empty name. */
-    public byte[] likelyGroup() {
-      Request request = request();
-      return request == null
-          ? NOTHING
-          : shared.host.service().likelyGroup(request.bytes(), request.offset(), request.length());
-    }
-
-    abstract @Nullable Invocation begin(Machine machine);
-
-    void end() {}
-
-    abstract void report();
-
-    @Override
-    public final Track track() {
-      return track;
-    }
-
-    @Override
-    public final @Nullable Invocation run() {
-      try {
-        return closed || backing.damage() != null ? null : begin(backing.machine());
-      } catch (DiskStore.Failure failure) {
-        backing.onFailure(failure);
-        return null;
-      } finally {
-        // A needless store would take the job's cache line from the loop's core.
-        if (backing.damage() != null) {
-          damage = backing.damage();
-        }
-      }
-    }
-
-    @Override
-    public final void conclude() {
-      try {
-        end();
-      } catch (DiskStore.Failure failure) {
-        backing.onFailure(failure);
-        damage = backing.damage();
-      }
-    }
-
-    @Override
-    public final void finish() {
-      if (damage != null) {
-        backing.onDamaged(damage);
-      }
-      report();
-    }
-  }
-
-  private final class Apply extends Job {
+  private final class Apply extends StoreJob {
     private final Entry entry;
     private final @Nullable Answer answer;
     private final @Nullable Runner ranBy = runner;
@@ -275,6 +172,7 @@ public final class StoreCalls {
     private byte[] result = NOTHING;
 
     Apply(Entry entry, @Nullable Answer answer) {
+      super(StoreCalls.this);
       this.entry = entry;
       this.answer = answer;
     }
@@ -319,7 +217,7 @@ public final class StoreCalls {
     }
   }
 
-  private final class ApplyRun extends Job {
+  private final class ApplyRun extends StoreJob {
     private final Entries run;
     private final int count;
     private final int weightBytes;
@@ -327,6 +225,7 @@ public final class StoreCalls {
     private Entry @Nullable [] decoded;
 
     ApplyRun(Entries run) {
+      super(StoreCalls.this);
       this.run = run;
       count = run.count();
       weightBytes = JOB_BYTES * count + run.weightBytes();
@@ -380,7 +279,7 @@ public final class StoreCalls {
     }
   }
 
-  private abstract class Call extends Job {
+  private abstract class Call extends StoreJob {
     final Runner by;
     final Request request;
     private final int mark = track.mark();
@@ -389,6 +288,7 @@ public final class StoreCalls {
     private int cost = 1;
 
     Call(Runner by, Request request) {
+      super(StoreCalls.this);
       this.by = by;
       this.request = request;
     }

@@ -2,7 +2,7 @@ package dev.understudy.state.disk;
 
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.calls.Request;
-import dev.understudy.state.calls.StoreCalls;
+import dev.understudy.state.calls.StoreJob;
 import dev.understudy.state.work.WorkQueue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,14 +46,14 @@ final class LookAhead {
     if (next % (CALLS / 4) == 0 && store.isCold()) {
       int end = Math.min(tasks.size(), next + CALLS);
       for (fetchedUpTo = Math.max(fetchedUpTo, next + 1); fetchedUpTo < end; fetchedUpTo++) {
-        if (tasks.get(fetchedUpTo) instanceof StoreCalls.Job job && job.isAtHand()) {
+        if (tasks.get(fetchedUpTo) instanceof StoreJob job && job.isAtHand()) {
           fetch(job);
         }
       }
     }
   }
 
-  private void fetch(StoreCalls.Job job) {
+  private void fetch(StoreJob job) {
     Request request = job.request();
     if (request == null) {
       return;

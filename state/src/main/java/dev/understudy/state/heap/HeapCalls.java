@@ -4,7 +4,6 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
-import dev.understudy.service.Dropped;
 import dev.understudy.service.Versions;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.PartitionState.Answer;
@@ -12,9 +11,7 @@ import dev.understudy.state.Rerun;
 import dev.understudy.state.calls.CallHost;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.Machine;
-import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Track;
-import dev.understudy.state.work.WorkQueue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -38,14 +35,15 @@ public final class HeapCalls implements Rerun {
   /** Counted here and not by the queue, which a partition that hangs must not fill. */
   private static final long BUSY_BYTES = 256 << 10;
 
-  private final CallHost shared;
+  final CallHost shared;
+  final int partition;
+  final Track track = new Track();
   private final Host host;
   private final SlowWrites slowWrites;
-  private final int partition;
   private final Owner owner;
-  private final Track track = new Track();
   private final Unproven unproven = new Unproven();
   private final Unlogged unlogged = new Unlogged();
+  private final Resumptions resumptions = new Resumptions();
 
   /** Those who wait for entries that an ended pass did not run, by index. */
   private final Map<Long, Answer> waiting = new TreeMap<>();
@@ -53,13 +51,9 @@ public final class HeapCalls implements Rerun {
   /** Those who wait for logged reads that have not committed, by index. */
   private final Map<Long, Answer> awaited = new TreeMap<>();
 
-  private final Map<Long, Skipped> skipped = new TreeMap<>();
   private Stage stage = new Loading();
   private long finishedIndex;
   private long changedIndex;
-  private long lastResumptionIndex;
-  private long lastAcceptIndex;
-  private long lastTrustIndex;
   private long wentBackAtIndex;
   private long queuedBytes;
 
@@ -80,8 +74,6 @@ public final class HeapCalls implements Rerun {
    */
   public record Owner(Runnable reload, Runnable checkpoint, Runnable onReady) {}
 
-  private record Skipped(long noteIndex, String reason) {}
-
   public HeapCalls(CallHost shared, SlowWrites slowWrites, int partition, Owner owner) {
     this.shared = shared;
     this.slowWrites = slowWrites;
@@ -98,10 +90,14 @@ public final class HeapCalls implements Rerun {
     unlogged.clear();
     stage = new Running(new Pass(machine, host.service()));
     onCheckpointed(index);
-    if (skipped.keySet().removeIf(each -> each <= index)) {
+    if (resumptions.forgetSkipsThrough(index)) {
       stop(
           new Stop.Differs("its checkpoint at entry " + index + " holds a write that was skipped"));
     }
+  }
+
+  boolean isRunning(Pass pass) {
+    return stage instanceof Running running && running.pass == pass;
   }
 
   public boolean isBusy() {
@@ -131,8 +127,8 @@ public final class HeapCalls implements Rerun {
       unproven.onCheck(check);
     }
     if (note instanceof Note.Resumption resumption
-        && entry.index() > lastResumptionIndex
-        && takeUp(entry.index(), resumption)) {
+        && entry.index() > resumptions.lastIndex()
+        && resumptions.takeUp(entry.index(), resumption, unproven)) {
       goBack();
     } else if (!(stage instanceof Running running)) {
       passOver(entry, answer);
@@ -163,24 +159,9 @@ public final class HeapCalls implements Rerun {
     shared.queue.add(new Apply(pass, entry, answer));
   }
 
-  /** Returns whether the note bears on entries that this pass has already been given. */
-  private boolean takeUp(long index, Note.Resumption resumption) {
-    lastResumptionIndex = index;
-    if (resumption.mayChangeAnswers()) {
-      lastAcceptIndex = index;
-    }
-    if (resumption instanceof Note.Trust) {
-      lastTrustIndex = index;
-    } else if (resumption instanceof Note.Skip skip) {
-      skipped.put(skip.index(), new Skipped(index, skip.reason()));
-      return skip.mayChangeAnswers() || !unproven.holds(skip.index());
-    }
-    return true;
-  }
-
   private void goBack() {
     host.env().reached("a heap state goes back to its checkpoint");
-    wentBackAtIndex = lastResumptionIndex;
+    wentBackAtIndex = resumptions.lastIndex();
     moveTo(new Loading());
     // The jobs of the ended pass come back first, and leave their answers.
     shared.queue.add(track, () -> this, unused -> owner.reload.run());
@@ -219,7 +200,7 @@ public final class HeapCalls implements Rerun {
   public void read(byte[] command, Answer answer) {
     runAll();
     if (stage instanceof Running running) {
-      shared.queue.add(new Read(running.pass, command, answer));
+      shared.queue.add(new HeapRead(this, running.pass, command, answer));
     } else {
       answer.accept(Status.OVERLOADED, NOTHING);
     }
@@ -227,7 +208,7 @@ public final class HeapCalls implements Rerun {
 
   /** Whether the state, after the entries given so far, is one that others may go on from. */
   public boolean maySave(long appliedIndex) {
-    return stage instanceof Running && appliedIndex >= lastResumptionIndex;
+    return stage instanceof Running && appliedIndex >= resumptions.lastIndex();
   }
 
   /** Saves the state on the worker, after the entries given so far. */
@@ -235,7 +216,7 @@ public final class HeapCalls implements Rerun {
       long appliedIndex, Supplier<T> saving, Consumer<T> then, Consumer<IOException> failed) {
     if (stage instanceof Running running && maySave(appliedIndex)) {
       runAll();
-      shared.queue.add(new Save<>(running.pass, saving, then, failed));
+      shared.queue.add(new HeapSave<>(this, running.pass, saving, then, failed));
     } else {
       failed.accept(new IOException("the state has stopped"));
     }
@@ -243,7 +224,7 @@ public final class HeapCalls implements Rerun {
 
   /** The entries through that index will not be applied here again. */
   public void onCheckpointed(long index) {
-    skipped.values().removeIf(each -> each.noteIndex <= index);
+    resumptions.onCheckpointed(index);
     slowWrites.forget(partition, 0, index);
   }
 
@@ -265,7 +246,7 @@ public final class HeapCalls implements Rerun {
 
   /** Whether every entry through that index has run to its end, or been skipped. */
   public boolean hasRunThrough(long index) {
-    return stage instanceof Running && finishedIndex >= Math.max(index, lastResumptionIndex);
+    return stage instanceof Running && finishedIndex >= Math.max(index, resumptions.lastIndex());
   }
 
   @Override
@@ -304,53 +285,7 @@ public final class HeapCalls implements Rerun {
         && !unproven.isProven(failed.index());
   }
 
-  /** The service's code, run for one pass. */
-  private abstract class Job extends Invocation implements WorkQueue.Task {
-    final Pass pass;
-
-    Job(Pass pass) {
-      this.pass = pass;
-    }
-
-    /** Whether its outcome still counts. It is asked on the loop. */
-    final boolean isCurrent() {
-      return stage instanceof Running running && running.pass == pass;
-    }
-
-    abstract String call();
-
-    @Override
-    protected final String name() {
-      return "The call " + call() + " in partition " + partition;
-    }
-
-    @Override
-    protected long memoryBytes() {
-      return host.settings().calls().memoryBytes();
-    }
-
-    @Override
-    public final Track track() {
-      return track;
-    }
-
-    @Override
-    public final boolean isCall() {
-      return true;
-    }
-
-    @Override
-    public @Nullable Invocation run() {
-      return pass.ended ? null : this;
-    }
-
-    @Override
-    public final int weightBytes() {
-      return 0;
-    }
-  }
-
-  private final class Apply extends Job {
+  private final class Apply extends HeapJob {
     private final Entry entry;
     private final @Nullable Note note;
     private final @Nullable Answer answer;
@@ -361,14 +296,13 @@ public final class HeapCalls implements Rerun {
     private Pass.@Nullable Outcome outcome;
 
     Apply(Pass pass, Entry entry, @Nullable Answer answer) {
-      super(pass);
+      super(HeapCalls.this, pass);
       this.entry = entry;
       note = Note.of(entry);
       this.answer = answer;
-      Skipped skip = skipped.isEmpty() ? null : skipped.get(entry.index());
-      skipReason = skip == null ? null : skip.reason;
-      heedsChecks = entry.index() > lastAcceptIndex;
-      heedsDoubts = entry.index() > lastTrustIndex;
+      skipReason = resumptions.skipReason(entry.index());
+      heedsChecks = resumptions.heedsChecksAt(entry.index());
+      heedsDoubts = resumptions.heedsDoubtsAt(entry.index());
       isGivenUp = skipReason == null && slowWrites.isGivenUp(partition, entry.index());
     }
 
@@ -496,85 +430,6 @@ public final class HeapCalls implements Rerun {
       if (!hasResult() && (ran.stateBytes() >= 0 || !(note instanceof Note.Check))) {
         // No answer tells a primary that it can now log more.
         env.atEndOfTurn(owner.onReady);
-      }
-    }
-  }
-
-  /** A read changes nothing, so it can fail alone. */
-  private final class Read extends Job {
-    private final byte[] command;
-    private final Answer answer;
-    private final int mark = track.mark();
-    private byte @Nullable [] result;
-
-    Read(Pass pass, byte[] command, Answer answer) {
-      super(pass);
-      this.command = command;
-      this.answer = answer;
-    }
-
-    @Override
-    protected void body() {
-      result = track.isJammedSince(mark) ? null : pass.read(command);
-    }
-
-    @Override
-    String call() {
-      return Pass.methodOf(host.service(), command);
-    }
-
-    @Override
-    public void finish() {
-      Throwable failure = failure();
-      if (isCurrent() && failure != null) {
-        shared.warn(name() + " was dropped: it " + describe(failure));
-        answer.accept(Status.OK, Dropped.result(call() + " " + causeOf(failure)));
-      } else if (isCurrent() && result != null) {
-        answer.accept(Status.OK, result);
-      } else {
-        answer.accept(Status.OVERLOADED, NOTHING);
-      }
-    }
-  }
-
-  private final class Save<T> extends Job {
-    private final Supplier<T> saving;
-    private final Consumer<T> then;
-    private final Consumer<IOException> failed;
-    private @Nullable T saved;
-
-    Save(Pass pass, Supplier<T> saving, Consumer<T> then, Consumer<IOException> failed) {
-      super(pass);
-      this.saving = saving;
-      this.then = then;
-      this.failed = failed;
-    }
-
-    @Override
-    protected void body() {
-      pass.prepareToSave();
-      saved = saving.get();
-    }
-
-    @Override
-    protected boolean isLimited() {
-      return false;
-    }
-
-    @Override
-    String call() {
-      return "save";
-    }
-
-    @Override
-    public void finish() {
-      Throwable failure = failure();
-      if (!isCurrent()) {
-        failed.accept(new IOException("the state has stopped"));
-      } else if (failure != null) {
-        failed.accept(new IOException("the service cannot save: " + failure, failure));
-      } else {
-        then.accept(Objects.requireNonNull(saved));
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.understudy.state.memory;
 
 import dev.understudy.state.calls.StoreCalls;
+import dev.understudy.state.calls.StoreJob;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.work.WorkQueue;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.List;
  * first read for all of them in one short loop, where the misses overlap. That changes nothing, and
  * only wastes time if a service does not name its groups after its keys.
  */
-final class Prefetch implements StoreCalls.Foresight {
+final class Prefetch implements StoreJob.Foresight {
   /** How many writes and calls are fetched together. */
   private static final int TOGETHER = 64;
 
@@ -32,11 +33,11 @@ final class Prefetch implements StoreCalls.Foresight {
     if (next != 0 && next < fetchedTasks) {
       return;
     }
-    StoreCalls.Job[] jobs = new StoreCalls.Job[Math.min(TOGETHER, tasks.size() - next)];
+    StoreJob[] jobs = new StoreJob[Math.min(TOGETHER, tasks.size() - next)];
     int found = 0;
     int room = 0;
     for (fetchedTasks = next; fetchedTasks < next + jobs.length && room < TOGETHER; ) {
-      if (tasks.get(fetchedTasks++) instanceof StoreCalls.Job job && job.isAtHand()) {
+      if (tasks.get(fetchedTasks++) instanceof StoreJob job && job.isAtHand()) {
         jobs[found++] = job;
         room += job.cost();
       }
@@ -53,7 +54,7 @@ final class Prefetch implements StoreCalls.Foresight {
     names[count++] = group;
   }
 
-  private void warm(StoreCalls.Job[] jobs, int found, int room) {
+  private void warm(StoreJob[] jobs, int found, int room) {
     int sum = 0;
     for (int i = 0; i < found; i++) {
       sum += jobs[i].warm();

@@ -1,0 +1,125 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.calls.StoreCalls.Backing;
+import dev.understudy.state.machine.Machine;
+import dev.understudy.state.work.Invocation;
+import dev.understudy.state.work.Track;
+import dev.understudy.state.work.WorkQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Work on a store service's partition. What is public is for fetching ahead. */
+public abstract class StoreJob implements WorkQueue.Task {
+  private static final byte[] NOTHING = {};
+  private static final int LINE_BYTES = 64;
+  private static final int WARMED_BYTES = 4096;
+
+  private final StoreCalls calls;
+  private @Nullable String damage;
+
+  /** Hears what jobs will need. */
+  public interface Foresight {
+    /** Takes the client whose ids will be used, and a guess at the first group. */
+    void expect(Backing backing, long client, byte[] group);
+  }
+
+  StoreJob(StoreCalls calls) {
+    this.calls = calls;
+  }
+
+  public final Backing backing() {
+    return calls.backing;
+  }
+
+  /** Whether the worker may touch the state now. */
+  public final boolean isAtHand() {
+    return !calls.isClosed() && !calls.track.isAside();
+  }
+
+  /** Reads its bytes into the processor's cache. The caller must keep the sum. */
+  public int warm() {
+    Request request = request();
+    return request == null ? 0 : warmBytes(request.bytes(), request.offset(), request.length());
+  }
+
+  /**
+   * Reads bytes that were written on another core, or long ago. The processor finds longer streams
+   * by itself.
+   */
+  static int warmBytes(byte[] bytes, int offset, int length) {
+    int sum = 0;
+    for (int at = offset + Math.min(length, WARMED_BYTES) - 1; at >= offset; at -= LINE_BYTES) {
+      sum += bytes[at];
+    }
+    return sum;
+  }
+
+  /** Tells of each write or call in it. */
+  public void foresee(Foresight sight) {
+    Request request = request();
+    if (request != null) {
+      sight.expect(calls.backing, request.isWrite() ? request.write().client() : 0, likelyGroup());
+    }
+  }
+
+  /** What the service will run, if anything. */
+  public abstract @Nullable Request request();
+
+  /** A guess at the first group that it will use, or an empty name. */
+  public byte[] likelyGroup() {
+    Request request = request();
+    return request == null
+        ? NOTHING
+        : calls
+            .shared
+            .host
+            .service()
+            .likelyGroup(request.bytes(), request.offset(), request.length());
+  }
+
+  abstract @Nullable Invocation begin(Machine machine);
+
+  void end() {}
+
+  abstract void report();
+
+  @Override
+  public final Track track() {
+    return calls.track;
+  }
+
+  @Override
+  public final @Nullable Invocation run() {
+    try {
+      return calls.isClosed() || calls.backing.damage() != null
+          ? null
+          : begin(calls.backing.machine());
+    } catch (DiskStore.Failure failure) {
+      calls.backing.onFailure(failure);
+      return null;
+    } finally {
+      // A needless store would take the job's cache line from the loop's core.
+      if (calls.backing.damage() != null) {
+        damage = calls.backing.damage();
+      }
+    }
+  }
+
+  @Override
+  public final void conclude() {
+    try {
+      end();
+    } catch (DiskStore.Failure failure) {
+      calls.backing.onFailure(failure);
+      damage = calls.backing.damage();
+    }
+  }
+
+  @Override
+  public final void finish() {
+    if (damage != null) {
+      calls.backing.onDamaged(damage);
+    }
+    report();
+  }
+}

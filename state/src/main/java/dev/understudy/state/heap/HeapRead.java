@@ -1,0 +1,46 @@
+package dev.understudy.state.heap;
+
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.service.Dropped;
+import dev.understudy.state.PartitionState.Answer;
+import org.jspecify.annotations.Nullable;
+
+/** A read changes nothing, so it can fail alone. */
+final class HeapRead extends HeapJob {
+  private static final byte[] NOTHING = {};
+
+  private final byte[] command;
+  private final Answer answer;
+  private final int mark;
+  private byte @Nullable [] result;
+
+  HeapRead(HeapCalls calls, Pass pass, byte[] command, Answer answer) {
+    super(calls, pass);
+    this.command = command;
+    this.answer = answer;
+    mark = calls.track.mark();
+  }
+
+  @Override
+  protected void body() {
+    result = calls.track.isJammedSince(mark) ? null : pass.read(command);
+  }
+
+  @Override
+  String call() {
+    return Pass.methodOf(calls.shared.host.service(), command);
+  }
+
+  @Override
+  public void finish() {
+    Throwable failure = failure();
+    if (isCurrent() && failure != null) {
+      calls.shared.warn(name() + " was dropped: it " + describe(failure));
+      answer.accept(Status.OK, Dropped.result(call() + " " + causeOf(failure)));
+    } else if (isCurrent() && result != null) {
+      answer.accept(Status.OK, result);
+    } else {
+      answer.accept(Status.OVERLOADED, NOTHING);
+    }
+  }
+}
