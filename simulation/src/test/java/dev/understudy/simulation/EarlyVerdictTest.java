@@ -118,7 +118,7 @@ class EarlyVerdictTest {
   @Test
   void aBackupThatAnswersTheManagersALittleLateStillGetsItsShareOfThePrimaries() {
     try (Story story = new Story(1, "fleet.nodes", 3, "fleet.racks", 3, "fleet.partitions", 60)) {
-      story.run(Duration.ofMillis(3000));
+      story.run(Duration.ofSeconds(3));
       story.stop(0, Machine::kill);
       story.run(Duration.ofMillis(190));
       story.node(2).pause();
