@@ -58,6 +58,8 @@ In the timelines the calls at a survivor now grow for the whole stall, to 3 to 5
 ## What each is worth
 
 Only the first was timed alone. The others were found and checked in timelines, and timed together. With all five, 18 runs over nine kinds of fault had a longest wait of 540 to 900 ms at the fault, and of 70 to 220 ms after its end.
+The peak was then 117,000 requests/s. The sitting in [faults](../docs/faults.md#at-70-of-peak) found a peak a quarter lower, on a host that took 4% of the time. Two alternating pairs of runs on a busy machine could not tell whether the build had a part in that.
+
 An earlier sitting, with the first only, a host that took 7% of the processor time and two cores for the load in place of four, had 5 of 20 runs over 2 s and two of those over 12 s.
 
 ## What did not work
@@ -73,8 +75,10 @@ An earlier sitting, with the first only, a host that took 7% of the processor ti
 A dead machine costs 0.3 s at light load and twice that or more at 70%. In one timeline the complaint came at 250 ms and the decision 55 ms later. For the next 200 to 300 ms the cluster answered less than it was offered.
 A new primary has none of its partition's rows in its scan cache, and a first failover throws away compiled code in nodes and clients alike. With two cores for the load and the managers, the clients' loops got half a core between them just then, and their compiler one.
 
+On 124 machines at 1.5 million writes/s a rack's return still cost 1.7 to 1.9 s, and one returning node was set aside as saturated. A learner is admitted to one partition while its node still catches up on others, which may matter with 7,000 of them. We did not try holding that back there.
+
 ## Wrong guesses
 
-- That the returned node was the slow one. It mattered in no timeline that we read.
+- That the returned node was the slow one. It mattered in no timeline of three nodes that we read.
 - That a backup's lag in applying held back acknowledgements. A backup acknowledges what it has synced, however far behind it is with applying. Only a full queue stops anything.
 - That the "deaf" row of the benchmark had a short wait. A drill dropped a machine from the second side of a cut if the first side named it too, so that row had cut nothing.

@@ -96,6 +96,6 @@ A link that has been steady for 5 s and has had no gap over 200 ms in that memor
 | **400 ms for a punctual peer** | 396 | 395 (1,024) | 972 (917) | 3,061 (3,846) | 252 |
 
 **The price is needless failovers:** a node's first pause of 400 to 700 ms now costs it its roles, and 1% loss moves over four times as many. No row's longest wait grew, and that is the figure we put first. On real processes, with `bench/unplug`, a pause went from 762 to 429 ms
-and a cut link from 701 to 442. Six pauses of 350 ms gave no verdict, and six of 500 ms gave four. 1% loss for 30 s gave none.
+and a cut link from 701 to 442. Six pauses of 350 ms gave no verdict, and six of 500 ms gave four. 1% loss for 30 s gave none. On 124 machines at 1.5 million writes/s no live node was judged silent in 300 s, and three were in an earlier run that was overloaded.
 
 An earlier guess about the waits after a node's return, that it was admitted to some partitions while it still caught up on others, was tried here and showed nothing. The causes lay [elsewhere](returning-node.md).
