@@ -13,7 +13,6 @@ import java.util.Arrays;
  * @param result what the caller is told, once the entry is committed
  * @param bytes holds the row changes, from the offset on for that length
  */
-@SuppressWarnings("ArrayRecordComponent")
 public record Effect(Kind kind, byte[] result, byte[] bytes, int offset, int length) {
   /** No write may change more, so that its entry fits in a frame with its command and result. */
   public static final int MAX_CHANGE_BYTES = 16 << 20;
@@ -54,7 +53,6 @@ public record Effect(Kind kind, byte[] result, byte[] bytes, int offset, int len
             bytes, offset, offset + length, other.bytes, other.offset, other.offset + other.length);
   }
 
-  @SuppressWarnings("EnumOrdinal")
   void encode(Encoder out) {
     out.putByte(kind.ordinal()).putBytes(result).putVar(length).putRaw(bytes, offset, length);
   }

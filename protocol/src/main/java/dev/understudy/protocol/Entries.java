@@ -13,7 +13,6 @@ import java.util.List;
  *
  * @param bytes never changed, so that commands can be read in place
  */
-@SuppressWarnings("ArrayRecordComponent")
 public record Entries(long term, long firstIndex, int count, byte[] bytes) {
   /** A run ends with the entry that takes it past this size. */
   public static final int FULL_BYTES = 32 << 10;

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param effect null unless the primary ran the write for all replicas, as it does on a store
  * @param note what the primary adds for a heap service's replicas, or empty
  */
-@SuppressWarnings("ArrayRecordComponent")
 public record Entry(
     long term,
     long index,

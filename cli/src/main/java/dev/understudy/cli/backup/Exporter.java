@@ -15,7 +15,6 @@ public final class Exporter {
   private final OutputStream out;
   private long rows;
 
-  @SuppressWarnings("ArrayRecordComponent")
   private record Line(int partition, String group, byte[] key, byte[] value) {}
 
   public Exporter(Partitions partitions, OutputStream out) {

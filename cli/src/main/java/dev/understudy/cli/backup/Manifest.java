@@ -18,7 +18,6 @@ import java.util.List;
  * @param parts one for each partition, in their order
  * @param starts the position after which each partition is archived, or none without an archive
  */
-@SuppressWarnings("ArrayRecordComponent")
 record Manifest(
     String cluster, String began, byte[] schema, List<Part> parts, List<Position> starts) {
   /** It also fixes how {@link Steps} cuts a file, on which a resumed restore relies. */

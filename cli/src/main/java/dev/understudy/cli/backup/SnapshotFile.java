@@ -20,7 +20,6 @@ record SnapshotFile(Path path, int partition, Position position) {
   private static final int HEADER_BYTES = 8;
 
   /** What a whole reading has found. */
-  @SuppressWarnings("ArrayRecordComponent")
   record Contents(Manifest.Part part, byte[] ids) {}
 
   /** The file is not what its name or the manifest says. */

@@ -31,6 +31,9 @@ public final class LoggedCalls {
 
   private static final int LINE_BYTES = 24;
 
+  /** Further than any time, so that the other keys' calls are left out first. */
+  private static final long UNNAMED_MILLIS = 1L << 50;
+
   private final Schema schema;
   private final Set<String> keys;
   private final TreeSet<Long> moments;
@@ -72,7 +75,7 @@ public final class LoggedCalls {
     if (key.matches("\\w{1,60}")) {
       keysByPartition.putIfAbsent(partition, key);
     }
-    long distance = distanceOf(entry.wallMillis()) + (keys.contains(key) ? 0 : 1L << 50);
+    long distance = distanceOf(entry.wallMillis()) + (keys.contains(key) ? 0 : UNNAMED_MILLIS);
     seen++;
     if (kept.isEmpty()
         || keptBytes + command.length < MOST_BYTES

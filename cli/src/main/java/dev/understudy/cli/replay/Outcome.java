@@ -5,7 +5,6 @@ import dev.understudy.protocol.Effect;
 import org.jspecify.annotations.Nullable;
 
 /** What a call came to in a replay, and how that stands to what production logged. */
-@SuppressWarnings("ArrayRecordComponent")
 public record Outcome(Status status, byte[] result, Verdict verdict) {
   /** How far the log bears an outcome out. */
   public sealed interface Verdict {}

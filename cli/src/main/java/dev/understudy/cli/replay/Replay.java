@@ -8,7 +8,6 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
-import dev.understudy.service.Digests;
 import dev.understudy.service.Dropped;
 import dev.understudy.service.Service;
 import dev.understudy.state.Rerun;
@@ -16,6 +15,7 @@ import dev.understudy.state.StateSettings;
 import dev.understudy.state.calls.CallLimits;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.heap.Note;
 import dev.understudy.state.heap.Stop;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
@@ -142,7 +142,6 @@ public final class Replay {
     return Objects.requireNonNull(ran.effect());
   }
 
-  @SuppressWarnings("EnumOrdinal") // The logged digest of a refusal is its ordinal.
   private Outcome onHeap(Entry entry, boolean comparingStates, boolean chosen) {
     if (notes.wasSkipped(entry) && !chosen) {
       apply(
@@ -152,8 +151,7 @@ public final class Replay {
     }
     Outcome ran = apply(notes.toApply(entry, comparingStates), SAME);
     OptionalInt logged = notes.digestAt(entry.index());
-    int digest =
-        ran.status() == Status.OK ? Digests.ofResult(ran.result()) : ran.status().ordinal();
+    int digest = Note.Check.digestOf(ran.status(), ran.result());
     Outcome.Verdict verdict =
         logged.isEmpty()
             ? new Outcome.Unchecked("this log has no digest of its result")

@@ -31,7 +31,6 @@ final class HeldAnswers {
 
   private long statedAtIndex;
 
-  @SuppressWarnings("ArrayRecordComponent")
   private record Held(Answer caller, Status status, byte[] result) {}
 
   private record Stated(Held answer, long checkIndex) {}

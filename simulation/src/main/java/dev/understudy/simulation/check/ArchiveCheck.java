@@ -43,7 +43,6 @@ public final class ArchiveCheck {
     }
   }
 
-  @SuppressWarnings("ArrayRecordComponent")
   public record Saved(Position position, Table table, byte[] ids) {}
 
   private static final class Followed {

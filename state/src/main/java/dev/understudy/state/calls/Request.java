@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bytes holds the command, from the offset on for that length
  */
-@SuppressWarnings("ArrayRecordComponent")
 public record Request(@Nullable Entry draft, byte[] bytes, int offset, int length) {
   static Request toWrite(Entry draft, Write write) {
     return new Request(draft, write.bytes(), write.offset(), write.length());

@@ -1,9 +1,11 @@
 package dev.understudy.state.heap;
 
+import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Family;
+import dev.understudy.service.Digests;
 import org.jspecify.annotations.Nullable;
 
 /** What a primary tells a heap service's replicas through the log. A new kind goes last. */
@@ -22,8 +24,12 @@ public sealed interface Note {
    * @param digests four bytes for each entry from the first on
    * @param samples whether this entry's own digest is to be that of the whole state
    */
-  @SuppressWarnings("ArrayRecordComponent")
   record Check(long firstIndex, byte[] digests, boolean samples) implements Note {
+    /** The digest that stands in the log for a call's outcome. */
+    public static int digestOf(Status status, byte[] result) {
+      return status == Status.OK ? Digests.ofResult(result) : status.ordinal();
+    }
+
     public long endIndex() {
       return firstIndex + digests.length / Integer.BYTES;
     }
@@ -55,7 +61,6 @@ public sealed interface Note {
   record Held() implements Note {}
 
   /** A read that every replica runs, so that its result can be checked. */
-  @SuppressWarnings("ArrayRecordComponent")
   record Ask(byte[] command) implements Note {}
 
   /** The reads of earlier terms no longer count. Writes and samples do. */

@@ -34,7 +34,6 @@ final class Pass {
    * @param stateBytes -1 unless the digest is that of the state
    * @param stop how this replica differs from the primary, in which case nothing was applied
    */
-  @SuppressWarnings("ArrayRecordComponent")
   record Outcome(
       Status status,
       byte[] result,
@@ -75,7 +74,7 @@ final class Pass {
     Status status = machine.status();
     Write write = entry.write();
     if (write != null) {
-      int digest = status == Status.OK ? Digests.ofResult(result) : status.ordinal();
+      int digest = Note.Check.digestOf(status, result);
       ledger.onWrite(entry.index(), callOf(service, write), digest);
       return new Outcome(status, result, digest, -1, false, null);
     } else if (note instanceof Note.Ask ask) {

@@ -12,7 +12,6 @@ import java.util.Arrays;
  * @param steps how many steps have taken effect
  * @param ids what has arrived of the backup's request ids, while the stage is {@code LOADING}
  */
-@SuppressWarnings("ArrayRecordComponent")
 public record Restoration(Stage stage, long backup, long steps, byte[] ids) {
   static final Codec<Restoration> CODEC = Records.codec(Restoration.class);
 

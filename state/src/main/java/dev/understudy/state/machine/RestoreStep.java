@@ -17,7 +17,6 @@ import java.util.List;
  * @param last whether it puts the partition back into service, with the backup's request ids
  * @param ids the next bytes of those ids
  */
-@SuppressWarnings("ArrayRecordComponent")
 public record RestoreStep(long backup, long number, boolean last, byte[] ids, List<Run> runs) {
   /** Stands where a call has its method's id, so clients' requests that begin so are refused. */
   private static final long MARK = 0x31545352_00000000L;
