@@ -14,6 +14,8 @@ One file for each design decision: the problem, the options tried with their num
 - [A model before the code](recovery-model.md)
 - [Proving a disk to the next boot](proofs.md)
 - [Trusting, writing off and rebuilding the managers](managers-by-evidence.md)
+- [A rebuilt partition needs every member's copy](rebuild-needs-every-member.md)
+- [The failing seeds that slow hardware did not explain](takeovers-that-give-way.md)
 - [The managers' Raft core](raft-core.md)
 - [Leases: one epoch for each connection](leases.md)
 - [Reads under a lease, or confirmed by a round](lease-reads.md)
@@ -28,11 +30,14 @@ One file for each design decision: the problem, the options tried with their num
 - [How a client finds the new primary](client-failover.md)
 - [How a client finds its cluster, and finds it again](finding-the-cluster.md)
 - [A failover at 70% of peak](failover-under-load.md)
+- [Why a node's return cost seconds](returning-node.md)
+- [Moving work off a node that cannot keep up](shedding-load.md)
 - [Packet loss: the model was wrong before the system was](packet-loss.md)
 - [Refusing a burst quickly](overload.md)
 - [Restarting a large node](large-restart.md)
 - [Full copies: resuming, and keeping out of the writers' way](copy-pacing.md)
 - [Slow is not stopped](slow-disks.md)
+- [Counting the syncs of a failover](serial-syncs.md)
 - [A hot key and its neighbours](hot-keys.md)
 
 ## Services and stores
@@ -47,7 +52,9 @@ One file for each design decision: the problem, the options tried with their num
 - [What direct writes and borrowed turns assume](direct-io-assumptions.md)
 - [The gateway's order and speed](gateway.md)
 - [Only the primary runs a write](primary-only.md)
+- [Keeping a bad call from pausing other partitions](call-limits.md)
 - [Scans on the disk store](scan-cache.md)
+- [The disk store's tail](disk-store-tail.md)
 - [After an error in RocksDB's background](rocksdb-background-errors.md)
 - [Backups as copies, and restores as writes](backups.md)
 
@@ -77,6 +84,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Pricing the emulator's work](calibration.md)
 - [Climbing to 4,000 real nodes](real-fleet.md)
 - [Reaching a group of nodes through one entry node](entry-nodes.md)
+- [A cold client of a large fleet](cold-clients.md)
 
 ## Testing
 
@@ -86,3 +94,4 @@ One file for each design decision: the problem, the options tried with their num
 - [Injecting faults into real processes](drill-faults.md)
 - [Are the changed tests as strict?](changed-tests.md)
 - [Judging recovery from what really happened](judging-recovery.md)
+- [Bringing a production bug to one box](replay.md)
