@@ -63,6 +63,23 @@ alternating pairs on 8 cores that an emulator run also used, in ms of each loop'
 The smaller gains were kept. The leader's time includes its frames, so its ratio is no exact measure of a review; but at the new prices the reviews and configurations
 of a rack alone cost 100 ms, which is more than the real leader's whole loop took.
 
+## The second fit
+
+Pacing had replaced the fixed gap that held the dense cases' batches still, and the service had moved to workers. So no fitted case is paced now, the dense ones run at their peak with the emulator's counts scaled to the real rate,
+and a worker's time counts as its loop's. It ran on another virtual machine of 8 cores.
+
+| Price, us | First fit | Second |
+|---|---|---|
+| Wake-up; frame | 19.5; 25.3 | 36.6; 10.2 |
+| Message; 1,000 bytes | 0.66; 2.15 | 0.62; 1.24 |
+| Connection | 41.7 | 53.5 |
+| Disk call; sync; 1,000 bytes on disk | 47.2; 131; 0.99 | 8.9; 105; 0.014 |
+| Write; role | 1.03; 59 | 2.85; 175 |
+| Decision; configuration | 7.3; 1.6 | 7.6; 2.8 |
+
+Wake-ups, frames and disk calls rise and fall together in the sparse cases, so how the fit divides their sum probably means little. The role's price mattered: for a rack's loss among nodes of 7,000 replicas the
+prediction went from 0.70 s to 1.24 s, where sixteen real ones had 1.0 and 1.2 s. `SaturationTest` keeps the first prices, since its load was sized for them.
+
 ## What is still missing
 
 The model errs high where real threads wait for a core, since waiting batches their work, and low where code runs for the first

@@ -26,8 +26,14 @@ final class Relief {
   /** As many as a batch of reviews, which a leader decides well within an election's time-out. */
   private static final int MOST_IN_A_ROUND = 2_000;
 
-  /** A receiver is filled up to this, which leaves it short of being saturated itself. */
-  private static final int FILLED_PERCENT = 88;
+  /**
+   * A receiver is filled up to this. Any busier node is saturated now and then, as while it
+   * collects garbage, and such nodes would pass primaries round for ever.
+   */
+  private static final int EASY_PERCENT = 70;
+
+  /** For a node whose trouble lasts, it is filled up to this. */
+  private static final int FILLED_PERCENT = 86;
 
   /** A partition with one in so many of the node's requests would take the trouble along. */
   private static final int HOT_SHARE = 4;
@@ -103,7 +109,7 @@ final class Relief {
       int partition, NodeView from, double percent, Round round, Consumer<Draft> started) {
     Config config = facts.state.config(partition);
     int best = NodeIds.NONE;
-    double least = FILLED_PERCENT - percent;
+    double least = (fleet.strains().isFlatOut(from) ? FILLED_PERCENT : EASY_PERCENT) - percent;
     for (Member member : config.members()) {
       double busy = filled.computeIfAbsent(member.node(), node -> busyPercent(node, from));
       if (busy <= least && !facts.cuts.isDoubted(member.node(), config.members())) {

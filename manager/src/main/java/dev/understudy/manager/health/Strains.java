@@ -15,8 +15,8 @@ public final class Strains {
   private static final long BUSY_INTERVAL_NANOS = SECOND_NANOS / 4;
   private static final long RESTED_NANOS = SECOND_NANOS;
 
-  private static final int FLAT_OUT_PERCENT = 95;
-  private static final int CLEAR_PERCENT = 6;
+  private static final int FLAT_OUT_PERCENT = 97;
+  private static final int CLEAR_PERCENT = 8;
 
   private final Fleet fleet;
   private final Agenda agenda;
@@ -71,7 +71,7 @@ public final class Strains {
     }
     return peer.behindNanos == 0
         || agenda.now() - peer.behindNanos >= RESTED_NANOS
-        || (than.report.strain().busyPercent() >= FLAT_OUT_PERCENT
+        || (isFlatOut(than)
             && peer.report.strain().busyPercent() <= FLAT_OUT_PERCENT - CLEAR_PERCENT);
   }
 
@@ -100,6 +100,13 @@ public final class Strains {
 
   private List<NodeView> peersOf(NodeView view) {
     return fleet.peersOf(view).stream().map(fleet::view).toList();
+  }
+
+  /** Whether it has had hardly any rest for seconds, or holds up writes already. */
+  public boolean isFlatOut(NodeView view) {
+    return view.report != null
+        && (view.report.strain().busyPercent() >= FLAT_OUT_PERCENT
+            || view.report.strain().isAtLeast(Level.HOLDS_UP));
   }
 
   /** Whether it should get no role for the mere sake of even counts. */
