@@ -59,6 +59,8 @@ public final class NodeView {
   /** The same for being behind. */
   long behindNanos;
 
+  long saturatedNanos;
+
   NodeView(NodeEntry entry) {
     this.entry = entry;
     this.record = entry.record();

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** What the reports say of who has too much work, and of who could take more. */
 public final class Strains {
@@ -15,6 +16,7 @@ public final class Strains {
   private static final long BUSY_INTERVAL_NANOS = SECOND_NANOS / 4;
   private static final long RESTED_NANOS = SECOND_NANOS;
 
+  private static final long RECOVERED_NANOS = 3 * SECOND_NANOS;
   private static final int FLAT_OUT_PERCENT = 97;
   private static final int CLEAR_PERCENT = 8;
 
@@ -41,6 +43,7 @@ public final class Strains {
       view.behindNanos = agenda.now();
     }
     if (strain.isAtLeast(Level.SATURATED)) {
+      view.saturatedNanos = agenda.now();
       saturated.add(view);
       agenda.wake();
     } else {
@@ -79,17 +82,34 @@ public final class Strains {
   public boolean gainsByRelief(NodeView view) {
     List<NodeView> peers = peersOf(view);
     return 2 * peers.stream().filter(peer -> doesBetter(peer, view)).count() > peers.size()
+        && !areAllSwamped()
         && takesRequests(view, peers);
   }
 
   /** This goes by the whole fleet, since a node that holds up its peers also burdens them. */
   boolean gainsByAbsence(NodeView view) {
-    long keepingUp = fleet.views().stream().filter(Strains::keepsUp).count();
-    return 2 * keepingUp > fleet.views().size() && takesRequests(view, peersOf(view));
+    return 2 * count(each -> isBelow(each, Level.SATURATED)) > fleet.views().size()
+        && !areAllSwamped()
+        && takesRequests(view, peersOf(view));
   }
 
-  private static boolean keepsUp(NodeView view) {
-    return view.report != null && !view.report.strain().isAtLeast(Level.SATURATED);
+  /** Under a burst each node rests now and then, as it waits for another, so one look won't do. */
+  private boolean areAllSwamped() {
+    long sinceNanos = agenda.now() - RECOVERED_NANOS;
+    long spared =
+        count(
+            each ->
+                isBelow(each, Level.BEHIND)
+                    && (each.saturatedNanos == 0 || each.saturatedNanos < sinceNanos));
+    return 4 * spared <= fleet.views().size();
+  }
+
+  private long count(Predicate<NodeView> test) {
+    return fleet.views().stream().filter(test).count();
+  }
+
+  private static boolean isBelow(NodeView view, Level level) {
+    return view.report != null && !view.report.strain().isAtLeast(level);
   }
 
   /** Nothing is gained without any, as when nodes are busy opening a new cluster's partitions. */
