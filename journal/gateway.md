@@ -75,3 +75,5 @@ that waits behind large answers, so the two gains are not known apart. One run e
 
 Reads were the difficulty: one whose answer is lost is run again, and would see the writes that were sent behind it. So a read in a chain is logged under an id like a write, with its result.
 A lone command, and a run of nothing but reads, stay outside chains and cost what they did. A heap service's writes are judged after they are logged, by each replica, so it gets no chains.
+
+With chains, the audit's longest wait under 0.8 s syncs and a failover fell from 27 s to 16.3 s. A connection could have only 1,024 commands open, which at two slow round trips each was hardly more than arrived, so what gathered in the failover drained for 15 s more. With 8,192 it was 12.8 s. One run each.

@@ -33,3 +33,14 @@ alternated, the medians were 0.53 and 0.56 ms without and 0.44 and 0.51 with, on
 ## A wrong guess
 
 That the hand-off to the log's thread was the largest part. On the larger machine it was worth 0.1 ms. The client's own wake-ups then seemed to be worth nearly 0.4, but on a calmer machine they were worth under 0.1.
+
+## Borrowed turns, alone
+
+They were to go if they gave under 10%. `bench/typed/run` with one blocking caller and the disk store, three rounds in turn on a busy machine, two phases each:
+
+| Median, ms | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| A waiting thread takes a sleeping loop's turn | 1.33; 1.02 | 1.01; 1.00 | 1.16; 1.14 |
+| It never does | 1.42; 1.44 | 1.85; 1.57 | 2.22; 1.40 |
+
+They save about 30% there, and stay. A busy host makes wake-ups dearer, and an idle one was not timed.

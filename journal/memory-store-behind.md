@@ -39,3 +39,5 @@ They were measured only together. The worker's time fell from about 1.05 times t
 
 **The loss was not won back, and no physical limit was shown.** Not tried: one replicated stream for each copyset, handing the worker whole runs of entries,
 and a primary that changes its rows in place with an undo log, so that it visits them once.
+
+[A later attempt](whole-runs.md) built the last two.

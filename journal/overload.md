@@ -68,3 +68,24 @@ A refusal takes about one round of the queue, in which each of 128 connections g
 - That most refusals come from the first flood. Their number did not move with the resting window, so they come from windows that grow back.
 - The first form of part 3 did not ask whether the node had been heard lately, and we thought that a test had caught it delaying a failover. The test's 300 ms was only a guess:
   the time is 345 ms with the rule and without. The condition stayed.
+
+## A thousand clients, and a burst, later
+
+`1,000 clients, 64 in flight each` had fallen from 625,648 writes/s to 392,845 by the first release, and the time to refuse a burst had risen from 92 to 255 ms. Refusing crowds came in between, so it was switched off for one round in three.
+A machine of 32 cores, with the data in memory:
+
+| | 1,000 clients: writes/s | Refusals | Burst: longest wait, s | Refusals (p99, ms) |
+|---|---|---|---|---|
+| 6bfe78a | 321,508; 400,169 | 557; none | 4.1; 3.4 | None |
+| It refuses no crowd | 403,921 | None | 3.4 | None |
+| 34ac053f | 174,176; 113,406 | 661,332; 1,066,113 | 7.0 | 2,653,715 (162) |
+| It refuses no crowd | 165,936 | 424,848 | 8.8 | 2,801,648 (139) |
+
+So that guess was wrong, and **the first release's two figures are still unexplained**. It refused nothing in this burst, which was sized for 400,000 writes/s.
+
+**Both rows have got worse since.** The refusals are not those of a crowd. By our reading, the loop now takes requests faster than the worker runs them, so a backlog that used to wait in the sockets meets the node's limits and is sent again and again.
+In a profile of a node on one core, sending and receiving took 17% with 1.4 refusals for each write.
+
+All five runs of 34ac053f also reconfigured 148 to 661 partitions, with no fault. We suspect [moves off a saturated loop](shedding-load.md), but kept no logs. Two bursts and two crowds on 8 cores did not repeat it.
+Not tried: leaving clients' sockets unread while the worker is behind.
+Since then nothing is moved while three quarters of the nodes are saturated. These rows were not run again with that.

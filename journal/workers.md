@@ -59,3 +59,24 @@ Its inbox got every trick that I knew: headers on the heap, point reads for the 
 | **3** | **32,768** | **16 MB** | 43,279 (1,748) |
 
 Understudy gave 84,567 (154) right after the last, with 4,096 in flight. Both were slower in the [later rounds](../docs/performance.md#the-disk-store-beside-jraft). JRaft's cache and compaction were not varied.
+
+## Again, and why a node fell silent
+
+The same shape at 7e02c7ea, with machines of 32 GB, for 15 s after 20 s, in this order. Each run was ended while its answers were still being checked, so **these are rates without a verdict**.
+
+| Cores | Settings | Writes/s | |
+|---|---|---|---|
+| 8 | Defaults | 152,046 | All writes stopped for 2 s in the warm-up, and one node did little from then on |
+| 2 | Defaults | 38,246 | The host took up to a sixth of one machine |
+| 8 | Six workers | 135,285 | The same stop |
+| 2 | Defaults | 57,720 | |
+| 8 | A soft limit of 4 GB on the heap; two loops | 198,841 | |
+| 8 | That limit; one loop | 195,087 | |
+| 8 | That limit; two loops of three workers | 198,174 | |
+
+During the stops the nodes' threads were in the kernel, and a profile soon after showed them in allocation. Only 4 GB of the heap was touched at the start, and the collector let it grow to 8.
+A virtual machine's first touch of a page is slow. So the soft limit is now what was touched. The three runs with it had no stop, though they also came later, on machines that had been used.
+
+That is 3.4 times the better run on two cores, but those were slower than any before, and hardly warm. Against the earlier 73,595 to 103,370 it is 1.9 to 2.7, so **the aim of three is not shown**.
+
+I had taken the one loop, at 75% of a core, for the limit. Two loops gave the same rate, and so did more workers. The machines were about 70% busy, a third of that in the kernel, and a write waits for the slowest of three. What holds the rest idle was not found.
