@@ -45,6 +45,13 @@ Old seed 7300464132 is `ManagerEvidenceTest.aRestoredManagerGivesTheOtherSideOfA
 - A shorter limit for every disk that hangs suddenly broke the test in which all syncs take 5 s.
 - Three versions of the story for the copy passed with the fix out. A full disk does not stop a preallocated log, and with the memory store the copy was not ahead of the log.
 
+## Still open
+
+| Seed | Commit | What happens |
+|---|---|---|
+| 45800846 | `53ba1290` | Three nodes are about to stop, and wait for handovers that cannot happen. None is taken as a stand-in, so a partition goes on alone beside them. Waiting until they are gone would make every planned stop of all but one node cost 15 s, so we left it. |
+| 45706813 | `53ba1290` | A rebooted manager is not confirmed for 7 s, since a second is starting on a slow disk. That one is then cut off, and the managers wait for it. The P4 check takes any manager for confirmed after 5 s. 30868796 looks the same. |
+
 ## Flipped bits
 
 The checks took a disk with a flipped bit for harmed ever after, which excused its later acknowledgements and owed it no service. It is now harmed at the flip, and again when the node reports
