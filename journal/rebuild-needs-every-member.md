@@ -14,6 +14,10 @@ the configuration first. So whoever took the first step beyond V is a member of 
 | A member that ran on and lately heard its primary | That bounds nothing: the rest can have happened after its last word. |
 | **Every member and the primary still have the copy** | Chosen. The same disk id is not enough, since a node deletes its copy once the partition has moved away. |
 
+**That argument had a hole,** which one seed in 87,000 found (46324107). A primary proposes a learner and dies before it stores the answer. The learner takes over, and is wiped with
+all that followed. Every member of V is intact and knows nothing. So V's learners must have their copies too, and a primary proposes a learner only once it has stored the version that names it.
+The model did not see this, as its primary is never succeeded. Nor did 7,900 seeds that all lost the managers. The wait for the stored version has no test of its own.
+
 **The price.** One wiped, damaged or written-off node beside the loss of the managers now stops that node's partitions until `recover`, though mostly nothing is lost.
 A story that wrote off the primary during a rebuild and expected service now expects the wait. The rebuild that starts by itself after a blackout declines in that case, as the absent manager knows more.
 

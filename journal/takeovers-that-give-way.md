@@ -51,6 +51,9 @@ Old seed 7300464132 is `ManagerEvidenceTest.aRestoredManagerGivesTheOtherSideOfA
 |---|---|---|
 | 45800846 | `53ba1290` | Three nodes are about to stop, and wait for handovers that cannot happen. None is taken as a stand-in, so a partition goes on alone beside them. Waiting until they are gone would make every planned stop of all but one node cost 15 s, so we left it. |
 | 45706813 | `53ba1290` | A rebooted manager is not confirmed for 7 s, since a second is starting on a slow disk. That one is then cut off, and the managers wait for it. The P4 check takes any manager for confirmed after 5 s. 30868796 looks the same. |
+| 46201819 | `8c212924` | Four of five managers are up after damage, a replacement and slow disks, and are no majority. Not traced further. |
+| 46304428 | `8c212924` | A key is undecided. After a recovery 156 of its writes have no known outcome, and a hint fixes only their earliest time. |
+| 46229364, 46324366 | `8c212924` | No primary commits. Not traced. |
 
 ## Flipped bits
 

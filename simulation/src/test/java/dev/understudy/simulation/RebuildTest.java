@@ -2,6 +2,7 @@ package dev.understudy.simulation;
 
 import static dev.understudy.simulation.Seen.decided;
 import static dev.understudy.simulation.Seen.logged;
+import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -15,6 +16,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.manager.Operator;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.AddManager;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
@@ -30,6 +32,7 @@ import dev.understudy.protocol.operations.OperatorMessage.RemoveManager;
 import dev.understudy.protocol.operations.OperatorMessage.RemoveNode;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
+import dev.understudy.protocol.report.ReportMessage.Propose;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -312,6 +315,36 @@ class RebuildTest {
       story.managers().get(0).drive().stall(false);
       command.run(true);
       assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  /** The primary never stores the answer to its proposal, and the others go on without it. */
+  @Test
+  void aLearnerThatIsGoneMayHaveBecomeAMember() {
+    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.nodes", 4)) {
+      story.client.append("kept");
+      List<Integer> first = story.config().nodes();
+      int primary = story.primary();
+      story.stop(story.backups().get(0), Machine::powerLoss);
+      story.awaitEvent(
+          sent(Propose.class, asked -> asked.proposal().kind() == Proposal.Kind.MEMBERS));
+      story.node(primary).drive().stall(true);
+      story.run(ofMillis(300));
+      story.stop(primary, Machine::powerLoss);
+      story.node(primary).drive().stall(false);
+      story.client.append("gone");
+      story.run(ofSeconds(2));
+      List<Integer> last = story.config().members().stream().map(Member::node).toList();
+      last.forEach(story::wipe);
+      wipeManagers(story, 3);
+      Command command = new Command(story);
+      command.startAndInterrupt();
+      first.forEach(story::start);
+      last.forEach(story::start);
+      command.run(true);
+      story.assertWaits(ofSeconds(5));
+      recover(new StoryOperator(story));
+      assertEquals(List.of("kept"), story.client.bodies());
     }
   }
 

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,14 +50,19 @@ public final class RebuiltState {
 
   /**
    * Whether no later configuration can have saved a write unseen. A later term needs a member's
-   * answer, and a later version of this term needs its primary. Either stores it first, and may go
-   * on alone or with strangers from there, so only all of them together can deny it.
+   * answer, and a later version of this term needs its primary, which may have proposed any
+   * learner. Each stores the later one first, and may go on alone or with strangers from there, so
+   * only all of them together can deny it.
    */
   public boolean isLatest(Config last) {
-    return Stream.concat(last.members().stream(), Stream.of(last.primary()))
-        .allMatch(
-            life ->
-                life.equals(Member.NOBODY) || !doubted(last, life.node(), life.disk()).isLost());
+    Member primary = last.primary();
+    return (primary.equals(Member.NOBODY) || answers(last, primary.node(), primary.disk()))
+        && last.members().stream().allMatch(each -> answers(last, each.node(), each.disk()))
+        && last.learners().stream().allMatch(each -> answers(last, each.node(), each.disk()));
+  }
+
+  private boolean answers(Config last, int node, long disk) {
+    return !doubted(last, node, disk).isLost();
   }
 
   /**

@@ -107,6 +107,8 @@ final class Proposer {
     for (Follower follower : chosen) {
       // Commits wait for it from now on, so it cannot fall behind again before the outcome.
       follower.candidate = follower.role == Follower.Role.LEARNER;
+      // Rebuilt managers must find here every learner that may have become a member.
+      synced &= !follower.candidate || replica.log.isNoteDurable();
       synced &= follower.ackedIndex() >= floorIndex && follower.fitness() != Fitness.DAMAGED;
     }
     if (synced) {
