@@ -6,6 +6,7 @@ import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.Event;
@@ -91,7 +92,8 @@ public final class Operations {
   }
 
   private RestartTurns.Recovery recovery() {
-    if (!isWhole()) {
+    List<Integer> unavailable = view.unavailable().stream().map(Config::partition).toList();
+    if (turns.isAnyStuck(unavailable, agenda.now()) || !hasEveryMember()) {
       return RestartTurns.Recovery.SHORT_OF_REPLICAS;
     }
     int replicas = state.plan().replicas();
@@ -101,9 +103,8 @@ public final class Operations {
         : RestartTurns.Recovery.UNEVEN;
   }
 
-  private boolean isWhole() {
+  private boolean hasEveryMember() {
     return state.underReplicated() == 0
-        && view.unavailable().isEmpty()
         && state.entries().stream().noneMatch(entry -> entry.record().health() == Health.LEAVING)
         && raft.seats().stream().allMatch(seat -> seat.voter() && raft.isReachable(seat.id()));
   }
