@@ -95,3 +95,4 @@ One file for each design decision: the problem, the options tried with their num
 - [Are the changed tests as strict?](changed-tests.md)
 - [Judging recovery from what really happened](judging-recovery.md)
 - [Bringing a production bug to one box](replay.md)
+- [Ten bugs, from a real cluster to one box](ten-bugs.md)

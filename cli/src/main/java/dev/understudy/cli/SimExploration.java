@@ -174,7 +174,9 @@ final class SimExploration {
             + " of "
             + summary.coverage().size()
             + "\n");
-    summary.neverReached().forEach(branch -> text.append("  never: " + branch + "\n"));
+    if (summary.failures().isEmpty()) {
+      summary.neverReached().forEach(branch -> text.append("  never: " + branch + "\n"));
+    }
     return text
         + "seeds: "
         + summary.seeds()

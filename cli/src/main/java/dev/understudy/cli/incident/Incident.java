@@ -41,6 +41,9 @@ public final class Incident {
 
   private static final long ELECTION_MILLIS = 5_000;
 
+  /** The managers never hear that a cut has healed. */
+  private static final long CUT_MILLIS = 5_000;
+
   /** Far from any fault, a longer pause between calls only costs time. */
   private static final long LONGEST_CALM_MILLIS = 2_000;
 
@@ -150,8 +153,7 @@ public final class Incident {
           begin(node, seen - Timing.DEFAULTS.diskStallNanos() / MILLISECOND, Kind.STALL_DISK);
       case DISK_SLOW -> begin(node, seen, Kind.SLOW_DISK);
       case CUT ->
-          begin(node, silentSince, Kind.CUT).from =
-              List.of(target(numbers.getOrDefault(NodeIds.machine(event.other()), node)));
+          cut(node, numbers.getOrDefault(NodeIds.machine(event.other()), node), silentSince);
       case NODE_BACK -> end(node, seen);
       case NODE_RESTARTED ->
           restart(
@@ -184,6 +186,13 @@ public final class Incident {
     }
   }
 
+  private void cut(int node, int other, long millis) {
+    Outage cut = new Outage(millis, Kind.CUT, target(node));
+    cut.from = List.of(target(other));
+    cut.endMillis = millis + CUT_MILLIS;
+    outages.add(cut);
+  }
+
   private Outage begin(int node, long millis, Kind kind) {
     return open.computeIfAbsent(
         node,
@@ -207,7 +216,6 @@ public final class Incident {
     if (NodeIds.loop(event.subject()) == 0) {
       Outage outage = begin(node, event.wallMillis(), Kind.KILL);
       outage.kind = cause.apply(outage.kind);
-      outage.from = List.of();
       end(node, event.wallMillis());
     }
   }

@@ -26,6 +26,7 @@ class IncidentTest {
             at(108, Kind.NODE_RESTARTED, 4),
             at(5000, Kind.NODE_SILENT, 2),
             at(5010, Kind.DISK_REPLACED, 2),
+            at(5015, Kind.CUT, 0),
             at(5020, Kind.DISK_STOPPED, 0));
     Scenario scenario =
         Scenario.parse(
@@ -35,6 +36,7 @@ class IncidentTest {
         List.of(
             "kill [rack:1] at 2 for 8",
             "wipe [node:2] at 100 for 10",
+            "cut [node:0] at 115 for 5",
             "stall_disk [node:0] at 119 for -1"),
         scenario.faults().stream()
             .map(
