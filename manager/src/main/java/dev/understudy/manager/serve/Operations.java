@@ -6,7 +6,6 @@ import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
-import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.Event;
@@ -92,19 +91,25 @@ public final class Operations {
   }
 
   private RestartTurns.Recovery recovery() {
-    List<Integer> unavailable = view.unavailable().stream().map(Config::partition).toList();
-    if (turns.isAnyStuck(unavailable, agenda.now()) || !hasEveryMember()) {
+    if (!isWhole()) {
       return RestartTurns.Recovery.SHORT_OF_REPLICAS;
     }
-    int replicas = state.plan().replicas();
-    return state.entries().stream()
-            .allMatch(entry -> entry.primaries() >= entry.partitionCount() / replicas * 3 / 4)
+    return fleet.views().stream().noneMatch(this::awaitsPrimaries)
         ? RestartTurns.Recovery.COMPLETE
         : RestartTurns.Recovery.UNEVEN;
   }
 
-  private boolean hasEveryMember() {
+  /** One that is busy, or has not just come back, leads few because it is slow. */
+  private boolean awaitsPrimaries(NodeView node) {
+    return node.entry().primaries()
+            < node.entry().partitionCount() / state.plan().replicas() * 3 / 4
+        && agenda.now() - node.changedNanos() < RestartTurns.LONGEST_UNEVEN_NANOS
+        && !fleet.strains().isFull(node);
+  }
+
+  private boolean isWhole() {
     return state.underReplicated() == 0
+        && view.unavailable().isEmpty()
         && state.entries().stream().noneMatch(entry -> entry.record().health() == Health.LEAVING)
         && raft.seats().stream().allMatch(seat -> seat.voter() && raft.isReachable(seat.id()));
   }

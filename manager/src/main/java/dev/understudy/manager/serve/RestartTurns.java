@@ -1,10 +1,6 @@
 package dev.understudy.manager.serve;
 
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
 
 /**
  * Lets one group of processes at a time restart, such as a rack. A turn is not released: it is over
@@ -18,10 +14,7 @@ final class RestartTurns {
   private static final long UNSEEN_NANOS = 5_000_000_000L;
 
   /** A balance that has not come by then may never come. */
-  private static final long LONGEST_UNEVEN_NANOS = 60_000_000_000L;
-
-  /** Longer than a handover is seen for, in the reports before and after it. */
-  private static final long STUCK_NANOS = 3_000_000_000L;
+  static final long LONGEST_UNEVEN_NANOS = 60_000_000_000L;
 
   /** How far the cluster has got over the last turn. */
   enum Recovery {
@@ -33,8 +26,6 @@ final class RestartTurns {
     COMPLETE
   }
 
-  private final Map<Integer, Long> unavailableSinceNanos = new HashMap<>();
-  private long lookedNanos;
   private String holder = "";
   private long begunNanos;
   private long lastShortNanos;
@@ -43,20 +34,6 @@ final class RestartTurns {
   RestartTurns(long nowNanos) {
     begunNanos = nowNanos;
     lastShortNanos = nowNanos;
-  }
-
-  /**
-   * Whether one of these partitions stays unavailable. In a large and busy fleet some other is
-   * always being handed over. One that is met after a pause in the asking may have been so for
-   * long.
-   */
-  boolean isAnyStuck(Collection<Integer> unavailable, long nowNanos) {
-    long sinceNanos = nowNanos - lookedNanos > OPEN_NANOS ? nowNanos - STUCK_NANOS : nowNanos;
-    lookedNanos = nowNanos;
-    unavailableSinceNanos.keySet().retainAll(new HashSet<>(unavailable));
-    unavailable.forEach(partition -> unavailableSinceNanos.putIfAbsent(partition, sinceNanos));
-    return unavailableSinceNanos.values().stream()
-        .anyMatch(since -> nowNanos - since >= STUCK_NANOS);
   }
 
   Progress ask(String group, long nowNanos, Recovery recovery) {

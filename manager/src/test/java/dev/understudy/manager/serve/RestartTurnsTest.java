@@ -6,7 +6,6 @@ import static dev.understudy.manager.serve.RestartTurns.Recovery.UNEVEN;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RestartTurnsTest {
@@ -33,17 +32,5 @@ class RestartTurnsTest {
     assertFalse(gets("rack 0", 10, SHORT_OF_REPLICAS));
     assertFalse(gets("rack 0", 69, UNEVEN));
     assertTrue(gets("rack 0", 70, UNEVEN));
-  }
-
-  @Test
-  void passingHandoversHoldNoTurnBackButAPartitionThatStaysUnavailableDoes() {
-    RestartTurns asked = new RestartTurns(0);
-    long second = 1_000_000_000L;
-    assertTrue(asked.isAnyStuck(List.of(1), 10 * second), "it may have been so for long");
-    assertFalse(asked.isAnyStuck(List.of(2), 11 * second));
-    assertFalse(asked.isAnyStuck(List.of(3), 12 * second));
-    assertFalse(asked.isAnyStuck(List.of(3, 4), 13 * second));
-    assertFalse(asked.isAnyStuck(List.of(3), 14 * second));
-    assertTrue(asked.isAnyStuck(List.of(3), 15 * second));
   }
 }
