@@ -1,6 +1,6 @@
 # Climbing to 4,000 real nodes
 
-The latest figures are in [docs/real-fleet.md](../docs/real-fleet.md), and the earlier runs in full in that page as of 01ef912. This is what each step showed. The emulator had passed the full scenario with a longest wait of
+The latest figures are in [docs/real-fleet.md](../docs/real-fleet.md), and the earlier runs in full in that page as of 01ef912 and 68f7680. This is what each step showed. The emulator had passed the full scenario with a longest wait of
 768 ms before the second step, and predicted none of it.
 
 ## The cost of a sparse write
@@ -127,3 +127,52 @@ silent. Setting a saturated backup aside, as for a slow disk, is the next thing 
 went as soon as that was so. The cold nodes then led least, got all that was handed over, and writes waited up to 1.6 s. A turn now also waits for the primaries to return. The next run had 710 ms, with smaller racks and less load, so it does not say what that gave.
 
 These runs took about 440 core-hours.
+
+## The tail of the same fleet
+
+We rehearsed on 16 machines with histograms inside the nodes, and took stack samples of any turn or batch that had run for 25 ms.
+
+| Found | Change | Gain by itself |
+|---|---|---|
+| Two thirds of the median write was waiting for ticks. | [Sending once, reading twice](pacing.md#sending-once-reading-twice) | 43 to 28 ms on 16 machines |
+| Turns of 100 to 200 ms every 20 s or so. A round of checkpoints frees dozens of segments, and dropping each took two passes over 7,200 partitions. | One pass for all | A node's longest turn in 35 s fell from 100-160 ms to mostly 20-80. |
+| Workers stalled in closing a RocksDB iterator, whose last reader deletes files. | RocksDB does that in the background. | From the most common leaf of those samples to 4 of 186 |
+| A saturated node kept all its work. | [Shedding load](shedding-load.md) | See there. |
+
+With the collector's, compiler's and compaction's threads put in Linux's idle class from outside, the median was 27 or 28 ms against 32, in three phases of 40 s each. Seconds in which some node stalled fell by about 40%.
+We left it out: the JVM has no option for it, and a starved compiler or collector could hurt a cold or full node far more.
+
+The full fleet then ran four times, on the same 124 machines.
+
+| Run | What had changed | p50 / p99, ms | Longest wait, no fault | With rack faults |
+|---|---|---|---|---|
+| 1 | Relief needs most peers under 85% busy | 80 / 13,600, as six load machines fell behind | 42 s | |
+| 2 | It needs most peers without a queue in the last second | 68 / 1,114, faults included | 6.8 s | 35 s |
+| 3 | A queue must last 150 ms; setting aside goes by the whole fleet | 57 / 186 | 1.3 s | 1.9 s |
+| 4 | A relief fills its receivers only to 70%, unless the giver is flat out | 60 / 178 | 0.99 s, in only 120 s | Not run |
+
+Run 4 went on for 160 s at 1 million writes/s, with 45 / 156 ms and a longest wait of 1.26 s. So a third less load bought little.
+
+**The rehearsal misled a third time.** It had 12 connections from clients to each node, and the fleet 30. That took the loops from about 65% to 80% busy, which is just where our thresholds stopped working.
+It also promised a p50 of 28 ms. The fleet's clients have 124 links on one thread, gather for 15 ms, and see 57.
+
+**The rolling restart, again.** A stopping node had all its 7,200 partitions reviewed at once. It now leaves over at most 4 s. On 16 machines at half load, a rack's restart then had waits of 319 ms
+as it left and 639 ms as it returned. Other seconds of that run had 100 to 630 ms, so it says little about the restart, and the target of 200 ms is below this fleet's noise.
+
+On the full fleet at 1 million writes/s, no rack got a turn in 150 s. We first guessed that handovers in progress counted as unavailable partitions, changed that, and took it back: they did not.
+Four nodes had been set aside in that time, which left partitions short of a replica. And a turn waited up to 60 s for primaries to be even, which they never are once a node has shed some.
+That wait now passes over such nodes. We had no machines left to try it on.
+
+**Other runs.** With `keep=10` and 24 clients, 16 machines at the same rate for each stayed overloaded, with waits of up to 6.7 s, so the full runs kept `keep=3`.
+Four thousand processes were not tried again: 124 nodes with full batches have under a third to spare, and the sparse shape costs several times as much for a write.
+
+## Many small nodes, as last measured
+
+These have the memory store, `--small`, a fixed gap between turns, no TLS and inboxes that started empty.
+
+| Nodes | Machines | Build | Also not default | Writes/s | p99, faults included | Longest write wait as a rack is cut off, paused or without power |
+|---|---|---|---|---|---|---|
+| 408, in 17 racks | 68 | 13b857d | A gap of 3 ms | 153,000 | 52 ms | 0.48 to 0.85 s, and 1.16 s as it restarts |
+| 4,000, in 77 racks | 154 | 760a955 | A gap of 6 ms, `copysets=3`, huge pages | 200,000 | 120 ms | 1.31 to 1.72 s; one client waited 2.5 s before any fault |
+
+With 26 nodes on a machine, hardly any writes share a turn, and the median machine was 80% busy at that rate.

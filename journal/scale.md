@@ -87,3 +87,54 @@ Moving the emulated disks to real files would only halve that, so the rebuild is
 
 **The cold clients' dials need no cure.** They raise a node's load by a sixth for a second or two, and the longest write takes 5.5 ms. Dialling ahead would only move them.
 The model has no TLS, which makes a real dial far dearer.
+
+## Figures at the first prices
+
+These are of the first release or shortly before, except `fleet-rack-loss` and `all-restart`, which are of dd7171c. The runs at peak and at 40,000 nodes
+have not been repeated since: a later try at 40,000 ran out of a 29 GB heap, and another was too slow on a crowded machine.
+
+### A rack is lost
+
+| Name | What happens | Load | Longest write wait | Write p99 | Of untouched partitions | Reconfigurations |
+|---|---|---|---|---|---|---|
+| `fleet-rack-loss` | A rack of 50 and the manager leader go silent | peak | **0.45 s** | 4.0 ms | 3.9 ms | 22,802 |
+
+- The wait is 250 ms until the rack's peers complain, and about 200 ms in which the leader decides on 11,250 partitions and tells their nodes.
+  A lost leader is replaced after 200 ms, before it is needed. The new one's longest turn is 22 ms, against an election time-out of 350 ms.
+- A client also waits about 200 ms when it first calls a dead node, however long ago that failed. This sets the p99.9, 218 ms.
+- At peak a node sends and receives 4,180 frames/s and uses 0.31 of a core, and a client 0.4.
+
+### Storms
+
+| Name | What happens | Load | Longest write wait | Write p99 | Of untouched partitions | Reconfigurations | Commit |
+|---|---|---|---|---|---|---|---|
+| `cold-clients` | All clients start at once | peak | 5.5 ms | 4.3 ms | 4.2 ms | 0 | 4694f0f |
+| `tenth-fails-peak` | 400 nodes in all racks lose power for 5 s | peak | 7.0 s | 1.6 s | 7.5 ms | 332,852 | 4694f0f |
+| `all-restart-peak` | Every node and manager loses power for 1 s | peak | 10.8 s | 8.0 s | | 490,260 | 38edcfa |
+| `all-restart` | The same | 1/20 | 7.8 s | 6.6 s | | 600,000 | dd7171c |
+| `rebuild` | A rack loses its disks, and 675 GB are copied | 1/20 | 0.41 s | 3.8 ms | 3.5 ms | 52,342 | d6c7ca0 |
+| `rebuild-peak` | The first 14 s of that | peak | 0.46 s | 4.0 ms | 3.8 ms | 25,918 | d6c7ca0 |
+| `rebuild-400` | All of it, on a tenth of the fleet and of the rack | peak for each node | 0.36 s | 4.0 ms | 3.7 ms | 10,694 | d6c7ca0 |
+
+- **Cold clients** have their routes after 0.3 s, and the load begins then. Each dials a node at its first call to it, which makes 1.6 million
+  connections in a few seconds. A client starts at 0.75 of a core and settles at 0.4, and a node goes from 0.34 to 0.29.
+- **When a tenth fails,** the longest wait belongs to the partitions that lose all three replicas: 5 s without power and a restarted node's 2 s of grace.
+  The other 81,000 or so wait for the one leader, for up to about 2.5 s. All are whole 5.0 s after the power returns. Configurations are still changing when the load ends, 3 s later.
+- **After a restart** the managers need 1 s to replay and elect, and the leader then appoints about 60,000 primaries a second. The last has its
+  office 6 s after the power returns. At peak the clients then use a full core each for 3 s more, to send what has piled up. The leader goes on
+  for 10 s after the last appointment, recording the members as verified. No write waits for that, and the run at peak ends before it does.
+- **A rebuild** takes 97 s for 11,250 replicas, and 98 s on 400 nodes at peak. It has not been run to its end on 4,000 nodes at peak: the emulated logs and
+  inboxes grow by 2 GB a second, so 64 GB last for about 16 s.
+
+### From 40 to 40,000 nodes
+
+A rack goes silent at light load: 75 partitions and 2 requests/s for each node. A rack has 50 nodes, or 5
+in the smallest fleet. Rates are averages over 5 s that include the failure. `bench/scale 40 400 4000 40000`.
+
+![Waits, messages, memory and start-up time against the number of nodes](../docs/images/scale.svg)
+
+A node's cost is nearly flat, and so is the longest wait once a rack has 50 nodes: 0.41 s at 40,000. The smallest fleet takes so few writes that none
+meets its failover in full. The managers' memory follows the number of partitions, and their work the size of the failure. Creating 40,000 nodes takes 35 s:
+the managers admit 2,000 a second, and then lay out 3 million partitions.
+
+[journal/placement.md](placement.md) compares numbers of copysets, and random placement.

@@ -12,9 +12,10 @@ The environment says for how long the loop and each worker have had work, in wal
 
 | Level | The node finds | The managers |
 |---|---|---|
-| Busy | Its busiest thread has had work for 85% of the last 1.5 s, or a queue is forming. | Give it no primary for balance, and after a failure only if they must. It reports four times a second. |
-| Saturated | For 0.4 s: the loop has not rested; or a thread is 92% busy and 4 MB wait to be applied, or most peers' answers are read 200 ms late. | Hand a quarter of its primaries to their least busy backups for each report, if most of its peers are not busy. |
-| Holds up | For 0.4 s it is 92% busy and refuses writes, or reads those answers late. | Set it aside as they do a slow disk, at most one node in 20. Its partitions get new primaries without a handover. |
+| Busy | Its busiest thread has had work for 85% of the last 1.5 s. | Give it no primary for balance, and after a failure only if they must. It reports four times a second. |
+| Behind | For 0.15 s: the loop has not rested; or a thread is 92% busy and 4 MB wait to be applied, or most peers' answers are read 200 ms late. | Do not count on it to help a peer. |
+| Saturated | The same for 0.4 s. | Hand a quarter of its primaries to their least busy backups for each report, if most of its peers do better. |
+| Holds up | For 0.4 s it is 92% busy and refuses writes, or reads those answers late. | Set it aside as they do a slow disk, if most of the fleet keeps up, and at most one node in 20. Its partitions get new primaries without a handover. |
 
 Roles come back through the usual balancing, which stops when the node is busy again. So a slow machine ends with as many as it can carry.
 
@@ -37,6 +38,21 @@ whose turns have no limit on what they read and so last for hundreds of ms.
 12,100 writes/s each, it shed from every one of them within 70 s, most twice. The busiest thread there has work for 68 to 75% of the time, and for all of it during each 1.5 s of concurrent collection, with no call waiting
 more than 30 ms. Asking for a queue as well, of 1 MB of unapplied entries, still gave eleven reliefs in 40 s: that queue's median is 0.15 MB, its 99th percentile 0.5 to 1.1 MB and its peak 3 MB. Hence 4 MB.
 
+**Who counts as able to help was wrong twice, and only the full fleet showed it.**
+
+| A peer counts if it | On 124 machines |
+|---|---|
+| is under 85% busy | The median loop was 82% busy. One node refused every write for 45 s and was left alone. |
+| has had no restless 50 ms in the last second | Nodes stayed 99% busy for minutes, and none was set aside. We think that most peers have such a moment every second, above all those that wait for a slow node. We did not count them. |
+| has had no queue for 150 ms, or is clearly less busy | No wait over 1.34 s in 300 s. But there were 501 reliefs, of nearly every node: each is saturated while it collects garbage, and they passed primaries round. |
+| is such a peer, and is filled only to 70% unless the giver is flat out | No wait over 0.99 s in 120 s. Reliefs were no rarer, 154 in 80 s, so the passing round is not solved. |
+
+Telling a queue from a merely restless loop by the lateness of its timer was tried in the emulator. It put off the first relief of the 2.5-times case beyond a second, and was dropped.
+More frequent reports also showed an old fault: two that arrived together gave a node 96 million requests/s.
+
+**A burst on three nodes** that saturated each in turn caused 148 to 661 reconfigurations, and waits of 6 to 10 s where there had been 3.4. At any one moment some peer looked better.
+So nothing now moves while three quarters of the nodes have been saturated within the last 3 s. That rule has not been measured on real machines, small or large.
+
 **Reasoned about, and not built.**
 
 | Design | Why not |
@@ -52,4 +68,5 @@ One of 24 large ones has 14,000 partitions in trouble when a rack fails, so by t
 ## Limits
 
 - A node that stays too slow is tried again after 10 s, 20 s and so on up to 270 s, and its partitions have two copies meanwhile. They are not copied elsewhere: `drain` does that.
+- Near a fleet's limit, primaries keep moving: about two reliefs a second among 124 nodes.
 - A relief assumes that partitions cost about the same. One that takes a quarter of its node's requests stays, and one that was just moved is not moved again soon.
