@@ -23,7 +23,11 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
     /** Every member is doubted. */
     DOUBT_ALL,
     /** A partition goes on only if no member of the highest version has lost its disk. */
-    EVERY_MEMBER_ANSWERS
+    EVERY_MEMBER_ANSWERS,
+    /** Nor any of its learners, since the primary may have proposed them. */
+    EVERY_LEARNER_ANSWERS,
+    /** The primary stores a version before it proposes a learner of it. */
+    STORE_BEFORE_PROPOSAL
   }
 
   /** How far to search. */
@@ -37,8 +41,9 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
     List<Config> versions;
     int primaryVersion = 1;
     boolean isPrimaryUp = true;
+    boolean isSucceeded;
 
-    /** The pending proposal, made at the primary's version. It is stored on the primary's disk. */
+    /** The pending proposal, made at the primary's version. */
     int proposed;
 
     int proposedFloor;
@@ -70,6 +75,7 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
       copy.versions = versions;
       copy.primaryVersion = primaryVersion;
       copy.isPrimaryUp = isPrimaryUp;
+      copy.isSucceeded = isSucceeded;
       copy.proposed = proposed;
       copy.proposedFloor = proposedFloor;
       copy.isAcceptable = isAcceptable;
@@ -117,7 +123,7 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
     for (int node = 0; node < NODES; node++) {
       diskFails(state, node, steps);
     }
-    if (state.versions.size() < bounds.versions()) {
+    if (state.versions.size() < bounds.versions() && !state.isSucceeded) {
       managersDecide(state, steps);
     }
     for (int node = 0; node < NODES; node++) {
@@ -127,6 +133,23 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
     }
     if (state.isPrimaryUp) {
       lead(state, steps);
+    }
+    for (int node = 1; node < NODES && !state.isSucceeded; node++) {
+      succeed(state, node, steps);
+    }
+  }
+
+  /** The least that a successor leaves behind: a version and a write, both on its own disk. */
+  private void succeed(Cluster state, int node, Steps<Cluster> steps) {
+    int latest = state.versions.size();
+    if (Sets.has(state.version(latest).members() & state.attached, node)
+        && state.ends[node] >= state.committed) {
+      Cluster next = state.copy();
+      next.isPrimaryUp = next.isAcceptable = false;
+      next.isSucceeded = true;
+      next.stored[node] = latest;
+      next.owed[node] = next.ends[node] = next.committed = bounds.writes() + 1;
+      steps.take(next, "N takes over, and commits a write alone", node);
     }
   }
 
@@ -206,10 +229,13 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
     for (int nodes = 0; nodes < Sets.only(NODES) && mayPropose; nodes++) {
       if (Sets.has(nodes, PRIMARY) && Sets.size(nodes) >= 2 && Sets.hasAll(synced, nodes)) {
         Cluster next = state.copy();
+        if (rules.contains(Rule.STORE_BEFORE_PROPOSAL) && !Sets.hasAll(config.members(), nodes)) {
+          next.stored[PRIMARY] = Math.max(state.stored[PRIMARY], state.primaryVersion);
+        }
         next.proposed = nodes;
         next.proposedFloor = state.committed;
         next.isAcceptable = true;
-        steps.take(next, "the primary stores and sends the proposal S", nodes);
+        steps.take(next, "the primary proposes S", nodes);
       }
     }
   }
@@ -240,8 +266,10 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
   }
 
   private boolean goesOn(Cluster state, int version) {
-    return !rules.contains(Rule.EVERY_MEMBER_ANSWERS)
-        || (state.version(version).members() & state.wiped) == 0;
+    Config config = state.version(version);
+    int needed = rules.contains(Rule.EVERY_MEMBER_ANSWERS) ? config.members() : 0;
+    needed |= rules.contains(Rule.EVERY_LEARNER_ANSWERS) ? config.learners() : 0;
+    return (needed & state.wiped) == 0;
   }
 
   private static int highestVersion(Cluster state, int asked) {
@@ -262,7 +290,7 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
       heard |= state.proposed;
     }
     int best = 0;
-    int worstMember = bounds.writes();
+    int worstMember = Model.ANY;
     for (int node = 0; node < NODES; node++) {
       best = Sets.has(heard, node) ? Math.max(best, state.ends[node]) : best;
       if (Sets.has(config.members(), node)) {
@@ -277,6 +305,7 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
   @Override
   public long fingerprint(Cluster state) {
     int flags = (state.isPrimaryUp ? 2 : 0) + (state.isAcceptable ? 1 : 0);
+    flags += state.isSucceeded ? 4 : 0;
     long hash = Model.hash(0, state.primaryVersion, flags, state.proposed, state.proposedFloor);
     hash = Model.hash(hash, state.committed, state.faults, state.attached, state.anyRestored ? -1 : state.wiped);
     for (Config c : state.versions) {
