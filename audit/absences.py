@@ -2,6 +2,7 @@
 
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from changes import Changes
 from promises import LASTING_SECONDS, LONGEST_WAIT, Violation
@@ -222,11 +223,13 @@ class Absences(Changes):
 
     def _recover_what_waits(self):
         """A rebuild cannot tell whether a lost member went on alone. None did, so `recover` must lose nothing."""
-        with self._window("outage"):
+        with self._window("outage"), ThreadPoolExecutor(3) as pool:
             time.sleep(5)
-            for offer in self._offers():
+            offers = self._offers()
+            for offer in offers:
                 self._note("recover", f"{offer['partition']}: {offer['loss']}")
-                self.cluster.ask("recover", "--accept-loss", offer["version"], offer["partition"])
+            accept = lambda offer: self.cluster.ask("recover", "--accept-loss", offer["version"], offer["partition"])
+            list(pool.map(accept, offers))
 
     def returns_after_minutes(self):
         """One slept as a primary, and one crashed. Both have been replaced meanwhile."""

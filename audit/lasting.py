@@ -12,7 +12,7 @@ class Lasting(Absences):
         "lasting_pause", "lasting_cut_from_servers", "lasting_cut_pair", "lasting_hung_disk",
         "lasting_loss_of_rack_and_leader", "lasting_loss_of_two_holders", "lasting_deaf_leader",
         "lasting_cut_between_managers", "lasting_cut_from_managers", "lasting_tangle", "lasting_slow_disks",
-        "lasting_packet_loss",
+        "lasting_packet_loss", "lasting_misled_leader",
     ]
 
     def lasting_pause(self):
@@ -78,6 +78,13 @@ class Lasting(Absences):
         self._note("tangle of cuts", sorted(links))
         with self._cut_links(links):
             time.sleep(2 * LASTING_SECONDS)
+
+    def lasting_misled_leader(self):
+        """The leader and two holders hear only each other, but the other managers still hear what it decides."""
+        island = [self.leader, *self._holders()[:2]]
+        rest = self._all_but(island)
+        with self._cut(rest, island, one_way=True), self._cut(island[1:], rest, one_way=True):
+            time.sleep(LASTING_SECONDS)
 
     def _lose_a_node_under(self, fault, **conditions):
         self._note(fault, "everywhere")

@@ -183,6 +183,7 @@ Judged by another model that wrote none of these changes, by reading unless a ru
 | Objected to | Why, and what became of it |
 |---|---|
 | The check of retention skipped every configuration without members, and every `recover` from one. | It was meant for a node that a rebuild could not know, but also hid a forgotten former member in an ordinary outage. It now holds only for the configuration that a rebuild founds. |
+| Seeds with a lasting slow disk or bad network ran without rare branches, and with larger segments. | The product now copes. Of the 1,124 seeds in 10,000 that this altered, 4 failed without it, and 3 of those failed with it too. It is deleted. |
 | The audit's impatient clients rested on slow disks. | Tried without: their writes were answered in time, so they are back. A client that tries a read only with 0.6 s of patience got nothing for all 34 s, since a read waits for the writes that it could have seen. Such a read is now retried through any client, as a write is. That is still a concession. |
 | The audit sent each bad call once. | `nagging_reader` now repeats an endless read twice a second. A `Store` service passes, with the same concession. A heap service did not. |
 
@@ -206,6 +207,7 @@ These are as strict, or stricter:
 | Stories match typed events, not the trace's wording. | Each match was compared. A count of zero can no longer hold because a sentence changed. `DropTest` now also demands that the rollback is seen once. |
 | A flipped bit is harm when it flips and when it is found, not for good. | Stricter, for P1 and P4. |
 | Seeds lose the managers' disks and a partition's members together. | Stricter. They still spare that where a restored or given-up copy could mislead, so that case stays unexplored. |
+| `SaturationTest` lets a slow node get primaries back, where it allowed two changes of any kind. | Changed after a failure, and as strict: no other move may happen, for longer, and the node's share is bounded. |
 | A retry's entry is found as a repeat, not by its command. | The entry no longer holds the command. The inbox is checked as before. |
 | `RepairTest`'s held-up report, `OutdatedKnowledgeTest`'s followers, `planted/guards`. | Stricter: the two stories passed with their fixes out, and the guards now run in CI. |
 | `PacingTest`, `EntryCodecsTest`, `UncommittedRowsTest`, `DamageTest`, `ReleasedDataTest`. | They follow a changed mechanism, and assert as much. |
