@@ -70,6 +70,8 @@ One file for each design decision: the problem, the options tried with their num
 - [How small a node's process can be](small-nodes.md)
 - [What the client and the load cost](load-generator.md)
 - [Several workers behind one loop](workers.md)
+- [Whole runs for the worker](whole-runs.md)
+- [Thousands of busy partitions](many-partitions.md)
 - [The memory store is behind the first release](memory-store-behind.md)
 - [Pacing that follows the load](pacing.md)
 - [Offering and checking 2 million requests a second](large-loads.md)

@@ -88,4 +88,6 @@ In a profile of a node on one core, sending and receiving took 17% with 1.4 refu
 
 All five runs of 34ac053f also reconfigured 148 to 661 partitions, with no fault. We suspect [moves off a saturated loop](shedding-load.md), but kept no logs. Two bursts and two crowds on 8 cores did not repeat it.
 Not tried: leaving clients' sockets unread while the worker is behind.
-Since then nothing is moved while three quarters of the nodes are saturated. These rows were not run again with that.
+Since then nothing is moved while three quarters of the nodes are saturated.
+
+One later run of each on eight cores of a busy machine: the burst's longest wait was 4.7 s, with no reconfiguration. The thousand clients got 232,490 writes/s, and the managers' log shows one relief of a saturated loop, with 54 reconfigurations.
