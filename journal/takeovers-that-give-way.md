@@ -54,6 +54,8 @@ Old seed 7300464132 is `ManagerEvidenceTest.aRestoredManagerGivesTheOtherSideOfA
 | 46201819 | `8c212924` | Four of five managers are up after damage, a replacement and slow disks, and are no majority. Not traced further. |
 | 46304428 | `8c212924` | A key is undecided. After a recovery 156 of its writes have no known outcome, and a hint fixes only their earliest time. |
 | 46229364, 46324366 | `8c212924` | No primary commits. Not traced. |
+| 46601827 | `6f28d4ef` | The coordinator is wiped 0.2 s after it has founded the new group, and no second rebuild ends within 15 s. |
+| 46601792 | `6f28d4ef` | Two managers of three count as lost where the P4 check counts on a majority. Not traced further. |
 
 ## Flipped bits
 
