@@ -63,6 +63,24 @@ Two further pairs of the second sitting, while the host took one or two cores aw
 Backups already do little: applying is 14% of a node for all three replicas' worth of writes, and a node is a primary for a third of them. Putting a backup's applying off until the write-back would
 save perhaps 4%, by the profile, and would make each takeover apply seconds of writes first. It was not built. Nor are fewer bytes written: about 45 MB/s for each node beside the log, at low priority.
 
+## Ten minutes
+
+| Run | Result |
+|---|---|
+| The first | In 85 of 601 seconds the *median* was over 20 ms. It fell behind at 175 s, and from 594 s gave 8,000 to 45,000 writes/s, with waits of up to 6.1 s. The check had not ended after 220 s and was cut off, and the report with it. |
+| The second, 40 minutes of commits later, with timers and no check | 74,994 writes/s, p50 3.8, p99 19.5, p99.9 37 and at most 115 ms. 128 seconds had a p99 over 20 ms. A node used 1.62 cores, 0.27 of them compacting, and wrote 74 MB/s. |
+
+I do not know what the first one met. Its load generator had a heap that could grow from 16 to 60 GB into untouched memory, and the second a fixed one. The rule that moves primaries off a saturated node changed in between,
+and each move leaves the receiver with no windows. It could also have been the disk. The first build did not fall behind in 190 s on the busy machine.
+
+Offered 90,000 writes/s from a cold start, the nodes took 30 s to work off a backlog of 5 s, while every group's first scans went to RocksDB. The seconds' p99s were then 21 to 97 ms.
+
+## Beside JRaft
+
+Before this work, six rounds gave JRaft 25,005 to 33,348 writes/s and Understudy 47,466 to 87,460: ratios of 2.40, 2.39, 2.06, 1.90, 2.63 and 1.48.
+[Now](../docs/performance.md#the-disk-store-beside-jraft) they are 3.1 to 3.6, on another machine. In two more rounds my script cut off JRaft's figure, and Understudy gave 104,456 and 121,016.
+The first of those moved 62 primaries during its preload. With 2,048 in flight on the quiet machine, one loop gave 126,129 on disk at a p99 of about 37 ms, and two loops 138,769 on tmpfs at about 52.
+
 ## Wrong guesses
 
 - That the disk made the tail. It was threads waiting for two cores.

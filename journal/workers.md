@@ -58,7 +58,7 @@ Its inbox got every trick that I knew: headers on the heap, point reads for the 
 | 9 | 16,384 | 64 MB | 38,006 (1,702) |
 | **3** | **32,768** | **16 MB** | 43,279 (1,748) |
 
-Understudy gave 84,567 (154) right after the last, with 4,096 in flight. Both were slower in the [later rounds](../docs/performance.md#the-disk-store-beside-jraft). JRaft's cache and compaction were not varied.
+Understudy gave 84,567 (154) right after the last, with 4,096 in flight. Both were slower in the [later rounds](disk-store-tail.md#beside-jraft). JRaft's cache and compaction were not varied.
 
 ## Again, and why a node fell silent
 
