@@ -25,3 +25,11 @@ Exploration then found three more ways to have no useful leader.
 - **Loss.** With 20% on every link, three managers changed their leader 19.5 times a minute. Four times the patience, after three
   silences that ended by themselves in 20 s, makes it 1.3 (15 seeds of 60 s). A commit's p99 rose from 0.90 to 1.05 s. At 5% and
   below nothing changes.
+
+## A leader on the wrong side
+
+The audit found the opposite case. The leader and two holders of a partition heard only each other, but the leader's packets still got out. It dropped the third holder on their word,
+and its successor committed that entry. The partition was then left with members that the managers could not reach, for as long as the cut lasted. No seed had shown it, probably since it takes two particular cuts at once.
+
+Stepping down sooner would cost elections under packet loss. Confirming each verdict with a round to the other managers would add a round trip to every failover. So a leader gives no verdict on silence unless a majority has answered
+within three heartbeats, which is less than the time to a first complaint. The audit's episode went from 2 failures in 2 runs to a longest wait of 1.2 s in one, and one of the story's three seeds fails without the rule.

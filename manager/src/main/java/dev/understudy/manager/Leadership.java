@@ -54,6 +54,7 @@ final class Leadership implements NodeLinks.Listener {
     this.links = links;
     agenda = new Agenda(env);
     fleet = new Fleet(state, agenda, links::of, raft.term());
+    fleet.judgeOnlyWhile(raft::hearsMajority);
     judges = Judges.of(fleet);
     pusher = new Pusher(state, agenda, fleet, raft.cluster(), raft.term());
     planner = new Planner(state, agenda, judges, raft::propose, options.policy(), pusher);

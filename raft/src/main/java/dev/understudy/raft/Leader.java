@@ -15,6 +15,9 @@ final class Leader {
   /** It ends too, since those that this leader never heard may hear each other. */
   private static final int IRREPLACEABLE_TICKS = 96;
 
+  /** Less than the time after which nodes first complain of a cut. */
+  private static final int HEARD_TICKS = 3;
+
   private static final int HANDOVER_TICKS = 15;
 
   /** With a stopped disk, how long it leads on although too few of the others work. */
@@ -60,6 +63,16 @@ final class Leader {
 
   boolean isHandingOver() {
     return successor != null;
+  }
+
+  boolean hearsMajority() {
+    long ticks = replica.noise.stretch(HEARD_TICKS);
+    return log.membership()
+        .isMajority(
+            seat -> {
+              Feed feed = feeds.get(seat.id());
+              return feed == null || feed.wasHeardWithin(ticks);
+            });
   }
 
   boolean isReachable(int id) {

@@ -76,6 +76,9 @@ public interface Raft {
    */
   void refound(long cluster, long epoch, List<Seat> learners, byte[] command);
 
+  /** On the leader, whether a majority has answered one of its last few heartbeats. */
+  boolean hearsMajority();
+
   /** On the leader, whether that manager has answered lately. */
   boolean isReachable(int id);
 

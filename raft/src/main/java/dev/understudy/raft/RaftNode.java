@@ -137,6 +137,12 @@ final class RaftNode implements Raft {
   }
 
   @Override
+  public boolean hearsMajority() {
+    Leader leader = announcedLeadership();
+    return leader != null && leader.hearsMajority();
+  }
+
+  @Override
   public boolean isReachable(int id) {
     Leader leader = announcedLeadership();
     return leader != null && leader.isReachable(id);

@@ -9,11 +9,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.operations.Event;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leading manager reaches the other managers, but not the nodes. */
 class DeafLeaderTest {
@@ -91,6 +94,28 @@ class DeafLeaderTest {
       long elections = story.count(decided(Event.Kind.MANAGER_ELECTED));
       story.run(ofSeconds(60));
       assertEquals(elections, story.count(decided(Event.Kind.MANAGER_ELECTED)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aLeaderThatHearsNoMajorityDropsNobodyOnTheWordOfThoseCutOffWithIt(long seed) {
+    try (Story story = new Story(seed)) {
+      story.client.append("before");
+      Machine leader = story.managers().get(story.cluster.managerLeader());
+      List<Machine> holders =
+          List.of(story.node(story.primary()), story.node(story.backups().get(0)));
+      List<Machine> rest = new ArrayList<>(story.managers());
+      rest.remove(leader);
+      int healthy = story.backups().get(1);
+      rest.add(story.node(healthy));
+      story.world.cut(holders, rest);
+      story.world.cutOneWay(rest, List.of(leader));
+      story.await(() -> story.primary() == healthy);
+      story.client.append("after");
+      assertEquals(
+          List.of("before", "after"),
+          story.client.bodies().stream().sorted(Comparator.reverseOrder()).toList());
     }
   }
 }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ public final class Fleet {
   private final Backoff probation;
   private final Strains strains;
   private long lenientUntilNanos;
+  private BooleanSupplier hearsMajority = () -> true;
   private long freshFromNanos;
   long copiesReceived;
   long bytesReceived;
@@ -309,8 +311,16 @@ public final class Fleet {
     lenientUntilNanos = agenda.now() + nanos;
   }
 
+  /**
+   * A leader that hears no majority may be on the wrong side of a cut. If its own packets still get
+   * out, its successor would commit verdicts against the very nodes that it can reach.
+   */
+  public void judgeOnlyWhile(BooleanSupplier hearsMajority) {
+    this.hearsMajority = hearsMajority;
+  }
+
   boolean isLenient() {
-    return agenda.now() < lenientUntilNanos;
+    return agenda.now() < lenientUntilNanos || !hearsMajority.getAsBoolean();
   }
 
   /** Full copies that nodes have finished during this leadership. */
