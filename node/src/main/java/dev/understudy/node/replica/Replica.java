@@ -152,6 +152,10 @@ final class Replica {
       become(new Primary(this, member ? followedTerm : 0));
       followedTerm = 0;
     }
+    if (!member || config.forcedAt() == config.version()) {
+      // The write that waited here belongs to a history that has moved on, or was given up.
+      writeWaitsSinceNanos = 0;
+    }
     if (role instanceof Primary primary) {
       primary.onConfigured();
     }
