@@ -26,6 +26,8 @@
     <module>raft</module>
     <module>manager</module>
     <module>node</module>
+    <module>settings</module>
+    <module>process</module>
     <module>client</module>
     <module>remote</module>
     <module>workload</module>
@@ -56,6 +58,8 @@
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-raft</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-manager</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-node</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.understudy</groupId><artifactId>understudy-settings</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.understudy</groupId><artifactId>understudy-process</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-client</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-remote</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-workload</artifactId><version>${project.version}</version></dependency>

@@ -17,15 +17,10 @@
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-simulation</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-remote</artifactId></dependency>
-    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-rocks</artifactId></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-process</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-gateway</artifactId></dependency>
-    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
-    <dependency><groupId>org.ow2.asm</groupId><artifactId>asm</artifactId><version>9.10.1</version></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId></dependency>
     <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId><version>1.87</version><scope>runtime</scope></dependency>
-    <dependency><groupId>io.netty</groupId><artifactId>netty-codec-http</artifactId></dependency>
-    <dependency><groupId>io.prometheus</groupId><artifactId>prometheus-metrics-model</artifactId><version>1.10.0</version></dependency>
-    <dependency><groupId>io.prometheus</groupId><artifactId>prometheus-metrics-exposition-textformats</artifactId><version>1.10.0</version></dependency>
     <dependency><groupId>io.lettuce</groupId><artifactId>lettuce-core</artifactId><version>7.9.0.RELEASE</version><scope>test</scope></dependency>
   </dependencies>
 

@@ -12,8 +12,7 @@
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-client</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-inbox</artifactId></dependency>
-    <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
-    <dependency><groupId>com.fasterxml.jackson.dataformat</groupId><artifactId>jackson-dataformat-toml</artifactId></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-settings</artifactId></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-emulator</artifactId><scope>test</scope></dependency>
   </dependencies>

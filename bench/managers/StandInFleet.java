@@ -1,5 +1,5 @@
 import dev.understudy.cli.support.Operations;
-import dev.understudy.cli.support.Waiting;
+import dev.understudy.process.support.Waiting;
 import dev.understudy.env.Address;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;

@@ -1,6 +1,6 @@
 import dev.understudy.cli.cluster.ClusterFile;
 import dev.understudy.cli.support.Operations;
-import dev.understudy.cli.support.Waiting;
+import dev.understudy.process.support.Waiting;
 import dev.understudy.env.Address;
 import dev.understudy.inbox.Inbox;
 import dev.understudy.protocol.NodeIds;

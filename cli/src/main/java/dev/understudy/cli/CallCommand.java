@@ -2,13 +2,13 @@ package dev.understudy.cli;
 
 import dev.understudy.api.ServiceException;
 import dev.understudy.cli.options.ClusterOptions;
-import dev.understudy.cli.options.ServiceOptions;
 import dev.understudy.cli.support.Failure;
-import dev.understudy.cli.support.Json;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.env.Rights;
+import dev.understudy.process.options.ServiceOptions;
+import dev.understudy.process.support.Json;
 import dev.understudy.remote.CallFailedException;
 import dev.understudy.remote.Cluster;
 import dev.understudy.service.Schema;

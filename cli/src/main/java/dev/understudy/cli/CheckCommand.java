@@ -1,9 +1,9 @@
 package dev.understudy.cli;
 
 import dev.understudy.cli.options.OutputOptions;
-import dev.understudy.cli.options.ServiceOptions;
 import dev.understudy.cli.options.WorkloadOptions;
 import dev.understudy.cli.support.ProgressLine;
+import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.workload.check.Checker;
 import dev.understudy.workload.check.Verdict;
 import java.io.IOException;

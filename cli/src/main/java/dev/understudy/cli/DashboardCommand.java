@@ -2,12 +2,12 @@ package dev.understudy.cli;
 
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.support.Operations;
-import dev.understudy.cli.support.Ranges;
-import dev.understudy.cli.support.Waiting;
 import dev.understudy.cli.web.Dashboard;
-import dev.understudy.cli.web.WebServer;
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
+import dev.understudy.process.support.Ranges;
+import dev.understudy.process.support.Waiting;
+import dev.understudy.process.web.WebServer;
 import dev.understudy.runtime.Security;
 import java.time.Duration;
 import java.util.concurrent.Callable;

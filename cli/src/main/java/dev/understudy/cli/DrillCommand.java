@@ -5,7 +5,7 @@ import dev.understudy.cli.options.LaunchOptions;
 import dev.understudy.cli.options.OutputOptions;
 import dev.understudy.cli.options.RunOptions;
 import dev.understudy.cli.options.WorkloadOptions;
-import dev.understudy.cli.support.Ranges;
+import dev.understudy.process.support.Ranges;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,13 +1,13 @@
 package dev.understudy.cli;
 
 import dev.understudy.cli.options.ClusterOptions;
-import dev.understudy.cli.options.ServiceOptions;
 import dev.understudy.cli.support.Failure;
-import dev.understudy.cli.support.Ranges;
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
 import dev.understudy.gateway.Gateway;
 import dev.understudy.gateway.Resending;
+import dev.understudy.process.options.ServiceOptions;
+import dev.understudy.process.support.Ranges;
 import dev.understudy.remote.CallFailedException;
 import dev.understudy.remote.Cluster;
 import dev.understudy.runtime.Ports;

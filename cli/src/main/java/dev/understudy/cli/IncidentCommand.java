@@ -6,7 +6,8 @@ import dev.understudy.cli.incident.LoggedCalls;
 import dev.understudy.cli.incident.Witnesses;
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.support.Operations;
-import dev.understudy.cli.support.Ranges;
+import dev.understudy.process.NodeStart;
+import dev.understudy.process.support.Ranges;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.Event;
@@ -61,7 +62,7 @@ final class IncidentCommand implements Callable<Integer> {
       List<NodeStatus> fleet = operations.nodes();
       Incident incident = Incident.of(status, fleet, events(operations, sinceMillis));
       Witnesses witnesses = new Witnesses(partitions);
-      Witnesses.Start start = witnesses.start(fleet);
+      NodeStart start = witnesses.start(fleet);
       LoggedCalls calls =
           new LoggedCalls(partitions.schema, keys, incident.moments(), System.currentTimeMillis());
       for (int partition : involved(partitions.count)) {

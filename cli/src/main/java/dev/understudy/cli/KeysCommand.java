@@ -1,6 +1,6 @@
 package dev.understudy.cli;
 
-import dev.understudy.cli.support.Ranges;
+import dev.understudy.process.support.Ranges;
 import dev.understudy.runtime.Keys;
 import java.io.IOException;
 import java.nio.file.Path;

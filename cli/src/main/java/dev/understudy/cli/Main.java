@@ -1,6 +1,8 @@
 package dev.understudy.cli;
 
 import dev.understudy.cli.support.Failure;
+import dev.understudy.process.ManagerCommand;
+import dev.understudy.process.NodeCommand;
 import dev.understudy.runtime.SetupException;
 import dev.understudy.workload.scenario.ScenarioException;
 import java.io.FileDescriptor;

@@ -2,10 +2,10 @@ package dev.understudy.cli;
 
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.options.OutputOptions;
-import dev.understudy.cli.support.Json;
 import dev.understudy.cli.support.Names;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.env.Address;
+import dev.understudy.process.support.Json;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Request;

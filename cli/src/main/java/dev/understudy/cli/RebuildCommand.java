@@ -2,10 +2,10 @@ package dev.understudy.cli;
 
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.options.OutputOptions;
-import dev.understudy.cli.support.Json;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.cli.support.ProgressLine;
-import dev.understudy.cli.support.Waiting;
+import dev.understudy.process.support.Json;
+import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.RebuildManagers;
 import java.util.concurrent.Callable;

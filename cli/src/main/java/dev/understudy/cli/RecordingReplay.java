@@ -1,7 +1,7 @@
 package dev.understudy.cli;
 
-import dev.understudy.cli.options.ServiceOptions;
-import dev.understudy.cli.recording.Playback;
+import dev.understudy.cli.replay.Playback;
+import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.simulation.trace.Timeline;
 import dev.understudy.simulation.trace.Trace;
 import java.io.IOException;

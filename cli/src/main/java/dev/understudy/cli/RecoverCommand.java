@@ -2,8 +2,8 @@ package dev.understudy.cli;
 
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.options.OutputOptions;
-import dev.understudy.cli.support.Json;
 import dev.understudy.cli.support.Operations;
+import dev.understudy.process.support.Json;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.RecoverAll;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;

@@ -1,15 +1,15 @@
 package dev.understudy.cli;
 
 import dev.understudy.api.ServiceException;
-import dev.understudy.cli.options.ServiceOptions;
 import dev.understudy.cli.replay.ArchivedStretch;
 import dev.understudy.cli.replay.NodeStretch;
 import dev.understudy.cli.replay.Outcome;
 import dev.understudy.cli.replay.Replay;
 import dev.understudy.cli.replay.Stretch;
 import dev.understudy.cli.support.Failure;
-import dev.understudy.cli.support.Json;
 import dev.understudy.client.RequestId;
+import dev.understudy.process.options.ServiceOptions;
+import dev.understudy.process.support.Json;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;

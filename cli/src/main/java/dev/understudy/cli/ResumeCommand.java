@@ -1,6 +1,6 @@
 package dev.understudy.cli;
 
-import dev.understudy.cli.support.Ranges;
+import dev.understudy.process.support.Ranges;
 import dev.understudy.protocol.operations.OperatorMessage;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -1,10 +1,10 @@
 package dev.understudy.cli;
 
 import dev.understudy.cli.options.OutputOptions;
-import dev.understudy.cli.options.ServiceOptions;
-import dev.understudy.cli.options.TuningOptions;
-import dev.understudy.cli.support.Ranges;
-import dev.understudy.simulation.OtherBuild;
+import dev.understudy.process.options.ServiceOptions;
+import dev.understudy.process.options.TuningOptions;
+import dev.understudy.process.support.Ranges;
+import dev.understudy.settings.OtherBuild;
 import dev.understudy.simulation.Simulation;
 import dev.understudy.simulation.Subject;
 import dev.understudy.simulation.explore.Explorer;

@@ -1,6 +1,6 @@
 package dev.understudy.cli;
 
-import dev.understudy.cli.support.Json;
+import dev.understudy.process.support.Json;
 import dev.understudy.simulation.Result;
 import dev.understudy.simulation.explore.Explorer;
 import java.io.IOException;

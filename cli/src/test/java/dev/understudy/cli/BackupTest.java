@@ -8,7 +8,7 @@ import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
 import dev.understudy.cli.backup.Interruptions;
-import dev.understudy.cli.support.Waiting;
+import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.Partitioning;
 import java.io.IOException;
 import java.nio.file.Files;

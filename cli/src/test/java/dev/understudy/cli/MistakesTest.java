@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.understudy.cli.cluster.FreePorts;
-import dev.understudy.cli.support.Hosts;
-import dev.understudy.cli.support.Waiting;
+import dev.understudy.process.support.Hosts;
+import dev.understudy.process.support.Waiting;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

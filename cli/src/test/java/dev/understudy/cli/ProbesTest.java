@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.cli.cluster.FreePorts;
-import dev.understudy.cli.support.Waiting;
 import dev.understudy.env.Rights;
+import dev.understudy.process.support.Waiting;
 import dev.understudy.runtime.Keys;
 import dev.understudy.runtime.Tls;
 import io.netty.handler.ssl.JdkSslContext;

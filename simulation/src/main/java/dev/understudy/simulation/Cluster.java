@@ -17,6 +17,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Route;
 import dev.understudy.service.Service;
+import dev.understudy.settings.Tuning;
 import dev.understudy.state.StateSettings;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fleet;

@@ -89,7 +89,7 @@ public final class Simulation {
   }
 
   private Result run(boolean catches) {
-    try (World world = new World(seed, Tuning.hardware(scenario), threads)) {
+    try (World world = new World(seed, ScenarioHardware.of(scenario), threads)) {
       Run run = new Run(this, world);
       try {
         return run.toEnd();

@@ -23,6 +23,7 @@ import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
 import dev.understudy.service.TypedMethod;
+import dev.understudy.settings.Tuning;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Settings;
 import java.nio.charset.StandardCharsets;

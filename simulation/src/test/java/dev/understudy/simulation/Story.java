@@ -53,7 +53,7 @@ final class Story implements AutoCloseable {
     }
     partitions = scenario.fleet().partitions();
     inbox = Subject.inbox().service(scenario);
-    world = new World(seed, Tuning.hardware(scenario), 1);
+    world = new World(seed, ScenarioHardware.of(scenario), 1);
     watch = new Watch(world, scenario, inbox, false, null, null);
     watch.witness = sightings::add;
     watch.checkers.expectRecoveries();

@@ -1,6 +1,6 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.cli.support.Blocks;
+import dev.understudy.process.support.Blocks;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Codec;

@@ -1,10 +1,10 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.cli.support.Blocks;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
-import dev.understudy.cli.support.Waiting;
 import dev.understudy.env.Address;
+import dev.understudy.process.support.Blocks;
+import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.wire.Switchboard;

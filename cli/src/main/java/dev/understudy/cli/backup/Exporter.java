@@ -1,6 +1,6 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.cli.support.Json;
+import dev.understudy.process.support.Json;
 import dev.understudy.state.rows.GuardedStore;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,7 +1,7 @@
 package dev.understudy.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.understudy.cli.support.Json;
+import dev.understudy.process.support.Json;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -1,7 +1,7 @@
 package dev.understudy.cli.backup;
 
 import dev.understudy.cli.support.ProgressLine;
-import dev.understudy.cli.support.Waiting;
+import dev.understudy.process.support.Waiting;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

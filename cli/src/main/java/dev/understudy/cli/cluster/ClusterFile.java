@@ -1,6 +1,6 @@
 package dev.understudy.cli.cluster;
 
-import dev.understudy.cli.support.Json;
+import dev.understudy.process.support.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.understudy.cli.cluster;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.understudy.cli.Main;
 import dev.understudy.cli.cluster.Shape.Place;
-import dev.understudy.cli.options.StoreKind;
+import dev.understudy.process.options.StoreKind;
 import dev.understudy.workload.scenario.Machine;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,6 +1,6 @@
 package dev.understudy.cli.cluster;
 
-import dev.understudy.cli.options.StoreKind;
+import dev.understudy.process.options.StoreKind;
 import dev.understudy.workload.scenario.Settings;
 import java.util.List;
 

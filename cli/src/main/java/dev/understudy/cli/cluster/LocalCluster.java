@@ -2,12 +2,12 @@ package dev.understudy.cli.cluster;
 
 import dev.understudy.cli.cluster.ClusterFile.Started;
 import dev.understudy.cli.cluster.Shape.Place;
-import dev.understudy.cli.options.SecurityOptions;
 import dev.understudy.cli.support.Failure;
-import dev.understudy.cli.support.Json;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
+import dev.understudy.process.options.SecurityOptions;
+import dev.understudy.process.support.Json;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.runtime.DurableFiles;
 import dev.understudy.runtime.Ports;

@@ -1,9 +1,9 @@
 package dev.understudy.cli.cluster;
 
 import dev.understudy.cli.cluster.Shape.Place;
-import dev.understudy.cli.server.Server;
 import dev.understudy.cli.support.Failure;
-import dev.understudy.cli.support.Waiting;
+import dev.understudy.process.Server;
+import dev.understudy.process.support.Waiting;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,8 +1,8 @@
 package dev.understudy.cli.cluster;
 
-import dev.understudy.cli.support.Ranges;
 import dev.understudy.env.Address;
 import dev.understudy.manager.ClusterPlan;
+import dev.understudy.process.support.Ranges;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.workload.scenario.Machine;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.understudy.cli.cluster;
 
-import dev.understudy.cli.options.StoreKind;
+import dev.understudy.process.options.StoreKind;
 import dev.understudy.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;

@@ -16,7 +16,7 @@ import dev.understudy.cli.support.Operations;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.env.Rights;
 import dev.understudy.runtime.BootFiles;
-import dev.understudy.simulation.Tuning;
+import dev.understudy.settings.Tuning;
 import dev.understudy.workload.load.Part;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Fleet;

@@ -1,6 +1,7 @@
 package dev.understudy.cli.incident;
 
 import dev.understudy.node.Timing;
+import dev.understudy.process.NodeStart;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
@@ -221,7 +222,7 @@ public final class Incident {
   }
 
   /** With the nodes' settings, and real calls among the faults. */
-  public Scenario toScenario(Witnesses.Start start, Schema schema, LoggedCalls logged) {
+  public Scenario toScenario(NodeStart start, Schema schema, LoggedCalls logged) {
     aimAtPrimaries(logged);
     List<LoggedCalls.Logged> calls = logged.inOrder();
     TreeMap<Long, Long> times =

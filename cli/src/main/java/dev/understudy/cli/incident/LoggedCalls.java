@@ -1,7 +1,7 @@
 package dev.understudy.cli.incident;
 
 import dev.understudy.cli.replay.Replay;
-import dev.understudy.cli.support.Json;
+import dev.understudy.process.support.Json;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;

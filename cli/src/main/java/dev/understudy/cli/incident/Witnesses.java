@@ -1,60 +1,36 @@
 package dev.understudy.cli.incident;
 
 import dev.understudy.cli.backup.Partitions;
-import dev.understudy.cli.options.TuningOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.env.Address;
+import dev.understudy.process.NodeStart;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.machine.Position;
-import dev.understudy.workload.scenario.Settings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Asks the nodes for what the managers do not know: their settings, and their logs. */
 public final class Witnesses {
-  private static final String SERVICE = "service";
-
   private final Partitions cluster;
-
-  /** How a node was started. */
-  public record Start(String service, Settings settings) {
-    /** A line for each, with times and sizes as plain numbers. */
-    public String toText() {
-      StringBuilder text = new StringBuilder(SERVICE + "=" + service);
-      settings
-          .values()
-          .forEach((key, value) -> text.append('\n').append(key).append('=').append(value));
-      return text.toString();
-    }
-
-    public static Start fromText(String text) {
-      Map<String, Object> values = new TreeMap<>();
-      text.lines()
-          .map(line -> line.split("=", 2))
-          .forEach(pair -> values.put(pair[0], TuningOptions.typed(pair[1])));
-      return new Start(String.valueOf(values.remove(SERVICE)), new Settings(values));
-    }
-  }
 
   public Witnesses(Partitions cluster) {
     this.cluster = cluster;
   }
 
   /** That of the first node that answers. */
-  public Start start(List<NodeStatus> fleet) {
+  public NodeStart start(List<NodeStatus> fleet) {
     for (NodeStatus node : fleet) {
       if (cluster.askAboutLogs(node.address(), LogMessage.Describe::new)
           instanceof LogMessage.Description description) {
-        return Start.fromText(description.text());
+        return NodeStart.fromText(description.text());
       }
     }
     throw new Failure(

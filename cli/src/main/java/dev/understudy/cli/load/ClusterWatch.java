@@ -1,7 +1,7 @@
 package dev.understudy.cli.load;
 
 import dev.understudy.cli.support.Operations;
-import dev.understudy.cli.support.Waiting;
+import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.Route;
 import dev.understudy.protocol.operations.OperatorMessage.AskPartition;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;

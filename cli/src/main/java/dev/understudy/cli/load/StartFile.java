@@ -1,6 +1,6 @@
 package dev.understudy.cli.load;
 
-import dev.understudy.cli.support.Waiting;
+import dev.understudy.process.support.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,6 +4,7 @@ import dev.understudy.cli.support.Operations;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
+import dev.understudy.process.options.SecurityOptions;
 import dev.understudy.runtime.Security;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

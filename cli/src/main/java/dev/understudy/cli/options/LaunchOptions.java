@@ -1,8 +1,12 @@
 package dev.understudy.cli.options;
 
 import dev.understudy.cli.cluster.Launch;
-import dev.understudy.cli.server.ServerOptions;
-import dev.understudy.cli.support.Ranges;
+import dev.understudy.process.ServerOptions;
+import dev.understudy.process.options.SecurityOptions;
+import dev.understudy.process.options.ServiceOptions;
+import dev.understudy.process.options.StoreKind;
+import dev.understudy.process.options.TuningOptions;
+import dev.understudy.process.support.Ranges;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.workload.scenario.Settings;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package dev.understudy.cli.options;
 
 import dev.understudy.cli.load.LoadRun;
+import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.workload.load.Workload;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

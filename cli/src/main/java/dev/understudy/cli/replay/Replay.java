@@ -1,8 +1,8 @@
 package dev.understudy.cli.replay;
 
 import dev.understudy.cli.support.Failure;
-import dev.understudy.cli.support.Waiting;
 import dev.understudy.client.RequestId;
+import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;

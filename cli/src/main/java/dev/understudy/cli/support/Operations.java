@@ -2,6 +2,7 @@ package dev.understudy.cli.support;
 
 import dev.understudy.env.Address;
 import dev.understudy.manager.Operator;
+import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.AskNodes;

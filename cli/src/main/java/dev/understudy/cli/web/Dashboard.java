@@ -1,6 +1,8 @@
 package dev.understudy.cli.web;
 
-import dev.understudy.cli.support.Json;
+import dev.understudy.process.support.Json;
+import dev.understudy.process.web.Response;
+import dev.understudy.process.web.WebServer;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.AskHistory;
 import dev.understudy.protocol.operations.OperatorMessage.AskKey;

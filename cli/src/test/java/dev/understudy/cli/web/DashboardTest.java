@@ -10,6 +10,7 @@ import dev.understudy.cli.Fleets;
 import dev.understudy.cli.cluster.FreePorts;
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
+import dev.understudy.process.web.WebServer;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;

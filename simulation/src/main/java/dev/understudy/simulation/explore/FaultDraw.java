@@ -1,7 +1,7 @@
 package dev.understudy.simulation.explore;
 
 import dev.understudy.node.Timing;
-import dev.understudy.simulation.Tuning;
+import dev.understudy.settings.Tuning;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import dev.understudy.workload.scenario.Fleet;

@@ -1,6 +1,6 @@
 package dev.understudy.simulation.junit;
 
-import dev.understudy.simulation.OtherBuild;
+import dev.understudy.settings.OtherBuild;
 import dev.understudy.simulation.Subject;
 import dev.understudy.workload.load.Workload;
 import dev.understudy.workload.scenario.Scenario;

@@ -1,5 +1,10 @@
 package dev.understudy.workload.report;
 
+import static dev.understudy.workload.scenario.ReportNumbers.LONGEST;
+import static dev.understudy.workload.scenario.ReportNumbers.OF_CLUSTER;
+import static dev.understudy.workload.scenario.ReportNumbers.OF_OVERLOADS;
+import static dev.understudy.workload.scenario.ReportNumbers.SUMMED;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -24,61 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The outcome of a run. It is immutable. */
 public final class Report {
-  private static final List<String> SUMMED =
-      List.of(
-          "acked_writes",
-          "writes_per_s",
-          "reads_per_s",
-          "writes_over_1s",
-          "unanswered",
-          "refused",
-          "overloads",
-          "requests_checked",
-          "undecided_keys");
-
-  /** Every part of a load sees the same cluster, so these do not add up. */
-  private static final List<String> OF_CLUSTER =
-      List.of(
-          "reconfigurations",
-          "full_copies",
-          "bytes_copied",
-          "under_replicated_s",
-          "manager_messages_per_s");
-
-  private static final List<String> OF_EMULATOR =
-      List.of(
-          "events",
-          "wall_s",
-          "untouched_write_p99_ms",
-          "settled_s",
-          "cluster_start_s",
-          "clients_start_s",
-          "node_frames_per_s",
-          "node_cores",
-          "client_cores",
-          "manager_cores",
-          "node_longest_turn_ms",
-          "manager_longest_turn_ms",
-          "heap_mb",
-          "manager_heap_kb",
-          "node_heap_kb");
-
-  private static final String LONGEST = "longest_write_wait_ms";
-
-  /** Of parts, the worst is reported. */
-  private static final List<String> OF_OVERLOADS = List.of("overload_p50_ms", "overload_p99_ms");
-
-  /** The names that {@code [expect]} may use. */
-  public static final List<String> NUMBERS =
-      Stream.of(
-              SUMMED,
-              OF_OVERLOADS,
-              OF_CLUSTER,
-              List.of(LONGEST, "write_p50_ms", "write_p99_ms", "write_p999_ms", "read_p99_ms"),
-              OF_EMULATOR)
-          .flatMap(List::stream)
-          .toList();
-
   private static final String LONGEST_BY_SECOND = "longest_write_wait_ms_by_s";
   private static final String WRITES_BY_SECOND = "write_us_by_s";
   private static final String FOR_MERGE = "for_merge";

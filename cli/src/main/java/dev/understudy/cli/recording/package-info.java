@@ -1,5 +1,0 @@
-/** Records all that reaches a node or manager, and runs the same code on it again. */
-@NullMarked
-package dev.understudy.cli.recording;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The inside of a node or manager process. */
-@NullMarked
-package dev.understudy.cli.server;
-
-import org.jspecify.annotations.NullMarked;

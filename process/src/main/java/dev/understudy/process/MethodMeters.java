@@ -1,0 +1,115 @@
+package dev.understudy.process;
+
+import dev.understudy.api.ServiceException;
+import dev.understudy.node.calls.CallMeter;
+import dev.understudy.process.web.Metrics;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.service.Glance;
+import dev.understudy.service.Schema;
+import java.util.Locale;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** Counts and times one loop's calls by method. The schema bounds the number of series. */
+final class MethodMeters implements CallMeter {
+  private static final double[] BOUNDS_SECONDS = {
+    0.00025,
+    0.0005,
+    0.001,
+    0.0025,
+    0.005,
+    0.01,
+    0.02,
+    0.05,
+    0.1,
+    0.25,
+    0.5,
+    1,
+    2.5,
+    10,
+    Double.POSITIVE_INFINITY
+  };
+
+  private final Int2ObjectHashMap<Meter> byId = new Int2ObjectHashMap<>();
+  private final Meter unknown = new Meter("(unknown)");
+
+  /** How an attempt failed. */
+  private enum Kind {
+    THROWN,
+    DROPPED,
+    INVALID,
+    EXPIRED,
+    OVERLOADED,
+    REDIRECTED
+  }
+
+  private static final class Meter {
+    final String method;
+    final long[] errors = new long[Kind.values().length];
+    final long[] buckets = new long[BOUNDS_SECONDS.length];
+    double seconds;
+    long calls;
+
+    Meter(String method) {
+      this.method = method;
+    }
+  }
+
+  MethodMeters(Schema schema) {
+    schema.methods().forEach(method -> byId.put(method.id(), new Meter(method.name())));
+  }
+
+  @Override
+  public void onAnswered(int method, Status status, byte[] body, long tookNanos) {
+    Meter meter = byId.getOrDefault(method, unknown);
+    meter.calls++;
+    if (status != Status.OK) {
+      meter.errors[kindOf(status).ordinal()]++;
+      return;
+    }
+    ServiceException thrown = Glance.thrownIn(body);
+    if (thrown != null) {
+      meter.errors[(thrown.wasDropped() ? Kind.DROPPED : Kind.THROWN).ordinal()]++;
+    }
+    double seconds = tookNanos / 1e9;
+    int bucket = 0;
+    while (seconds > BOUNDS_SECONDS[bucket]) {
+      bucket++;
+    }
+    meter.buckets[bucket]++;
+    meter.seconds += seconds;
+  }
+
+  private static Kind kindOf(Status status) {
+    return switch (status) {
+      case INVALID -> Kind.INVALID;
+      case EXPIRED -> Kind.EXPIRED;
+      case OVERLOADED -> Kind.OVERLOADED;
+      default -> Kind.REDIRECTED;
+    };
+  }
+
+  void measure(Metrics metrics, String loop) {
+    byId.values().forEach(meter -> measure(meter, metrics, loop));
+    if (unknown.calls > 0) {
+      measure(unknown, metrics, loop);
+    }
+  }
+
+  private static void measure(Meter meter, Metrics metrics, String loop) {
+    metrics
+        .labelled("loop", loop, "method", meter.method)
+        .counter("calls", "Attempts answered, in any way.", meter.calls)
+        .histogram(
+            "call_seconds",
+            "Time in the node of the calls that ran, replication included.",
+            BOUNDS_SECONDS,
+            meter.buckets,
+            meter.seconds);
+    for (Kind kind : Kind.values()) {
+      metrics
+          .labelled(
+              "loop", loop, "method", meter.method, "kind", kind.name().toLowerCase(Locale.ROOT))
+          .counter("call_errors", "Attempts that returned no value.", meter.errors[kind.ordinal()]);
+    }
+  }
+}

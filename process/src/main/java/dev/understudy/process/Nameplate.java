@@ -1,0 +1,35 @@
+package dev.understudy.process;
+
+import dev.understudy.runtime.DurableFiles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Says whose a process's directory is. Each loop's log names its own cluster and node; this catches
+ * what no single loop can see, such as a manager started on a node's directory, or fewer loops.
+ */
+final class Nameplate {
+  private static final String FILE = "process.txt";
+
+  private Nameplate() {}
+
+  static void claim(Path directory, String identity) throws IOException {
+    Path file = directory.resolve(FILE);
+    String owner =
+        Files.exists(file)
+            ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8).trim()
+            : "";
+    if (owner.equals(identity)) {
+      return;
+    } else if (!owner.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the data directory %s belongs to \"%s\", not to \"%s\": use the same options as before, or another --dir"
+              .formatted(directory, owner, identity));
+    }
+    // A power loss empties a file that was copied and never synced. The logs say what else it took.
+    DurableFiles.createDirectories(directory);
+    DurableFiles.replace(file, (identity + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+}

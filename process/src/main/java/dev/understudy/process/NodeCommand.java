@@ -1,0 +1,183 @@
+package dev.understudy.process;
+
+import dev.understudy.env.Environment;
+import dev.understudy.env.Pacing;
+import dev.understudy.node.NodeOptions;
+import dev.understudy.process.options.ServiceOptions;
+import dev.understudy.process.options.StoreKind;
+import dev.understudy.process.recording.Program;
+import dev.understudy.process.support.Ranges;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.rocks.RocksStore;
+import dev.understudy.rocks.StoreDirectories;
+import dev.understudy.runtime.Natives;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Service;
+import dev.understudy.settings.Tuning;
+import dev.understudy.state.StateSettings;
+import dev.understudy.state.calls.CallLimits;
+import dev.understudy.workload.scenario.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.NativeLibraryLoader;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description =
+        "Runs one node in the foreground. SIGTERM makes it hand over its partitions first.")
+public final class NodeCommand implements Callable<Integer> {
+  private static final long MAX_TURN_GAP_NANOS = 20_000_000;
+
+  /** As a divisor of the heap with which the process starts. */
+  private static final int WRITE_BACK_SHARE = 16;
+
+  /** More would make a restart replay for long. */
+  private static final long MAX_WRITE_BACK_BYTES = 256 << 20;
+
+  /** Room for a worker's caches, and for a call that reads as much as it may. */
+  private static final long WORKER_HEAP_BYTES = 1L << 30;
+
+  /** One loop cannot keep more busy. */
+  private static final int MOST_USUAL_WORKERS = 8;
+
+  @Mixin private ServerOptions server = new ServerOptions();
+
+  @Option(
+      names = "--rack",
+      required = true,
+      paramLabel = "N",
+      description = "Its rack, from 0. Replicas avoid sharing one.")
+  private int rack;
+
+  @Option(
+      names = "--loops",
+      paramLabel = "N",
+      description = "Loops to run, each with its own partitions, log and port. Default: 1.")
+  private int loops = 1;
+
+  @Option(
+      names = "--store",
+      paramLabel = "memory|disk",
+      description = "Where a service's Store lives. Default: disk.")
+  private @Nullable StoreKind store;
+
+  @Option(names = "--sharers", hidden = true, description = "Nodes that run on the same cores.")
+  private int sharers = 1;
+
+  @Mixin private ServiceOptions service = new ServiceOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    int id = Ranges.require("--id", server.id(), 0, NodeIds.machine(-1));
+    Ranges.require("--rack", rack, 0, 1_000_000);
+    Ranges.require("--loops", loops, 1, NodeIds.MAX_LOOPS);
+    Ranges.require("--sharers", sharers, 1, Integer.MAX_VALUE);
+    BoundService bound = service.bind();
+    Settings settings = server.settings();
+    boolean onDisk =
+        Objects.requireNonNullElse(store, StoreKind.of(settings)) == StoreKind.DISK
+            && bound.usesStore();
+    int wanted = onDisk ? (int) settings.number("workers", usualWorkers()) : 1;
+    int workers = StoreDirectories.in(server.directory().resolve("loop-0"), wanted).size();
+    StateSettings state = withRoomToWriteBack(Tuning.state(settings), workers);
+    long heapBytes = Runtime.getRuntime().maxMemory() / loops;
+    CallLimits limits = state.calls().within(heapBytes / workers);
+    List<NodeOptions> options =
+        IntStream.range(0, loops)
+            .mapToObj(
+                loop ->
+                    new NodeOptions(
+                        NodeIds.of(id, loop),
+                        rack,
+                        server.address(loop),
+                        server.managers(),
+                        Tuning.timing(settings),
+                        Tuning.log(settings),
+                        state.withCalls(limits).withIdBytes(heapBytes / 8)))
+            .toList();
+    String name = NodeIds.processName(id);
+    long turnGapNanos = settings.number("turn_gap", Pacing.DEFAULT_LONGEST_GAP_NANOS);
+    if (turnGapNanos > MAX_TURN_GAP_NANOS) {
+      throw new IllegalArgumentException(
+          "turn_gap must be at most 20ms, or heartbeats would be late");
+    }
+    Service hosted = service.host(bound, server.directory());
+    Map<String, Object> actual = new TreeMap<>(settings.values());
+    actual.put("store", (onDisk ? StoreKind.DISK : StoreKind.MEMORY).toString());
+    actual.put("workers", (long) workers);
+    String description =
+        new NodeStart(bound.implementation().getName(), new Settings(actual)).toText();
+    return new Server(name, server, turnGapNanos)
+        .run(
+            "%s --loops %d --store %s"
+                .formatted(name, loops, onDisk ? StoreKind.DISK : StoreKind.MEMORY),
+            IntStream.range(0, loops).mapToObj(loop -> "loop-" + loop).toList(),
+            RuntimeOptions.DEFAULT_MAX_CONNECTIONS,
+            (env, loop, directory) ->
+                Program.of(
+                    options.get(loop),
+                    hosted,
+                    onDisk ? openStores(env, directory, wanted) : List.of(),
+                    description));
+  }
+
+  /**
+   * Half of the cores are for the loop, the kernel and compactions, but two cores gain from two.
+   */
+  private long usualWorkers() {
+    Runtime machine = Runtime.getRuntime();
+    int cores = machine.availableProcessors();
+    long fitting =
+        Math.min(Math.max(Math.min(2, cores), cores / 2), machine.maxMemory() / WORKER_HEAP_BYTES);
+    return Math.max(1, Math.min(MOST_USUAL_WORKERS, fitting / loops / sharers));
+  }
+
+  /**
+   * Each write-back of a partition stores all its request ids. With thousands of partitions, the
+   * usual room would be full after a few writes to each.
+   */
+  private StateSettings withRoomToWriteBack(StateSettings state, int workers) {
+    long roomBytes = Runtime.getRuntime().totalMemory() / WRITE_BACK_SHARE / loops / workers;
+    boolean usual = state.writeBackBytes() == StateSettings.DEFAULTS.writeBackBytes();
+    return usual && roomBytes > state.writeBackBytes()
+        ? state.withWriteBackBytes(Math.min(MAX_WRITE_BACK_BYTES, roomBytes))
+        : state;
+  }
+
+  /**
+   * Left to itself, RocksDB would leave a copy of its library in /tmp each time a node is killed.
+   * The worker unpacks it while the loop recovers the log, and before it opens the store.
+   */
+  private static List<RocksStore> openStores(Environment env, Path directory, int wanted) {
+    List<Path> stores = StoreDirectories.in(directory, wanted);
+    if (stores.size() != wanted) {
+      env.log(
+          Environment.Level.INFO,
+          "Workers: %d, as when this directory was made. A new one would have %d."
+              .formatted(stores.size(), wanted));
+    }
+    env.offload(() -> loadRocksDb(directory.resolveSibling("native")), loaded -> {});
+    return stores.stream().map(RocksStore::new).toList();
+  }
+
+  private static Path loadRocksDb(Path directory) {
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(Files.createDirectories(directory).toString());
+      return directory;
+    } catch (IOException | RuntimeException | UnsatisfiedLinkError failure) {
+      throw Natives.cannotLoad("RocksDB", directory, failure);
+    }
+  }
+}

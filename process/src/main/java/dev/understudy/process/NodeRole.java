@@ -1,0 +1,100 @@
+package dev.understudy.process;
+
+import dev.understudy.env.Environment;
+import dev.understudy.node.Node;
+import dev.understudy.node.NodeOptions;
+import dev.understudy.node.NodeStats;
+import dev.understudy.process.web.Metrics;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Observer;
+import dev.understudy.service.Schema;
+import dev.understudy.service.Service;
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.work.Ailment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A node on one loop. */
+public final class NodeRole implements Role, Observer {
+  private final Node node;
+  private final String loop;
+  private final MethodMeters meters;
+  private long copies;
+  private long copiedBytes;
+
+  public NodeRole(
+      Environment env,
+      NodeOptions options,
+      Service service,
+      @Nullable List<? extends DiskStore> stores,
+      String description,
+      @Nullable Observer observer) {
+    loop = Integer.toString(NodeIds.loop(options.node()));
+    node = Node.start(env, options, service, stores, observer == null ? this : observer);
+    meters = new MethodMeters(Schema.decode(service.schema()));
+    node.meterCalls(meters);
+    node.describeAs(description);
+  }
+
+  /** Nothing here needs the entries, so they are not decoded. */
+  @Override
+  public void onApplied(int partition, Entries run) {}
+
+  @Override
+  public void onCopied(int partition, long bytes) {
+    copies++;
+    copiedBytes += bytes;
+  }
+
+  @Override
+  public boolean isReady() {
+    return node.isRegistered();
+  }
+
+  @Override
+  public boolean isServing() {
+    return node.isServing();
+  }
+
+  @Override
+  public boolean needsRestart() {
+    return node.ailment() != null || node.isStoreStuck();
+  }
+
+  @Override
+  public @Nullable String doom() {
+    Ailment ailment = node.ailment();
+    return ailment != null && ailment.fatal() ? ailment.reason() : null;
+  }
+
+  @Override
+  public void leave(Runnable mayStop) {
+    node.leave(mayStop);
+  }
+
+  @Override
+  public void measure(Metrics metrics) {
+    meters.measure(metrics, loop);
+    NodeStats stats = node.stats();
+    metrics
+        .labelled("loop", loop)
+        .gauge("node_replicas", "Replicas held.", stats.replicas())
+        .gauge("node_primaries", "Partitions led.", stats.primaries())
+        .gauge("node_serving", "Partitions led that take requests.", stats.serving())
+        .gauge("node_peers", "Nodes that share a partition with this one.", stats.peers())
+        .counter("node_writes", "Writes taken as primary.", stats.writes())
+        .counter("node_reads", "Reads taken as primary.", stats.reads())
+        .counter("node_refused", "Requests refused.", stats.refused())
+        .gauge(
+            "node_held_bytes", "Size of the requests that wait for an answer.", stats.heldBytes())
+        .gauge("node_log_bytes", "Size of the log.", stats.logBytes())
+        .gauge(
+            "node_sync_seconds",
+            "How long a sync of the log has been taking.",
+            stats.syncNanos() / 1e9)
+        .gauge("node_copies_running", "Full copies being received.", stats.copies())
+        .counter("node_copies", "Full copies received.", copies)
+        .counter("node_copied_bytes", "Size of the full copies received.", copiedBytes);
+  }
+}

@@ -1,0 +1,30 @@
+package dev.understudy.process;
+
+import dev.understudy.process.web.Metrics;
+import org.jspecify.annotations.Nullable;
+
+/** What runs on one loop: a node or a manager. Every method is called on that loop. */
+public interface Role {
+  /** Whether it has joined the cluster. */
+  boolean isReady();
+
+  /** Whether it does its job at present. */
+  default boolean isServing() {
+    return isReady();
+  }
+
+  /** Whether something is wrong that a restart would mend. */
+  default boolean needsRestart() {
+    return false;
+  }
+
+  /** Why the process must hand over and stop, or null. */
+  default @Nullable String doom() {
+    return null;
+  }
+
+  /** Hands over what it leads, and calls back. */
+  void leave(Runnable mayStop);
+
+  void measure(Metrics metrics);
+}

@@ -1,0 +1,161 @@
+package dev.understudy.process.code;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.understudy.runtime.DurableFiles;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Service;
+import dev.understudy.service.Services;
+import dev.understudy.service.Versions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.ProviderNotFoundException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * Keeps each version of a heap service's code in a node's directory, because a logged write must
+ * always run with the code that first ran it.
+ *
+ * <p>{@code versions/NAME} holds the entries of the class path, as 0, 1 and so on. Its file {@code
+ * class.txt} names the service's class, and is written last. {@code versions/first.txt} names the
+ * version for what the first release logged.
+ */
+public final class KeptVersions {
+  private static final String CLASS = "class.txt";
+
+  private final Path directory;
+  private final Path first;
+  private final Map<String, String> settings;
+  private final Map<Long, Service> loaded = new ConcurrentHashMap<>();
+
+  private KeptVersions(Path nodeDirectory, Map<String, String> settings) {
+    directory = nodeDirectory.resolve("versions");
+    first = directory.resolve("first.txt");
+    this.settings = settings;
+  }
+
+  /** Keeps the node's own version, and runs it too from the copy, which no deployment replaces. */
+  public static Versions open(Path nodeDirectory, BoundService own, List<Path> classpath)
+      throws IOException {
+    for (Path entry : classpath) {
+      if (nodeDirectory.toAbsolutePath().normalize().startsWith(entry.normalize())) {
+        throw new IllegalArgumentException(
+            "the node keeps a copy of its --classpath, so --dir cannot lie inside " + entry);
+      }
+    }
+    KeptVersions versions = new KeptVersions(nodeDirectory, own.description().settingValues());
+    long version =
+        versions.keep(own.implementation().getName(), Classpath.withReferenced(classpath));
+    return new Versions(
+        versions.list(version),
+        version,
+        wanted -> versions.loaded.computeIfAbsent(wanted, versions::load),
+        () -> versions.onAdmitted(version));
+  }
+
+  private long keep(String className, List<Path> classpath) throws IOException {
+    long version = Classpath.version(className, classpath);
+    if (isIntact(version)) {
+      return version;
+    }
+    Path home = homeOf(version);
+    if (Files.exists(home)) {
+      try (Stream<Path> remains = Files.walk(home)) {
+        for (Path each : remains.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(each);
+        }
+      }
+    }
+    for (int i = 0; i < classpath.size(); i++) {
+      Path source = classpath.get(i);
+      Path target = home.resolve(Integer.toString(i));
+      if (Files.isDirectory(source)) {
+        DurableFiles.createDirectories(target);
+        for (String name : Classpath.filesUnder(source)) {
+          write(target.resolve(name), Files.readAllBytes(source.resolve(name)));
+        }
+      } else {
+        write(target, Files.readAllBytes(source));
+      }
+    }
+    write(home.resolve(CLASS), className.getBytes(UTF_8));
+    return version;
+  }
+
+  private static void write(Path file, byte[] contents) throws IOException {
+    DurableFiles.createDirectories(file.resolve("..").normalize());
+    DurableFiles.replace(file, contents);
+  }
+
+  private boolean isIntact(long version) {
+    try {
+      return Classpath.version(classOf(version), entriesOf(version)) == version;
+    } catch (IOException | ProviderNotFoundException unreadable) {
+      return false;
+    }
+  }
+
+  private List<Long> list(long own) throws IOException {
+    long head =
+        Files.exists(first) ? HexFormat.fromHexDigitsToLong(Files.readString(first).strip()) : own;
+    List<Long> kept = new ArrayList<>(List.of(head));
+    try (Stream<Path> homes = Files.list(directory)) {
+      homes
+          .filter(home -> Files.exists(home.resolve(CLASS)))
+          .map(home -> home.getFileName().toString())
+          .filter(name -> name.matches("\\p{XDigit}{16}"))
+          .sorted()
+          .map(HexFormat::fromHexDigitsToLong)
+          .filter(version -> version != head)
+          .forEach(kept::add);
+    }
+    return kept;
+  }
+
+  private Service load(long version) {
+    if (!isIntact(version)) {
+      throw new IllegalStateException(
+          homeOf(version) + " is missing or damaged. Copy it from another node's directory");
+    }
+    try {
+      Class<?> type = Class.forName(classOf(version), true, new LeashedLoader(entriesOf(version)));
+      return Services.bindWithThoseItHas(type, settings);
+    } catch (IOException | ClassNotFoundException failure) {
+      throw new IllegalStateException("cannot load " + homeOf(version) + ": " + failure, failure);
+    }
+  }
+
+  /** A start with the wrong jar, which the managers refuse, must not decide what old logs mean. */
+  private synchronized void onAdmitted(long own) {
+    try {
+      if (!Files.exists(first)) {
+        write(first, Versions.name(own).getBytes(UTF_8));
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private Path homeOf(long version) {
+    return directory.resolve(Versions.name(version));
+  }
+
+  private String classOf(long version) throws IOException {
+    return Files.readString(homeOf(version).resolve(CLASS));
+  }
+
+  private List<Path> entriesOf(long version) {
+    return Stream.iterate(0, number -> number + 1)
+        .map(number -> homeOf(version).resolve(number.toString()))
+        .takeWhile(Files::exists)
+        .toList();
+  }
+}

@@ -1,0 +1,142 @@
+package dev.understudy.process.code;
+
+import dev.understudy.runtime.Leash;
+import dev.understudy.settings.OtherBuild;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassTooLargeException;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Label;
+import org.objectweb.asm.MethodTooLargeException;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+
+/**
+ * Loads a service's classes with a look at the {@link Leash} in each method and each loop. Java
+ * cannot stop a thread, but a call that spins or allocates in its own code then ends when it is
+ * dropped. The size of each new array is checked too, and {@code System.exit} only fails the call.
+ */
+public final class LeashedLoader extends URLClassLoader {
+  public LeashedLoader(List<Path> classpath) {
+    super(
+        classpath.stream().map(OtherBuild::url).toArray(URL[]::new),
+        LeashedLoader.class.getClassLoader());
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    try (InputStream file = getResourceAsStream(name.replace('.', '/') + ".class")) {
+      if (file == null) {
+        throw new ClassNotFoundException(name);
+      }
+      byte[] leashed = leash(file.readAllBytes());
+      return defineClass(name, leashed, 0, leashed.length);
+    } catch (MethodTooLargeException | ClassTooLargeException atTheJvmsLimit) {
+      return super.findClass(name);
+    } catch (IOException unreadable) {
+      throw new ClassNotFoundException(name, unreadable);
+    }
+  }
+
+  private static byte[] leash(byte[] plain) {
+    ClassReader reader = new ClassReader(plain);
+    ClassWriter writer = new ClassWriter(reader, 0);
+    reader.accept(
+        new ClassVisitor(Opcodes.ASM9, writer) {
+          @Override
+          public MethodVisitor visitMethod(
+              int access,
+              String name,
+              String descriptor,
+              @Nullable String signature,
+              String @Nullable [] exceptions) {
+            return new Checks(super.visitMethod(access, name, descriptor, signature, exceptions));
+          }
+        },
+        0);
+    return writer.toByteArray();
+  }
+
+  /** A check leaves the stack as it found it, so the method's frames stay as they are. */
+  private static final class Checks extends MethodVisitor {
+    private static final int REFERENCE_BYTES = 4;
+
+    private final Set<Label> passed = new HashSet<>();
+
+    Checks(MethodVisitor next) {
+      super(Opcodes.ASM9, next);
+    }
+
+    @Override
+    public void visitCode() {
+      super.visitCode();
+      check();
+    }
+
+    @Override
+    public void visitLabel(Label label) {
+      passed.add(label);
+      super.visitLabel(label);
+    }
+
+    @Override
+    public void visitJumpInsn(int opcode, Label target) {
+      if (passed.contains(target)) {
+        check();
+      }
+      super.visitJumpInsn(opcode, target);
+    }
+
+    @Override
+    public void visitIntInsn(int opcode, int operand) {
+      if (opcode == Opcodes.NEWARRAY) {
+        // The two lowest bits of a primitive's code give its size.
+        checkArray(1 << (operand & 3));
+      }
+      super.visitIntInsn(opcode, operand);
+    }
+
+    @Override
+    public void visitTypeInsn(int opcode, String type) {
+      if (opcode == Opcodes.ANEWARRAY) {
+        checkArray(REFERENCE_BYTES);
+      }
+      super.visitTypeInsn(opcode, type);
+    }
+
+    @Override
+    public void visitMethodInsn(
+        int opcode, String owner, String name, String descriptor, boolean isInterface) {
+      boolean exits = owner.equals("java/lang/System") && name.equals("exit");
+      super.visitMethodInsn(
+          opcode, exits ? Type.getInternalName(Leash.class) : owner, name, descriptor, isInterface);
+    }
+
+    @Override
+    public void visitMaxs(int maxStack, int maxLocals) {
+      super.visitMaxs(maxStack + 2, maxLocals);
+    }
+
+    private void checkArray(int elementBytes) {
+      super.visitInsn(Opcodes.DUP);
+      super.visitIntInsn(Opcodes.BIPUSH, elementBytes);
+      visitMethodInsn(
+          Opcodes.INVOKESTATIC, Type.getInternalName(Leash.class), "checkArray", "(II)V", false);
+    }
+
+    private void check() {
+      visitMethodInsn(
+          Opcodes.INVOKESTATIC, Type.getInternalName(Leash.class), "check", "()V", false);
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.understudy.process.options;
+
+import dev.understudy.inbox.StoredInbox;
+import dev.understudy.process.code.Classpath;
+import dev.understudy.process.code.KeptVersions;
+import dev.understudy.process.code.LeashedLoader;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.NamedService;
+import dev.understudy.service.Service;
+import dev.understudy.service.Services;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that choose the hosted service. */
+public final class ServiceOptions {
+  private static final String SETTING = "--setting=";
+
+  @Option(
+      names = "--service",
+      paramLabel = "CLASS",
+      description = "The class that implements the service. Default: the inbox.")
+  private @Nullable String className;
+
+  @Option(
+      names = "--classpath",
+      paramLabel = "JAR",
+      description = "Jars or directories that hold it, separated by colons.")
+  private String classpath = "";
+
+  @Option(
+      names = "--setting",
+      paramLabel = "NAME=VALUE",
+      description = "A setting of the service, such as keep=100.")
+  private Map<String, String> settings = new TreeMap<>();
+
+  private @Nullable ClassLoader loader;
+
+  public boolean isInbox() {
+    return className == null || className.equals(StoredInbox.class.getName());
+  }
+
+  /** Names the class, unless an option has. */
+  public void defaultTo(String name) {
+    className = Objects.requireNonNullElse(className, name);
+  }
+
+  public Map<String, String> settings() {
+    return settings;
+  }
+
+  public Class<?> implementation() {
+    return className == null ? StoredInbox.class : load(className);
+  }
+
+  public BoundService bind() {
+    return Services.bind(implementation(), settings);
+  }
+
+  /**
+   * What a node hosts. It keeps a heap service's code in its directory, unless that lies beside
+   * Understudy's own classes, where no other version could be loaded.
+   */
+  public Service host(BoundService bound, Path nodeDirectory) throws IOException {
+    if (bound.implementation().getClassLoader() != loader) {
+      return bound;
+    }
+    return bound.usesStore()
+        ? new NamedService(bound, Classpath.versionOf(bound.implementation(), entries().toList()))
+        : KeptVersions.open(nodeDirectory, bound, entries().toList());
+  }
+
+  /** Loads a user's class, from {@code --classpath} or beside Understudy's own. */
+  public Class<?> load(String name) {
+    if (loader == null) {
+      loader = new LeashedLoader(entries().toList());
+    }
+    try {
+      return Class.forName(name, true, loader);
+    } catch (ClassNotFoundException | LinkageError missing) {
+      throw new IllegalArgumentException(
+          "cannot load "
+              + name
+              + " ("
+              + missing
+              + "): give its full name, and its jars with --classpath",
+          missing);
+    }
+  }
+
+  /** The same options, for a process that this one starts. */
+  public List<String> arguments() {
+    List<String> arguments = new ArrayList<>();
+    if (className != null) {
+      arguments.add("--service=" + className);
+    }
+    if (!classpath.isEmpty()) {
+      arguments.add(
+          "--classpath="
+              + entries().map(Path::toString).collect(Collectors.joining(File.pathSeparator)));
+    }
+    settings.forEach((name, value) -> arguments.add(SETTING + name + "=" + value));
+    return arguments;
+  }
+
+  /** These arguments, with each earlier one that they do not restate: a new jar keeps its class. */
+  public List<String> over(List<String> earlier) {
+    Map<String, String> bySubject = new LinkedHashMap<>();
+    earlier.forEach(argument -> bySubject.put(subjectOf(argument), argument));
+    arguments().forEach(argument -> bySubject.put(subjectOf(argument), argument));
+    return List.copyOf(bySubject.values());
+  }
+
+  private static String subjectOf(String argument) {
+    int from = argument.startsWith(SETTING) ? SETTING.length() : 0;
+    return argument.substring(0, argument.indexOf('=', from));
+  }
+
+  private Stream<Path> entries() {
+    return Arrays.stream(classpath.split(File.pathSeparator, -1))
+        .filter(entry -> !entry.isEmpty())
+        .map(entry -> Path.of(entry).toAbsolutePath());
+  }
+}

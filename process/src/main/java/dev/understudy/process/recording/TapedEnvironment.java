@@ -1,0 +1,121 @@
+package dev.understudy.process.recording;
+
+import dev.understudy.env.BootMemory;
+import dev.understudy.env.Disk;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Network;
+import dev.understudy.env.Timer;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** An environment whose every input and output passes through a tape. */
+public abstract class TapedEnvironment implements Environment {
+  private final Tape tape;
+  private final RandomGenerator random;
+  private final Network network;
+  private final Disk disk;
+
+  protected TapedEnvironment(Tape tape) {
+    this.tape = tape;
+    random = () -> tape.number(Item.RANDOM, () -> world().random().nextLong());
+    network = new TapedNetwork(tape, () -> world().network());
+    disk = new TapedDisk(tape, () -> world().disk());
+  }
+
+  /** A replay never asks for it. */
+  protected abstract Environment world();
+
+  /** Comes when the process halts, once that is on the tape. */
+  protected abstract void onHalt(String reason);
+
+  @Override
+  public long nanos() {
+    return tape.number(Item.NANOS, () -> world().nanos());
+  }
+
+  @Override
+  public long wallMillis() {
+    return tape.number(Item.WALL_TIME, () -> world().wallMillis());
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public long[] busyNanos() {
+    long[] totals = new long[(int) tape.number(Item.BUSY_NANOS, () -> world().busyNanos().length)];
+    Arrays.setAll(totals, i -> tape.number(Item.BUSY_NANOS, () -> world().busyNanos()[i]));
+    return totals;
+  }
+
+  @Override
+  public double heapShare() {
+    return Double.longBitsToDouble(
+        tape.number(Item.HEAP_SHARE, () -> Double.doubleToLongBits(world().heapShare())));
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    tape.output(Item.TIMER, delayNanos);
+    Tape.Callback due = tape.expect(task);
+    Timer timer = tape.isReplaying() ? due::forget : world().schedule(delayNanos, due::fire);
+    return () -> {
+      tape.output(Item.CANCEL, due.id());
+      timer.cancel();
+    };
+  }
+
+  @Override
+  public void atEndOfTurn(Runnable task) {
+    tape.output(Item.TASK, 0);
+    Tape.Callback due = tape.expect(task);
+    tape.act(() -> world().atEndOfTurn(due::fire));
+  }
+
+  @Override
+  public <T> void offload(int worker, Supplier<T> work, Consumer<T> then) {
+    tape.output(Item.WORK, worker);
+    tape.offload(worker, work, then);
+  }
+
+  @Override
+  public <T> void offloadBulk(Supplier<T> work, Consumer<T> then) {
+    offload(-1, work, then);
+  }
+
+  @Override
+  public Network network() {
+    return network;
+  }
+
+  @Override
+  public Disk disk() {
+    return disk;
+  }
+
+  @Override
+  public BootMemory bootMemory() {
+    return new BootMemory() {
+      @Override
+      public byte[] atStart() {
+        return tape.bytes(Item.BOOT_MEMORY, () -> world().bootMemory().atStart());
+      }
+
+      @Override
+      public void store(byte[] bytes, int length) {
+        tape.output(Item.BOOT_MEMORY, Tape.digest(0, bytes, length));
+        tape.act(() -> world().bootMemory().store(bytes, length));
+      }
+    };
+  }
+
+  @Override
+  public void halt(String reason) {
+    tape.output(Item.HALT, 0);
+    onHalt(reason);
+  }
+}

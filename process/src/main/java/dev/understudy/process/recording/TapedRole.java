@@ -1,0 +1,67 @@
+package dev.understudy.process.recording;
+
+import dev.understudy.process.Role;
+import dev.understudy.process.web.Metrics;
+import dev.understudy.protocol.Observer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A program on a tape. Being started and being told to leave are its only inputs from outside the
+ * environment. The other calls only look at it, so they stay off the record.
+ */
+public final class TapedRole implements Role {
+  final Tape.Callback start;
+  private final Tape.Callback leave;
+  private final List<Runnable> leavers = new ArrayList<>();
+  private @Nullable Role role;
+
+  /** The program's stores are the world's, and a replay has none. */
+  public TapedRole(Tape tape, TapedEnvironment env, Program program, @Nullable Observer observer) {
+    List<TapedStore> stores =
+        IntStream.range(0, program.setup().stores())
+            .mapToObj(number -> new TapedStore(tape, () -> program.stores().get(number)))
+            .toList();
+    Program taped = new Program(program.setup(), program.service(), stores);
+    start = tape.expect(() -> role = taped.start(env, observer));
+    leave = tape.expect(true, in -> role().leave(() -> leavers.forEach(Runnable::run)));
+  }
+
+  private Role role() {
+    return Objects.requireNonNull(role);
+  }
+
+  @Override
+  public void leave(Runnable mayStop) {
+    leavers.add(mayStop);
+    leave.fire();
+  }
+
+  @Override
+  public boolean isReady() {
+    return role().isReady();
+  }
+
+  @Override
+  public boolean isServing() {
+    return role().isServing();
+  }
+
+  @Override
+  public boolean needsRestart() {
+    return role().needsRestart();
+  }
+
+  @Override
+  public @Nullable String doom() {
+    return role().doom();
+  }
+
+  @Override
+  public void measure(Metrics metrics) {
+    role().measure(metrics);
+  }
+}

@@ -1,0 +1,191 @@
+package dev.understudy.process.web;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Rights;
+import dev.understudy.env.Timer;
+import dev.understudy.runtime.Halt;
+import dev.understudy.runtime.Ports;
+import dev.understudy.runtime.RealEnvironment;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.runtime.Security;
+import dev.understudy.runtime.SetupException;
+import dev.understudy.runtime.Tls;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read-only HTTP server on a loop of its own. Under TLS, all but its public paths are for
+ * operators and servers only.
+ */
+public final class WebServer implements AutoCloseable {
+  private static final int MAX_CONNECTIONS = 256;
+  private static final long CONNECTION_SECONDS = 30;
+
+  private final RealEnvironment loop;
+  private final Security security;
+  private final Site site;
+  private int connections;
+
+  /** Answers GET requests. It must not block. */
+  public interface Site {
+    CompletableFuture<Response> get(String path, Map<String, List<String>> query);
+
+    /** Whether a path needs no certificate. */
+    default boolean isPublic(String path) {
+      return false;
+    }
+  }
+
+  private WebServer(Security security, Site site) {
+    this.security = security;
+    this.site = site;
+    loop = RealEnvironment.start(RuntimeOptions.client("http", security, Halt::process));
+  }
+
+  public static WebServer start(Address address, Security security, Site site) {
+    InetSocketAddress local = security.bindable(address);
+    WebServer server = new WebServer(security, site);
+    var bound =
+        new ServerBootstrap()
+            .group(server.loop.eventLoop())
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    server.accept(channel);
+                  }
+                })
+            .bind(local)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      server.close();
+      throw new SetupException(Ports.cannotListen(local, bound.cause()));
+    }
+    return server;
+  }
+
+  private void accept(Channel channel) {
+    Timer limit =
+        loop.schedule(
+            ++connections > MAX_CONNECTIONS ? 0 : TimeUnit.SECONDS.toNanos(CONNECTION_SECONDS),
+            () -> hangUp(channel));
+    channel
+        .closeFuture()
+        .addListener(
+            closed -> {
+              connections--;
+              limit.cancel();
+            });
+    Tls tls = security.tls();
+    if (tls != null) {
+      channel.pipeline().addLast(tls.acceptingAnyone().newHandler(channel.alloc()));
+    }
+    channel.pipeline().addLast(new HttpServerCodec(), new Exchange());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if closing fails.
+  private static void hangUp(Channel channel) {
+    channel.close();
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  /** One request and its answer, after which the connection closes. */
+  private final class Exchange extends SimpleChannelInboundHandler<Object> {
+    private boolean asked;
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Object message) {
+      if (message instanceof HttpRequest request && !asked) {
+        asked = true;
+        var unused =
+            answer(context, request)
+                .exceptionally(failure -> Response.text(500, String.valueOf(failure.getMessage())))
+                .thenAccept(response -> send(context, response));
+      }
+    }
+
+    private CompletableFuture<Response> answer(ChannelHandlerContext context, HttpRequest request) {
+      if (request.decoderResult().isFailure()) {
+        return refuse(400, "malformed request");
+      }
+      if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
+        return refuse(405, "this server is read-only");
+      }
+      try {
+        QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+        return site.isPublic(uri.path()) || mayLook(context.pipeline().get(SslHandler.class))
+            ? site.get(uri.path(), uri.parameters())
+            : refuse(403, "this needs an operator's certificate");
+      } catch (IllegalArgumentException bad) {
+        return refuse(400, String.valueOf(bad.getMessage()));
+      }
+    }
+
+    private static boolean mayLook(@Nullable SslHandler tls) {
+      try {
+        return tls == null || Tls.rightsOf(tls.engine().getSession()) != Rights.CLIENT;
+      } catch (SSLPeerUnverifiedException anonymous) {
+        return false;
+      }
+    }
+
+    private CompletableFuture<Response> refuse(int status, String reason) {
+      return CompletableFuture.completedFuture(Response.text(status, reason));
+    }
+
+    private void send(ChannelHandlerContext context, Response response) {
+      byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
+      FullHttpResponse http =
+          new DefaultFullHttpResponse(
+              HttpVersion.HTTP_1_1,
+              HttpResponseStatus.valueOf(response.status()),
+              Unpooled.wrappedBuffer(body));
+      http.headers()
+          .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+          .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+          .set(HttpHeaderNames.ALLOW, "GET, HEAD")
+          .set(HttpHeaderNames.CONNECTION, "close")
+          .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+          .set(
+              HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'")
+          .set("x-content-type-options", "nosniff");
+      context.writeAndFlush(http).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      hangUp(context.channel());
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.understudy.settings;
+
+import java.io.File;
+import java.net.MalformedURLException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/** Loads another build of a service whose present build is already on the class path. */
+public final class OtherBuild extends URLClassLoader {
+  /** A jar may bundle these, but both builds must see the classes that the framework does. */
+  private static final String SHARED = "(java|dev\\.understudy\\.api)\\..*";
+
+  private OtherBuild(URL[] entries, ClassLoader parent) {
+    super(entries, parent);
+  }
+
+  /** The class of the same name in those jars or directories, which are separated by colons. */
+  public static Class<?> load(Class<?> present, String classpath) {
+    URL[] entries =
+        Arrays.stream(classpath.split(File.pathSeparator, -1))
+            .map(entry -> url(Path.of(entry)))
+            .toArray(URL[]::new);
+    try {
+      return new OtherBuild(entries, present.getClassLoader()).findClass(present.getName());
+    } catch (ClassNotFoundException | LinkageError missing) {
+      throw new IllegalArgumentException(
+          "cannot load " + present.getName() + " from " + classpath + " (" + missing + ")",
+          missing);
+    }
+  }
+
+  /** The address of an entry of a class path, which must exist. */
+  public static URL url(Path entry) {
+    if (!Files.exists(entry)) {
+      throw new IllegalArgumentException(
+          "the class path names " + entry + ", which does not exist");
+    }
+    try {
+      return entry.toUri().toURL();
+    } catch (MalformedURLException bad) {
+      throw new IllegalArgumentException(entry + " is not a usable path", bad);
+    }
+  }
+
+  @Override
+  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+    synchronized (getClassLoadingLock(name)) {
+      boolean isOwn =
+          findLoadedClass(name) == null
+              && !name.matches(SHARED)
+              && findResource(name.replace('.', '/') + ".class") != null;
+      return isOwn ? findClass(name) : super.loadClass(name, resolve);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.understudy.settings;
+
+import dev.understudy.log.LogSettings;
+import dev.understudy.manager.ClusterPlan;
+import dev.understudy.manager.Policy;
+import dev.understudy.node.Timing;
+import dev.understudy.state.StateSettings;
+import dev.understudy.state.calls.CallLimits;
+import dev.understudy.state.copy.CopySettings;
+import dev.understudy.workload.scenario.Settings;
+
+/** Turns the {@code [settings]} of a scenario into the product's own, for real processes too. */
+public final class Tuning {
+  private static final long MILLISECOND = 1_000_000;
+
+  private Tuning() {}
+
+  public static Timing timing(Settings settings) {
+    Timing usual = Timing.DEFAULTS;
+    long lease = settings.number("lease", usual.leaseNanos());
+    return new Timing(
+        settings.number("heartbeat", usual.heartbeatNanos()),
+        lease,
+        settings.number("grace", lease + lease / 5),
+        settings.number("suspicion", usual.suspicionNanos()),
+        settings.number("disk_stall", usual.diskStallNanos()));
+  }
+
+  /** The tail and the cache keep their proportions to the sizes that can be set. */
+  public static LogSettings log(Settings settings) {
+    LogSettings usual = LogSettings.DEFAULTS;
+    int segment = settings.count("segment_bytes", usual.segmentBytes());
+    long limit = settings.number("log_bytes", usual.limitBytes());
+    long replay = settings.number("checkpoint_bytes", Math.min(limit, usual.replayBytes()));
+    long tail = Math.min(limit, segment * (usual.tailBytes() / usual.segmentBytes()));
+    return new LogSettings(segment, tail, replay, limit, Math.min(segment, usual.cacheBytes()));
+  }
+
+  public static StateSettings state(Settings settings) {
+    StateSettings usual = StateSettings.DEFAULTS;
+    CopySettings copy = usual.copy();
+    long window = settings.number("id_window", usual.idWindowMillis() * MILLISECOND) / MILLISECOND;
+    long writeBack = settings.number("checkpoint_bytes", usual.writeBackBytes());
+    return usual
+        .withIdWindowMillis((int) Math.min(window, Integer.MAX_VALUE))
+        .withWriteBackBytes(Math.min(writeBack, usual.writeBackBytes()))
+        .withCalls(
+            new CallLimits(
+                settings.number("call_time", usual.calls().timeNanos()),
+                usual.calls().readBytes(),
+                settings.number("call_memory", usual.calls().memoryBytes())))
+        .withCopy(
+            new CopySettings(
+                settings.flag("pacing", copy.paced()),
+                copy.floorBytesPerSecond(),
+                copy.maxBytesPerSecond(),
+                copy.concurrency()));
+  }
+
+  public static Policy policy(Settings settings) {
+    Policy usual = Policy.DEFAULTS;
+    return new Policy(
+        settings.number("copy_delay", usual.copyDelayNanos()),
+        usual.copiesPerNode(),
+        usual.copiesPerRack(),
+        usual.rebalance());
+  }
+
+  public static ClusterPlan plan(
+      Settings settings, int partitions, int replicas, int expectedNodes) {
+    ClusterPlan usual = new ClusterPlan(partitions, replicas, expectedNodes);
+    return new ClusterPlan(
+        partitions,
+        replicas,
+        expectedNodes,
+        settings.count("min_copies", usual.minCopies()),
+        settings.count("copysets", usual.copysetsPerNode()));
+  }
+}

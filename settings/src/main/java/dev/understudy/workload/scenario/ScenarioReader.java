@@ -1,0 +1,253 @@
+package dev.understudy.workload.scenario;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Turns TOML into a checked scenario. */
+final class ScenarioReader {
+  static final int MAX_BYTES = 1 << 20;
+  private static final int MAX_FAULTS = 10_000;
+  private static final int MAX_BURSTS = 100;
+  private static final TomlMapper TOML = new TomlMapper();
+
+  private ScenarioReader() {}
+
+  /** The mix may name only the given operations; any at all if there are none. */
+  static Scenario parse(String text, Collection<String> operations) {
+    String toml = text.startsWith("\uFEFF") ? text.substring(1) : text;
+    return read(
+        new Table(tree(toml), "", path -> "line " + new Lines(toml).of(path) + ": "), operations);
+  }
+
+  static Scenario change(Scenario scenario, String key, @Nullable Object value) {
+    ObjectNode root = tree(scenario.toToml());
+    int dot = key.indexOf('.');
+    if (dot < 0) {
+      throw new ScenarioException(Names.quote(key) + " needs its table, as in fleet.nodes");
+    }
+    ObjectNode table = root.withObjectProperty(key.substring(0, dot));
+    String name = key.substring(dot + 1);
+    if (value == null) {
+      table.remove(name);
+    } else {
+      if (key.equals("workload.rate") || key.equals("workload.in_flight")) {
+        table.remove(List.of(Keys.RATE.name(), Keys.IN_FLIGHT.name()));
+      }
+      JsonNode node =
+          TOML.valueToTree(
+              value instanceof Duration time ? Quantity.TIME.format(time.toNanos()) : value);
+      table.set(name, node);
+    }
+    return read(new Table(root, "", path -> ""), List.of());
+  }
+
+  private static ObjectNode tree(String toml) {
+    try {
+      return TOML.readTree(toml) instanceof ObjectNode root ? root : TOML.createObjectNode();
+    } catch (JacksonException bad) {
+      throw syntaxError(toml, bad);
+    }
+  }
+
+  private static ScenarioException syntaxError(String toml, JacksonException bad) {
+    JsonLocation where = bad.getLocation();
+    List<String> lines = toml.lines().toList();
+    int number = Math.max(1, Math.min(lines.size(), where == null ? 1 : where.getLineNr()));
+    // The parser notices a second definition only once it has read what follows.
+    if (bad.getOriginalMessage().startsWith("Duplicate key")) {
+      number = firstBadLine(lines, number);
+    }
+    String line = lines.get(number - 1).strip();
+    String hint =
+        line.matches("[^=\"]+=\\s*-?[0-9._]*\\s*\\p{L}[^\"]*")
+            ? ". Text and values with units go in quotes, as in \"3s\""
+            : "";
+    return new ScenarioException(
+        "line %s: %s is not valid TOML (%s)%s"
+            .formatted(number, Names.quote(line), bad.getOriginalMessage(), hint));
+  }
+
+  private static int firstBadLine(List<String> lines, int noticedAt) {
+    int number = noticedAt;
+    while (number > Math.max(1, noticedAt - 50)
+        && hasDuplicate(String.join("\n", lines.subList(0, number - 1)))) {
+      number--;
+    }
+    return number;
+  }
+
+  private static boolean hasDuplicate(String toml) {
+    try {
+      TOML.readTree(toml);
+      return false;
+    } catch (IOException bad) {
+      return String.valueOf(bad.getMessage()).startsWith("Duplicate key");
+    }
+  }
+
+  private static Scenario read(Table root, Collection<String> operations) {
+    root.allowNames(
+        "table", List.of("fleet", "workload", "settings", "burst", "fault", "expect", "origin"));
+    Fleet fleet = fleet(root.table("fleet").allow(Keys.FLEET));
+    Traffic traffic = traffic(root.table("workload").allow(Keys.WORKLOAD));
+    if (!operations.isEmpty()) {
+      root.table("workload").table(Keys.MIX.name()).allowNames("operation", operations);
+    }
+    Table settings = root.table("settings").allowNames("setting", Keys.SETTINGS.keySet());
+    Map<String, Object> values = new TreeMap<>();
+    settings
+        .names()
+        .forEach(
+            name ->
+                values.put(
+                    name, settings.get(name, Objects.requireNonNull(Keys.SETTINGS.get(name)))));
+    Table expect = root.table("expect").allowNames("report number", ReportNumbers.NUMBERS);
+    Map<String, Double> limits = new LinkedHashMap<>();
+    expect.names().forEach(name -> limits.put(name, expect.get(name, Form.real(0, 1e18))));
+    Table origin = root.table("origin").allow(Keys.ORIGIN);
+    return new Scenario(
+        fleet,
+        traffic,
+        new Settings(Collections.unmodifiableMap(values)),
+        root.tables("burst", MAX_BURSTS).stream()
+            .map(table -> burst(table.allow(Keys.BURST), traffic))
+            .toList(),
+        root.tables("fault", MAX_FAULTS).stream()
+            .map(table -> fault(table.allow(Keys.FAULT), fleet, traffic))
+            .toList(),
+        Collections.unmodifiableMap(limits),
+        new Origin(
+            origin.get(Keys.SERVICE), origin.get(Keys.SERVICE_SETTINGS), origin.get(Keys.CALLS)));
+  }
+
+  private static Fleet fleet(Table table) {
+    int nodes = table.count(Keys.NODES);
+    return new Fleet(
+        nodes,
+        fewerThanNodes(table, Keys.RACKS, nodes),
+        table.count(Keys.MANAGERS),
+        table.count(Keys.PARTITIONS),
+        fewerThanNodes(table, Keys.REPLICAS, nodes),
+        table.count(Keys.LOOPS),
+        table.get(Keys.NETWORK),
+        table.get(Keys.UPLINK),
+        table.get(Keys.LATENCY),
+        table.get(Keys.DISK_SYNC),
+        table.get(Keys.DISK_RATE),
+        table.get(Keys.BALLAST));
+  }
+
+  /** A default gives way to a small fleet, but a value that was written down must fit. */
+  private static int fewerThanNodes(Table table, Key<Long> key, int nodes) {
+    int value = table.count(key);
+    table.require(
+        key.name(),
+        value <= nodes || !table.has(key),
+        value + " is more than the " + nodes + " nodes");
+    return Math.min(value, nodes);
+  }
+
+  private static Traffic traffic(Table table) {
+    boolean closed = table.has(Keys.IN_FLIGHT);
+    table.require(
+        Keys.IN_FLIGHT.name(),
+        !closed || !table.has(Keys.RATE),
+        "give either rate, for an open loop, or in_flight, but not both");
+    List<Long> body = table.get(Keys.BODY_BYTES);
+    return new Traffic(
+        table.count(Keys.USERS),
+        table.get(Keys.ZIPF),
+        table.count(Keys.CLIENTS),
+        closed ? 0 : table.get(Keys.RATE),
+        table.count(Keys.IN_FLIGHT),
+        table.get(Keys.WARMUP),
+        table.get(Keys.DURATION),
+        body.get(0).intValue(),
+        body.get(1).intValue(),
+        table.get(Keys.MIX),
+        table.count(Keys.KEEP),
+        table.count(Keys.PRELOAD));
+  }
+
+  private static Burst burst(Table table, Traffic traffic) {
+    int users = table.count(Keys.BURST_USERS);
+    table.require(
+        "users",
+        users <= traffic.users() || !table.has(Keys.BURST_USERS),
+        users + " is more than the workload's " + traffic.users());
+    return new Burst(
+        table.get(Keys.AT),
+        table.get(Keys.BURST_FOR),
+        table.get(Keys.RATE),
+        Math.min(users, traffic.users()));
+  }
+
+  private static Fault fault(Table table, Fleet fleet, Traffic traffic) {
+    Fault.Kind kind = table.get(Keys.DO);
+    List<String> usable = Keys.of(kind).stream().map(Key::name).toList();
+    table
+        .names()
+        .forEach(
+            name ->
+                table.require(
+                    name,
+                    usable.contains(name),
+                    kind + " takes only " + String.join(", ", usable)));
+    Fault fault =
+        Fault.of(
+            table.get(Keys.AT),
+            kind,
+            targets(table, Keys.TARGET, fleet, traffic),
+            table.get(Keys.FOR));
+    table.require(
+        "to",
+        table.get(Keys.TO) <= fault.atNanos(),
+        "a disk can go back only to a time before the fault's 'at'");
+    return switch (kind) {
+      case CUT -> fault.withCut(targets(table, Keys.FROM, fleet, traffic), table.get(Keys.ONE_WAY));
+      case RESTART -> fault.withReboot(table.get(Keys.RESTART_REBOOTS));
+      case ROLLBACK ->
+          fault.withRollback(table.get(Keys.TO)).withReboot(table.get(Keys.ROLLBACK_REBOOTS));
+      case BAD_NETWORK -> fault.withNetwork(table.get(Keys.LOSS), table.get(Keys.DELAY));
+      case SLOW_DISK -> fault.withSync(table.get(Keys.SYNC));
+      case SLOW_STORE -> fault.withDelay(table.get(Keys.EACH));
+      case CLOCK_DRIFT -> fault.withDrift(table.get(Keys.PPM));
+      case CLOCK_JUMP -> fault.withJump(table.get(Keys.BY));
+      default -> fault;
+    };
+  }
+
+  private static List<Target> targets(
+      Table table, Key<List<Target>> key, Fleet fleet, Traffic traffic) {
+    List<Target> targets = table.get(key);
+    for (Target target : targets) {
+      int highest =
+          switch (target.kind()) {
+            case NODE -> fleet.nodes() - 1;
+            case RACK -> fleet.racks() - 1;
+            case MANAGER -> target.argument().equals(Target.LEADER) ? -1 : fleet.managers() - 1;
+            case CLIENT -> traffic.clients() - 1;
+            case ANY -> fleet.nodes();
+            default -> -1;
+          };
+      table.require(
+          key.name(),
+          highest < 0 || Integer.parseInt(target.argument()) <= highest,
+          "this fleet has no " + target + "; the highest is " + target.kind() + ":" + highest);
+    }
+    return targets;
+  }
+}
