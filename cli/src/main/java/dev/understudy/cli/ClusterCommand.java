@@ -1,15 +1,15 @@
 package dev.understudy.cli;
 
+import dev.understudy.cli.cluster.ClusterLayout;
 import dev.understudy.cli.cluster.LocalCluster;
 import dev.understudy.cli.cluster.LocalProcess;
-import dev.understudy.cli.cluster.Shape;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Names;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
-import dev.understudy.workload.scenario.Machine;
+import dev.understudy.workload.scenario.ProcessId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,8 +116,8 @@ final class ClusterCommand {
       throws IOException {
     try (LocalCluster cluster = LocalCluster.in(directory.path);
         Operations operations = cluster.operations()) {
-      int machine = Names.index(Machine.Role.NODE, name);
-      LocalProcess node = cluster.process(new Machine(Machine.Role.NODE, machine));
+      int machine = Names.index(ProcessId.Role.NODE, name);
+      LocalProcess node = cluster.process(new ProcessId(ProcessId.Role.NODE, machine));
       System.out.println(operations.complete(new OperatorMessage.RemoveNode(machine)).text());
       LocalProcess.stop("KILL", List.of(node));
       cluster.forget(node);
@@ -135,8 +135,8 @@ final class ClusterCommand {
       throws IOException {
     try (LocalCluster cluster = LocalCluster.in(directory.path);
         Operations operations = cluster.operations()) {
-      int id = Names.index(Machine.Role.MANAGER, name);
-      LocalProcess manager = cluster.process(new Machine(Machine.Role.MANAGER, id));
+      int id = Names.index(ProcessId.Role.MANAGER, name);
+      LocalProcess manager = cluster.process(new ProcessId(ProcessId.Role.MANAGER, id));
       List<ManagerStatus> seats = operations.status().managers();
       if (2
               * seats.stream()
@@ -163,7 +163,7 @@ final class ClusterCommand {
   }
 
   /** With fewer racks than replicas, a rack holds several of a partition's. */
-  private static String groupOf(LocalProcess process, Shape shape) {
+  private static String groupOf(LocalProcess process, ClusterLayout shape) {
     return process.isNode() && shape.racks() >= shape.replicas()
         ? "rack " + process.place().rack()
         : process.name();

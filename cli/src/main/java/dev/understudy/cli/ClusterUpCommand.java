@@ -1,11 +1,11 @@
 package dev.understudy.cli;
 
 import dev.understudy.cli.cluster.ClusterFile;
+import dev.understudy.cli.cluster.ClusterLayout;
 import dev.understudy.cli.cluster.FreePorts;
 import dev.understudy.cli.cluster.Launch;
 import dev.understudy.cli.cluster.LocalCluster;
 import dev.understudy.cli.cluster.LocalProcess;
-import dev.understudy.cli.cluster.Shape;
 import dev.understudy.cli.options.LaunchOptions;
 import dev.understudy.cli.options.OutputOptions;
 import dev.understudy.cli.support.Failure;
@@ -151,8 +151,8 @@ final class ClusterUpCommand implements Callable<Integer> {
     int nodeCount = Objects.requireNonNullElse(nodes, 3);
     int managerCount = Objects.requireNonNullElse(managers, 3);
     int loops = launch.loopsOr(1, launch.tuning.settings());
-    Shape shape =
-        new Shape(
+    ClusterLayout shape =
+        new ClusterLayout(
             nodeCount,
             Objects.requireNonNullElse(racks, Math.min(3, nodeCount)),
             managerCount,
@@ -161,7 +161,7 @@ final class ClusterUpCommand implements Callable<Integer> {
             loops,
             launch.port != null ? launch.port : FreePorts.firstOf(managerCount + nodeCount * loops),
             Objects.requireNonNullElse(launch.httpPort, 0),
-            Objects.requireNonNullElse(hosts, Shape.LOOPBACK),
+            Objects.requireNonNullElse(hosts, ClusterLayout.LOOPBACK),
             Objects.requireNonNullElse(managerHosts, 0),
             Objects.requireNonNullElse(index, 0));
     return ClusterFile.describing(
@@ -169,7 +169,7 @@ final class ClusterUpCommand implements Callable<Integer> {
   }
 
   private ClusterFile changed(ClusterFile file) {
-    Shape shape = file.shape();
+    ClusterLayout shape = file.shape();
     requireSame("--racks", racks, shape.racks());
     requireSame("--managers", managers, shape.managers());
     requireSame("--partitions", partitions, shape.partitions());

@@ -9,7 +9,7 @@ import dev.understudy.process.support.Json;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Request;
-import dev.understudy.workload.scenario.Machine;
+import dev.understudy.workload.scenario.ProcessId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -45,7 +45,7 @@ final class OperatorCommands {
     private String name = "";
 
     int machine() {
-      return Names.index(Machine.Role.NODE, name);
+      return Names.index(ProcessId.Role.NODE, name);
     }
   }
 
@@ -54,7 +54,7 @@ final class OperatorCommands {
     private String name = "";
 
     int id() {
-      return Names.index(Machine.Role.MANAGER, name);
+      return Names.index(ProcessId.Role.MANAGER, name);
     }
   }
 
@@ -123,14 +123,14 @@ final class OperatorCommands {
         throw new IllegalArgumentException("name the nodes or managers, or give --absent");
       }
       return new OperatorMessage.WriteOff(
-          named(Machine.Role.NODE), named(Machine.Role.MANAGER), absent, confirmed);
+          named(ProcessId.Role.NODE), named(ProcessId.Role.MANAGER), absent, confirmed);
     }
 
-    private List<Integer> named(Machine.Role role) {
+    private List<Integer> named(ProcessId.Role role) {
       return names.stream()
           .map(Names::machine)
           .filter(machine -> machine.role() == role)
-          .map(Machine::index)
+          .map(ProcessId::index)
           .distinct()
           .toList();
     }

@@ -29,7 +29,7 @@ final class Call {
   Chain.@Nullable Member chained;
 
   /** Where the latest attempt awaits its answer, or null while the call waits to be sent. */
-  @Nullable Link link;
+  @Nullable NodeConnection link;
 
   long sentNanos;
   int attempts;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Carries open calls to their outcome: it sends them, takes the answers, and tries again. One timer
  * serves all of them, and runs only while a lane waits.
  */
-final class Dispatcher implements Link.Listener {
+final class Dispatcher implements NodeConnection.Listener {
 
   private static final long STALLED_AFTER_NANOS = 40_000_000;
 
@@ -41,7 +41,7 @@ final class Dispatcher implements Link.Listener {
   private final Routes routes;
   private final Directory directory;
   private final ClusterClock clock;
-  private final Links links;
+  private final NodeConnections links;
   private final Navigator navigator;
   private final OpenCalls calls = new OpenCalls();
   private final Int2ObjectHashMap<Lane> lanes = new Int2ObjectHashMap<>();
@@ -61,7 +61,7 @@ final class Dispatcher implements Link.Listener {
     this.routes = routes;
     this.directory = directory;
     this.clock = clock;
-    links = new Links(env, switchboard, routes, settings.maxConnections(), this);
+    links = new NodeConnections(env, switchboard, routes, settings.maxConnections(), this);
     navigator = new Navigator(routes, links, directory);
     survey = new TimeSurvey(env, routes, links, directory);
   }
@@ -92,7 +92,7 @@ final class Dispatcher implements Link.Listener {
     calls.add(call);
     openBytes += call.command.length;
     lane.add(call);
-    Link link = navigator.aim(lane, now);
+    NodeConnection link = navigator.aim(lane, now);
     if (link != null && clock.takeTurnToSample(now)) {
       link.send(new CallMessage.Ping());
     }
@@ -171,14 +171,14 @@ final class Dispatcher implements Link.Listener {
     return !lane.isEmpty() && now - lane.oldest().madeNanos >= settings.timeoutNanos();
   }
 
-  private void offer(Lane lane, Link link, long now) {
+  private void offer(Lane lane, NodeConnection link, long now) {
     link.outbox.offer(lane, now);
     links.sendSoon(link);
   }
 
   private void resendIfForgotten(Lane lane, long now) {
     Call oldest = lane.oldest();
-    Link link = oldest.link;
+    NodeConnection link = oldest.link;
     if (link != null
         && now - oldest.sentNanos >= links.pace.beyondUsual(RESEND_AFTER_NANOS)
         && link.isDrained()
@@ -191,7 +191,7 @@ final class Dispatcher implements Link.Listener {
 
   /** Sends what can be sent, and looks for a better route if there is reason to. */
   private void advance(Lane lane, long now) {
-    Link link = navigator.aim(lane, now);
+    NodeConnection link = navigator.aim(lane, now);
     if (link != null) {
       offer(lane, link, now);
     }
@@ -201,7 +201,7 @@ final class Dispatcher implements Link.Listener {
   }
 
   @Override
-  public void onMessage(Link link, CallMessage message) {
+  public void onMessage(NodeConnection link, CallMessage message) {
     if (message instanceof CallMessage.Response response) {
       onResponse(link, response);
     } else if (message instanceof CallMessage.Located answer) {
@@ -212,7 +212,7 @@ final class Dispatcher implements Link.Listener {
     }
   }
 
-  private void onResponse(Link link, CallMessage.Response response) {
+  private void onResponse(NodeConnection link, CallMessage.Response response) {
     Call call = calls.get(Call.serialOf(response.tag()));
     if (call == null) {
       return;
@@ -238,7 +238,7 @@ final class Dispatcher implements Link.Listener {
     }
   }
 
-  private void onFailure(Call call, Link link, CallMessage.Response response) {
+  private void onFailure(Call call, NodeConnection link, CallMessage.Response response) {
     Lane lane = call.lane;
     if (call.chained != null && call.chained.isBehindFailure()) {
       giveUp(call, "an earlier call on this key failed");
@@ -264,7 +264,7 @@ final class Dispatcher implements Link.Listener {
   }
 
   /** The partition is not at fault, so its calls keep their place and the whole link slows down. */
-  private void onCrowded(Call call, Link link) {
+  private void onCrowded(Call call, NodeConnection link) {
     Lane lane = call.lane;
     lane.trouble = "its node is overloaded";
     lane.hold(call);
@@ -284,7 +284,7 @@ final class Dispatcher implements Link.Listener {
   }
 
   /** A write that is known never to have been applied can safely take a later time of issue. */
-  private void onExpired(Call call, Link link, byte[] horizon) {
+  private void onExpired(Call call, NodeConnection link, byte[] horizon) {
     if (call.explicit || call.doubts > 0 || call.reissues == MAX_REISSUES) {
       call.doubts += call.explicit ? 1 : 0;
       giveUp(call, "the request id has expired");
@@ -335,7 +335,7 @@ final class Dispatcher implements Link.Listener {
   }
 
   @Override
-  public void onLost(Link link, boolean undelivered, String reason) {
+  public void onLost(NodeConnection link, boolean undelivered, String reason) {
     if (link.isIdle()) {
       return;
     }

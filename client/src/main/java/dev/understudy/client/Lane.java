@@ -24,7 +24,7 @@ final class Lane {
   final int partition;
 
   /** Where the calls that have been sent are waiting: at the primary, or at a relay. */
-  @Nullable Link target;
+  @Nullable NodeConnection target;
 
   /** The node that they are meant for. */
   int primary;
@@ -173,12 +173,12 @@ final class Lane {
     return stalled && window == Integer.MAX_VALUE;
   }
 
-  void sendFirstUnsent(Link link, long now) {
+  void sendFirstUnsent(NodeConnection link, long now) {
     send(Objects.requireNonNull(firstUnsent), link, now);
   }
 
   /** Makes an attempt with a call that waits. */
-  void send(Call call, Link link, long now) {
+  void send(Call call, NodeConnection link, long now) {
     unqueue(call);
     call.attempts++;
     call.doubts++;
@@ -227,7 +227,7 @@ final class Lane {
     }
   }
 
-  private void detach(Call call, Link link) {
+  private void detach(Call call, NodeConnection link) {
     call.link = null;
     link.openCalls--;
     link.outbox.movingCalls -= stalled ? 0 : 1;

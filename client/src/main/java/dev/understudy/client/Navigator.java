@@ -31,10 +31,10 @@ final class Navigator {
   private static final long LOOKUP_ANYWAY_NANOS = 2_000_000_000;
 
   private final Routes routes;
-  private final Links links;
+  private final NodeConnections links;
   private final Directory directory;
 
-  Navigator(Routes routes, Links links, Directory directory) {
+  Navigator(Routes routes, NodeConnections links, Directory directory) {
     this.routes = routes;
     this.links = links;
     this.directory = directory;
@@ -44,18 +44,18 @@ final class Navigator {
    * Chooses the lane's target, and takes back the calls that wait elsewhere. Returns the target if
    * it takes calls now.
    */
-  @Nullable Link aim(Lane lane, long now) {
-    Link target = lane.target;
+  @Nullable NodeConnection aim(Lane lane, long now) {
+    NodeConnection target = lane.target;
     boolean current = !lane.relayed && lane.aimedAtGeneration == routes.generation();
     return current && target != null && target.isWell() ? target : aimAfresh(lane, now);
   }
 
-  private @Nullable Link aimAfresh(Lane lane, long now) {
+  private @Nullable NodeConnection aimAfresh(Lane lane, long now) {
     lane.aimedAtGeneration = routes.generation();
     int node = routes.primary(lane.partition);
-    Link primary = links.to(node);
+    NodeConnection primary = links.to(node);
     long unreachable = primary == null ? 0 : primary.unreachableNanos(now);
-    Link chosen = primary;
+    NodeConnection chosen = primary;
     if (primary == null || !primary.connect(now) || unreachable > 0) {
       lane.doubtsRoute = true;
     }
@@ -80,10 +80,11 @@ final class Navigator {
     return chosen != null && chosen.takesCalls(now) ? chosen : null;
   }
 
-  private @Nullable Link relay(Lane lane, long now) {
+  private @Nullable NodeConnection relay(Lane lane, long now) {
     List<Integer> backups = Objects.requireNonNull(routes.route(lane.partition)).backups();
     for (int i = 0; i < backups.size(); i++) {
-      Link link = links.to(backups.get(Math.floorMod(lane.relayChoice + i, backups.size())));
+      NodeConnection link =
+          links.to(backups.get(Math.floorMod(lane.relayChoice + i, backups.size())));
       if (link != null && link.takesCalls(now) && link.unreachableNanos(now) == 0) {
         return link;
       }
@@ -126,7 +127,7 @@ final class Navigator {
 
   /** Returns how many of them seem able to answer. */
   private int askReplicas(Lane lane, Route route, long now) {
-    Link primary = links.to(route.primary());
+    NodeConnection primary = links.to(route.primary());
     if (primary != null) {
       primary.probe(now);
     }
@@ -144,7 +145,7 @@ final class Navigator {
     boolean due = now >= lane.nextLocateNanos;
     int reachable = 0;
     for (int backup : route.backups()) {
-      Link link = links.to(backup);
+      NodeConnection link = links.to(backup);
       if (link != null && link.connect(now)) {
         if (due) {
           link.send(new CallMessage.Locate(lane.partition, route.version()));

@@ -58,7 +58,7 @@ final class Outbox {
   }
 
   @SuppressWarnings("ReferenceEquality") // An equal turn may be on another link.
-  void send(Link link, long now) {
+  void send(NodeConnection link, long now) {
     List<Lane> sated = new ArrayList<>(0);
     while (movingCalls < window.calls() && !turns.isEmpty()) {
       Turn turn = turns.remove();

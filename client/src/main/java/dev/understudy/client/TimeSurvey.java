@@ -26,7 +26,7 @@ final class TimeSurvey {
 
   private final Environment env;
   private final Routes routes;
-  private final Links links;
+  private final NodeConnections links;
   private final Directory directory;
   private final List<Integer> heard = new ArrayList<>(ENOUGH_NODES);
   private Runnable ready = () -> {};
@@ -35,7 +35,7 @@ final class TimeSurvey {
   private int partition;
   private int rounds;
 
-  TimeSurvey(Environment env, Routes routes, Links links, Directory directory) {
+  TimeSurvey(Environment env, Routes routes, NodeConnections links, Directory directory) {
     this.env = env;
     this.routes = routes;
     this.links = links;
@@ -83,7 +83,7 @@ final class TimeSurvey {
 
   private void ask(int node) {
     long now = env.nanos();
-    Link link = heard.contains(node) ? null : links.to(node);
+    NodeConnection link = heard.contains(node) ? null : links.to(node);
     if (link != null && link.connect(now)) {
       link.send(new CallMessage.Ping());
       link.probe(now);

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 
 /** A machine's disk, which outlives its processes: its faults, and a look at what it holds. */
 public final class Drive {
-  final Link bandwidth;
+  final Bandwidth bandwidth;
   FileSystem files = new FileSystem();
   boolean full;
 
@@ -35,7 +35,7 @@ public final class Drive {
   Drive(Hardware hardware, SeededRandom random) {
     this.hardware = hardware;
     this.random = random;
-    bandwidth = new Link(8 * hardware.diskMegabytesPerSecond());
+    bandwidth = new Bandwidth(8 * hardware.diskMegabytesPerSecond());
     syncNanos = hardware.syncNanos();
   }
 

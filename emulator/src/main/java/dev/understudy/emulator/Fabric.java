@@ -16,7 +16,7 @@ final class Fabric {
   private final Map<Long, Cut> cuts = new LinkedHashMap<>();
   private long cutCount;
 
-  record Uplink(Link out, Link in) {}
+  record Uplink(Bandwidth out, Bandwidth in) {}
 
   private record Cut(BitSet senders, BitSet receivers) {}
 
@@ -35,7 +35,8 @@ final class Fabric {
     if (mbit == 0 || rack == Machine.NO_RACK) {
       return null;
     }
-    return uplinks.computeIfAbsent(rack, key -> new Uplink(new Link(mbit), new Link(mbit)));
+    return uplinks.computeIfAbsent(
+        rack, key -> new Uplink(new Bandwidth(mbit), new Bandwidth(mbit)));
   }
 
   @Nullable Machine find(Address address) {

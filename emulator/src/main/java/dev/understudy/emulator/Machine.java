@@ -15,8 +15,8 @@ public final class Machine {
 
   final World world;
   final Shard shard;
-  final Link out;
-  final Link in;
+  final Bandwidth out;
+  final Bandwidth in;
   final Fabric.@Nullable Uplink uplink;
 
   final long[] work = new long[Work.values().length];
@@ -56,8 +56,8 @@ public final class Machine {
     this.rack = rack;
     address = new Address(name, PORT);
     random = new SeededRandom(SeededRandom.mix(world.seed(), index));
-    out = new Link(world.hardware.networkMbit());
-    in = new Link(world.hardware.networkMbit());
+    out = new Bandwidth(world.hardware.networkMbit());
+    in = new Bandwidth(world.hardware.networkMbit());
     uplink = world.fabric.uplink(rack);
     clock = new Clock(shard);
     drive = new Drive(world.hardware, random);

@@ -28,7 +28,9 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
   /** A {@link Section}. */
   static final int ENTRIES = 1;
 
-  /** A partition's number, damage flag, checkpointed index and {@link Shape} after this batch. */
+  /**
+   * A partition's number, damage flag, checkpointed index and {@link Positions} after this batch.
+   */
   static final int SHAPE = 2;
 
   /** A {@link Manifest}. Shapes of all partitions follow. */

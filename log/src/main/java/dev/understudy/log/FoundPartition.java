@@ -10,7 +10,7 @@ import java.util.Arrays;
 final class FoundPartition {
   private static final int WORDS = 4;
 
-  Shape shape = new Shape();
+  Positions shape = new Positions();
   long checkpointedIndex;
   boolean damaged;
   byte[] note = Partition.NO_NOTE;
@@ -27,7 +27,7 @@ final class FoundPartition {
   private long entriesSeen;
 
   void forgetShape() {
-    shape = new Shape();
+    shape = new Positions();
     checkpointedIndex = 0;
     damaged = false;
     note = Partition.NO_NOTE;
@@ -38,7 +38,7 @@ final class FoundPartition {
     note = Partition.NO_NOTE;
     damaged = in.getBoolean();
     long checkpointed = in.getVar();
-    shape = Shape.decode(in);
+    shape = Positions.decode(in);
     checkpointedIndex = Math.min(checkpointed, shape.lastIndex());
     missedChange = false;
   }

@@ -20,7 +20,7 @@ final class Partition implements PartitionLog {
 
   final int number;
   private final SharedLog log;
-  private final Shape shape;
+  private final Positions shape;
   private @Nullable SectionIndex sections;
   private @Nullable EntryCache cache;
   private boolean damaged;
@@ -65,13 +65,13 @@ final class Partition implements PartitionLog {
   int unansweredAsks;
 
   Partition(SharedLog log, int number) {
-    this(log, number, new Shape(), null, false, 0, NO_NOTE);
+    this(log, number, new Positions(), null, false, 0, NO_NOTE);
   }
 
   Partition(
       SharedLog log,
       int number,
-      Shape shape,
+      Positions shape,
       @Nullable SectionIndex sections,
       boolean damaged,
       long committedIndex,

@@ -11,10 +11,10 @@ import dev.understudy.manager.serve.Departures;
 import dev.understudy.manager.serve.Operations;
 import dev.understudy.manager.serve.Pusher;
 import dev.understudy.manager.serve.StatusQueue;
-import dev.understudy.manager.state.Batch;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
+import dev.understudy.manager.state.Outcomes;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Suspicion;
@@ -112,7 +112,7 @@ final class Leadership implements NodeLinks.Listener {
     pusher.onConfig(config, before);
   }
 
-  void onApplied(long index, Batch batch) {
+  void onApplied(long index, Outcomes batch) {
     batch.events.forEach(agenda::announce);
     if (!batch.removedNodes.isEmpty()) {
       charter = null;

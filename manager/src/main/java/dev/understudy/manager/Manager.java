@@ -9,10 +9,10 @@ import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.link.NodeLinks;
 import dev.understudy.manager.serve.RouteServer;
 import dev.understudy.manager.serve.StatusView;
-import dev.understudy.manager.state.Batch;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
+import dev.understudy.manager.state.Outcomes;
 import dev.understudy.manager.state.Snapshot;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
@@ -235,7 +235,7 @@ public final class Manager {
   private final class Log implements Replicated {
     @Override
     public void apply(long term, long index, byte[] command) {
-      Batch batch = Batch.decode(command);
+      Outcomes batch = Outcomes.decode(command);
       state.apply(term, index, batch);
       if (leadership != null) {
         leadership.onApplied(index, batch);
@@ -255,7 +255,7 @@ public final class Manager {
 
     @Override
     public void restore(byte[] chunk) {
-      state.restore(Batch.decode(chunk));
+      state.restore(Outcomes.decode(chunk));
     }
 
     @Override

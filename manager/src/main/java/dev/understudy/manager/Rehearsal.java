@@ -7,11 +7,11 @@ import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.Judges;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.serve.Pusher;
-import dev.understudy.manager.state.Batch;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
+import dev.understudy.manager.state.Outcomes;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
@@ -126,7 +126,7 @@ final class Rehearsal implements ClusterState.Listener {
   }
 
   private void layOut(byte[] schema) {
-    Batch founding = new Batch();
+    Outcomes founding = new Outcomes();
     founding.plan = new ClusterPlan(PARTITIONS, 3, NODES);
     founding.newSchemas.add(schema);
     founding.enabledSchema = schema;
@@ -144,7 +144,7 @@ final class Rehearsal implements ClusterState.Listener {
               false));
     }
     state.apply(1, ++index, founding);
-    Batch layout = new Batch();
+    Outcomes layout = new Outcomes();
     layout.layout = state.nextLayoutStep();
     state.apply(1, ++index, layout);
   }
@@ -154,7 +154,7 @@ final class Rehearsal implements ClusterState.Listener {
     agenda.after(
         0,
         () -> {
-          state.apply(1, committed, Batch.decode(command));
+          state.apply(1, committed, Outcomes.decode(command));
           planner.onApplied(committed);
         });
     return committed;

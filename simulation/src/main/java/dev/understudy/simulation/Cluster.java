@@ -21,7 +21,7 @@ import dev.understudy.settings.Tuning;
 import dev.understudy.state.StateSettings;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fleet;
-import dev.understudy.workload.scenario.Machine.Role;
+import dev.understudy.workload.scenario.ProcessId.Role;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Settings;
 import dev.understudy.workload.scenario.Targets;
@@ -52,7 +52,7 @@ final class Cluster implements Targets.View {
   private final @Nullable Manager[] running;
   private final Map<String, Host> byMachine = new HashMap<>();
   private final List<Host> joiners = new ArrayList<>();
-  private final Set<dev.understudy.workload.scenario.Machine> joining = new TreeSet<>();
+  private final Set<dev.understudy.workload.scenario.ProcessId> joining = new TreeSet<>();
   private final ClusterPlan plan;
   private int lastLeader = -1;
 
@@ -129,7 +129,8 @@ final class Cluster implements Targets.View {
   /** Says whether it starts now. One that a fault lets join later does not. */
   boolean startClient(Host.Program program) {
     boolean joins =
-        joining.contains(new dev.understudy.workload.scenario.Machine(Role.CLIENT, clients.size()));
+        joining.contains(
+            new dev.understudy.workload.scenario.ProcessId(Role.CLIENT, clients.size()));
     Host client = host("client:" + clients.size(), Machine.NO_RACK, 1, program);
     clients.add(client);
     if (joins) {
@@ -182,7 +183,7 @@ final class Cluster implements Targets.View {
     return node::leave;
   }
 
-  Host host(dev.understudy.workload.scenario.Machine machine) {
+  Host host(dev.understudy.workload.scenario.ProcessId machine) {
     List<Host> hosts =
         machine.role() == Role.NODE ? nodes : machine.role() == Role.MANAGER ? managers : clients;
     return hosts.get(machine.index());

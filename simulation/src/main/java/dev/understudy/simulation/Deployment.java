@@ -94,7 +94,7 @@ final class Deployment implements Reruns {
     if (write == null || bySeed.isEmpty()) {
       return;
     }
-    Inputs inputs = bySeed.get(dev.understudy.state.machine.Machine.seedOf(entry, write));
+    Inputs inputs = bySeed.get(dev.understudy.state.machine.PartitionMachine.seedOf(entry, write));
     if (inputs != null) {
       // An id takes effect twice only if an operator gave up the first time.
       byId.merge(

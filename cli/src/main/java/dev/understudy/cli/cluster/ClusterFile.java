@@ -20,7 +20,7 @@ public record ClusterFile(
     String address,
     List<Started> processes,
     int format,
-    Shape shape,
+    ClusterLayout shape,
     Launch launch,
     int foundingNodes,
     List<String> removed) {
@@ -37,7 +37,7 @@ public record ClusterFile(
       @Nullable Integer httpPort,
       String log) {}
 
-  public static ClusterFile describing(Shape shape, Launch launch, int foundingNodes) {
+  public static ClusterFile describing(ClusterLayout shape, Launch launch, int foundingNodes) {
     return new ClusterFile(
         shape.address(), List.of(), FORMAT, shape, launch, foundingNodes, List.of());
   }
@@ -58,7 +58,7 @@ public record ClusterFile(
     return file;
   }
 
-  public ClusterFile with(Shape newShape, Launch newLaunch) {
+  public ClusterFile with(ClusterLayout newShape, Launch newLaunch) {
     return new ClusterFile(address, processes, format, newShape, newLaunch, foundingNodes, removed);
   }
 

@@ -2,9 +2,9 @@ package dev.understudy.cli.cluster;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.understudy.cli.Main;
-import dev.understudy.cli.cluster.Shape.Place;
+import dev.understudy.cli.cluster.ClusterLayout.Place;
 import dev.understudy.process.options.StoreKind;
-import dev.understudy.workload.scenario.Machine;
+import dev.understudy.workload.scenario.ProcessId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -27,12 +27,12 @@ final class Commands {
   private static final long LEAST_PAUSELESS_MEMORY_MB = 12_000;
   private static final long MOST_TOUCHED_MB = 4096;
 
-  private final Shape shape;
+  private final ClusterLayout shape;
   private final Launch launch;
   private final List<Place> nodes;
   private final @Nullable Cores cores;
 
-  Commands(Shape shape, Launch launch) {
+  Commands(ClusterLayout shape, Launch launch) {
     this.shape = shape;
     this.launch = launch;
     nodes = shape.places().stream().filter(Commands::isNode).toList();
@@ -40,7 +40,7 @@ final class Commands {
   }
 
   static boolean isNode(Place place) {
-    return place.machine().role() == Machine.Role.NODE;
+    return place.machine().role() == ProcessId.Role.NODE;
   }
 
   /** Everything up to and including the main class. */

@@ -5,8 +5,8 @@ import dev.understudy.workload.scenario.Settings;
 import java.util.List;
 
 /**
- * How a machine's processes are started. Unlike the {@link Shape}, most of it may change between
- * starts.
+ * How a machine's processes are started. Unlike the {@link ClusterLayout}, most of it may change
+ * between starts.
  *
  * @param coresPerNode 0 leaves the processes unpinned
  * @param heapMb a node's heap, fixed and touched at the start; 0 lets it grow, unless the node is

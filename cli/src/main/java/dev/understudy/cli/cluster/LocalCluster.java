@@ -1,7 +1,7 @@
 package dev.understudy.cli.cluster;
 
 import dev.understudy.cli.cluster.ClusterFile.Started;
-import dev.understudy.cli.cluster.Shape.Place;
+import dev.understudy.cli.cluster.ClusterLayout.Place;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.env.Address;
@@ -12,7 +12,7 @@ import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.runtime.DurableFiles;
 import dev.understudy.runtime.Ports;
 import dev.understudy.runtime.Security;
-import dev.understudy.workload.scenario.Machine;
+import dev.understudy.workload.scenario.ProcessId;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -37,7 +37,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Path root;
   private final FileChannel lock;
   private final boolean tethered;
-  private final Map<Machine, LocalProcess> processes = new LinkedHashMap<>();
+  private final Map<ProcessId, LocalProcess> processes = new LinkedHashMap<>();
   private ClusterFile file;
   private @Nullable Commands commands;
   private boolean closed;
@@ -82,7 +82,7 @@ public final class LocalCluster implements AutoCloseable {
     return root;
   }
 
-  public synchronized Shape shape() {
+  public synchronized ClusterLayout shape() {
     return file.shape();
   }
 
@@ -91,7 +91,7 @@ public final class LocalCluster implements AutoCloseable {
     return List.copyOf(processes.values());
   }
 
-  public LocalProcess process(Machine machine) {
+  public LocalProcess process(ProcessId machine) {
     LocalProcess process = processes.get(machine);
     if (process == null) {
       throw new IllegalArgumentException(machine + " is not one of the processes in " + root);
@@ -153,7 +153,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Where a process's loops listen. */
   public List<Address> addressesOf(LocalProcess process) {
-    Shape shape = shape();
+    ClusterLayout shape = shape();
     return IntStream.range(0, process.isNode() ? shape.loops() : 1)
         .mapToObj(loop -> new Address(shape.host(), process.place().port() + loop))
         .toList();

@@ -1,6 +1,6 @@
 package dev.understudy.cli.cluster;
 
-import dev.understudy.cli.cluster.Shape.Place;
+import dev.understudy.cli.cluster.ClusterLayout.Place;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.Server;
 import dev.understudy.process.support.Waiting;

@@ -1,13 +1,13 @@
 package dev.understudy.cli.drill;
 
 import dev.understudy.cli.cluster.ClusterFile;
+import dev.understudy.cli.cluster.ClusterLayout;
 import dev.understudy.cli.cluster.Cores;
 import dev.understudy.cli.cluster.FreePorts;
 import dev.understudy.cli.cluster.Launch;
 import dev.understudy.cli.cluster.Linux;
 import dev.understudy.cli.cluster.LocalCluster;
 import dev.understudy.cli.cluster.LocalProcess;
-import dev.understudy.cli.cluster.Shape;
 import dev.understudy.cli.load.ClusterWatch;
 import dev.understudy.cli.load.LoadRun;
 import dev.understudy.cli.options.LaunchOptions;
@@ -20,7 +20,7 @@ import dev.understudy.settings.Tuning;
 import dev.understudy.workload.load.Part;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Fleet;
-import dev.understudy.workload.scenario.Machine;
+import dev.understudy.workload.scenario.ProcessId;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -91,8 +91,8 @@ public final class Drill {
 
   private Report run(LocalCluster cluster, LoadRun.Source source, @Nullable Path history)
       throws IOException {
-    Shape shape = cluster.shape();
-    Set<Machine> late = Injector.latecomers(scenario);
+    ClusterLayout shape = cluster.shape();
+    Set<ProcessId> late = Injector.latecomers(scenario);
     try (Operations operations = cluster.operations();
         Injector injector = new Injector(scenario, cluster, operations, seed, linkMbit)) {
       System.err.printf(
@@ -146,8 +146,8 @@ public final class Drill {
         options.port != null
             ? options.port
             : FreePorts.firstOf(fleet.managers() + fleet.nodes() * loops);
-    Shape shape =
-        new Shape(
+    ClusterLayout shape =
+        new ClusterLayout(
             fleet.nodes(),
             Math.min(fleet.racks(), fleet.nodes()),
             fleet.managers(),
@@ -156,7 +156,7 @@ public final class Drill {
             loops,
             port,
             Objects.requireNonNullElse(options.httpPort, 0),
-            Shape.LOOPBACK,
+            ClusterLayout.LOOPBACK,
             0,
             0);
     Path file = Files.writeString(root.resolve("scenario.toml"), scenario.toToml());

@@ -14,7 +14,7 @@ import dev.understudy.runtime.faults.FaultyEnvironment;
 import dev.understudy.workload.scenario.CutSides;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
-import dev.understudy.workload.scenario.Machine;
+import dev.understudy.workload.scenario.ProcessId;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Targets;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -46,9 +46,9 @@ final class Injector implements AutoCloseable {
   private final LocalCluster cluster;
   private final Operations operations;
   private final Random random;
-  private final Map<Machine, Victim> victims = new TreeMap<>();
-  private final Map<Machine, Sufferer> sufferers = new TreeMap<>();
-  private final Map<Machine, ExecutorService> lanes = new TreeMap<>();
+  private final Map<ProcessId, Victim> victims = new TreeMap<>();
+  private final Map<ProcessId, Sufferer> sufferers = new TreeMap<>();
+  private final Map<ProcessId, ExecutorService> lanes = new TreeMap<>();
   private final ScheduledExecutorService timetable =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("timetable", true));
   private final List<String> failures = new CopyOnWriteArrayList<>();
@@ -77,17 +77,17 @@ final class Injector implements AutoCloseable {
   }
 
   /** The nodes that a {@code join} keeps out of the first placement. */
-  static Set<Machine> latecomers(Scenario scenario) {
+  static Set<ProcessId> latecomers(Scenario scenario) {
     Targets targets = new Targets(scenario, ClusterWatch.NO_ROLES, new Random(0));
     return scenario.faults().stream()
         .filter(fault -> fault.kind() == Kind.JOIN)
         .flatMap(fault -> targets.resolve(fault.target()).stream())
-        .filter(machine -> machine.role() == Machine.Role.NODE)
+        .filter(machine -> machine.role() == ProcessId.Role.NODE)
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
   void addClient(int index, FaultyEnvironment env) {
-    sufferers.put(new Machine(Machine.Role.CLIENT, index), new Sufferer(0, env::apply));
+    sufferers.put(new ProcessId(ProcessId.Role.CLIENT, index), new Sufferer(0, env::apply));
   }
 
   /** Schedules the faults, whose times count from the given moment. */
@@ -118,18 +118,18 @@ final class Injector implements AutoCloseable {
         fault.target().stream()
             .allMatch(
                 target -> target.toString().matches("(node|rack|manager):[0-9]+|nodes|managers"));
-    for (Machine machine : fixed ? targets.resolve(fault.target()) : victims.keySet()) {
+    for (ProcessId machine : fixed ? targets.resolve(fault.target()) : victims.keySet()) {
       on(machine, () -> victim(machine).snapshot(fault.toNanos()));
     }
   }
 
   private void fire(Fault fault, Targets targets, long zeroNanos) {
-    List<Machine> hit = targets.resolve(fault.target());
-    Map<Machine, Blow> blows = new TreeMap<>();
+    List<ProcessId> hit = targets.resolve(fault.target());
+    Map<ProcessId, Blow> blows = new TreeMap<>();
     if (fault.kind() == Kind.CUT) {
-      CutSides<Machine> sides = CutSides.of(hit, targets.resolve(fault.from()));
-      List<Machine> senders = sides.senders();
-      List<Machine> others = sides.receivers();
+      CutSides<ProcessId> sides = CutSides.of(hit, targets.resolve(fault.from()));
+      List<ProcessId> senders = sides.senders();
+      List<ProcessId> others = sides.receivers();
       senders.forEach(
           machine ->
               blows.put(
@@ -157,8 +157,8 @@ final class Injector implements AutoCloseable {
     }
   }
 
-  private Blow blow(Fault fault, Machine machine) {
-    if (machine.role() == Machine.Role.CLIENT) {
+  private Blow blow(Fault fault, ProcessId machine) {
+    if (machine.role() == ProcessId.Role.CLIENT) {
       return lasting(() -> sufferer(machine).suffer(fault));
     }
     Victim victim = victim(machine);
@@ -234,7 +234,7 @@ final class Injector implements AutoCloseable {
     };
   }
 
-  private List<String> listeners(List<Machine> machines) {
+  private List<String> listeners(List<ProcessId> machines) {
     return machines.stream()
         .filter(victims::containsKey)
         .flatMap(machine -> cluster.addressesOf(victim(machine).process).stream())
@@ -242,11 +242,11 @@ final class Injector implements AutoCloseable {
         .toList();
   }
 
-  private Victim victim(Machine machine) {
+  private Victim victim(ProcessId machine) {
     return Objects.requireNonNull(victims.get(machine));
   }
 
-  private Sufferer sufferer(Machine machine) {
+  private Sufferer sufferer(ProcessId machine) {
     return Objects.requireNonNull(sufferers.get(machine));
   }
 
@@ -255,7 +255,7 @@ final class Injector implements AutoCloseable {
         timetable.schedule(guarded(task), nanoTime - System.nanoTime(), TimeUnit.NANOSECONDS);
   }
 
-  private synchronized void on(Machine machine, Runnable task) {
+  private synchronized void on(ProcessId machine, Runnable task) {
     lanes
         .computeIfAbsent(
             machine,

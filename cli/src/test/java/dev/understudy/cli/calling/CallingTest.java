@@ -26,7 +26,7 @@ import dev.understudy.remote.Cluster;
 import dev.understudy.remote.Remote;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.SetupException;
-import dev.understudy.workload.scenario.Machine;
+import dev.understudy.workload.scenario.ProcessId;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -348,7 +348,7 @@ class CallingTest {
                     + " INBOX.APPEND b:__rand_int__ m")
                 .split(" ", -1));
 
-    LocalProcess victim = cluster.processes().process(new Machine(Machine.Role.NODE, 0));
+    LocalProcess victim = cluster.processes().process(new ProcessId(ProcessId.Role.NODE, 0));
     LocalProcess.stop("KILL", List.of(victim));
 
     assertTrue(output(benchmark).contains("requests per second"));

@@ -1,10 +1,10 @@
 package dev.understudy.cli.calling;
 
 import dev.understudy.cli.cluster.ClusterFile;
+import dev.understudy.cli.cluster.ClusterLayout;
 import dev.understudy.cli.cluster.FreePorts;
 import dev.understudy.cli.cluster.Launch;
 import dev.understudy.cli.cluster.LocalCluster;
-import dev.understudy.cli.cluster.Shape;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.env.Address;
 import dev.understudy.gateway.Gateway;
@@ -21,7 +21,8 @@ public record ServingCluster(LocalCluster processes, List<Cluster> clients, Gate
     implements AutoCloseable {
 
   public static ServingCluster start(Path directory) throws IOException {
-    Shape shape = new Shape(3, 3, 1, 12, 3, 1, FreePorts.firstOf(4), 0, Shape.LOOPBACK, 0, 0);
+    ClusterLayout shape =
+        new ClusterLayout(3, 3, 1, 12, 3, 1, FreePorts.firstOf(4), 0, ClusterLayout.LOOPBACK, 0, 0);
     ClusterFile file = ClusterFile.describing(shape, Launch.of(Scenario.parse("").settings()), 3);
     LocalCluster processes = new LocalCluster(directory, true, () -> file);
     try (Operations operations = processes.operations()) {

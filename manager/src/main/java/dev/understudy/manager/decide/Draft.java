@@ -1,7 +1,7 @@
 package dev.understudy.manager.decide;
 
-import dev.understudy.manager.state.Batch;
 import dev.understudy.manager.state.Notes;
+import dev.understudy.manager.state.Outcomes;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Invariant;
@@ -268,8 +268,8 @@ final class Draft {
   Config config() {
     return new Config(
         partition,
-        Batch.THIS_VERSION,
-        newTerm ? Batch.THIS_VERSION : base.term(),
+        Outcomes.THIS_VERSION,
+        newTerm ? Outcomes.THIS_VERSION : base.term(),
         primary,
         List.copyOf(members),
         List.copyOf(learners),
@@ -280,7 +280,7 @@ final class Draft {
         released,
         successor,
         solo,
-        forced ? Batch.THIS_VERSION : base.forcedAt());
+        forced ? Outcomes.THIS_VERSION : base.forcedAt());
   }
 
   /** The configuration to commit, once it is known to follow from the last by the rules. */

@@ -7,10 +7,10 @@ import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.Judges;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
-import dev.understudy.manager.state.Batch;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
+import dev.understudy.manager.state.Outcomes;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
@@ -406,7 +406,7 @@ public final class Planner {
   }
 
   private void commit(Round round) {
-    Batch batch = round.batch;
+    Outcomes batch = round.batch;
     round.drafts.values().removeIf(draft -> !draft.isChanged());
     for (Draft draft : round.drafts.values()) {
       batch.configs.add(draft.checkedConfig());

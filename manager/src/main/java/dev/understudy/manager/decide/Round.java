@@ -1,7 +1,7 @@
 package dev.understudy.manager.decide;
 
-import dev.understudy.manager.state.Batch;
 import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.Outcomes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,7 +9,7 @@ import java.util.Map;
 
 /** One batch in the making. */
 final class Round {
-  final Batch batch = new Batch();
+  final Outcomes batch = new Outcomes();
   final List<Runnable> afterCommit = new ArrayList<>();
   final Map<Integer, Draft> drafts = new LinkedHashMap<>();
 

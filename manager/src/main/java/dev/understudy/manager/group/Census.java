@@ -4,11 +4,11 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.link.NodeLink;
-import dev.understudy.manager.state.Batch;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
+import dev.understudy.manager.state.Outcomes;
 import dev.understudy.manager.state.RebuiltState;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
@@ -156,10 +156,10 @@ final class Census {
   }
 
   /** The whole state, once nobody is awaited. */
-  Batch state(long newEpoch) {
+  Outcomes state(long newEpoch) {
     Set<Integer> everyone = everyone();
     answers.keySet().retainAll(everyone);
-    Batch batch = new Batch();
+    Outcomes batch = new Outcomes();
     everyone.forEach(node -> batch.nodes.add(record(node, batch.newSchemas)));
     batch.enabledSchema = Schemas.toEnableAnew(batch.newSchemas);
     RebuiltState rebuilt = rebuilt(newEpoch);

@@ -3,7 +3,7 @@ package dev.understudy.manager.group;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.link.NodeLink;
-import dev.understudy.manager.state.Batch;
+import dev.understudy.manager.state.Outcomes;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.NotLeader;
@@ -260,7 +260,7 @@ final class Rebuild {
     } else if (hasEveryAnswer() && leavesDoubtUnasked()) {
       end(new Refused(IN_DOUBT));
     } else if (hasEveryAnswer()) {
-      Batch batch = asked.state(epoch);
+      Outcomes batch = asked.state(epoch);
       String what = "the managers were rebuilt from " + asked.answered() + " nodes";
       Event founding =
           new Event(0, env.wallMillis(), Event.Kind.LAID_OUT, NodeIds.NONE, NodeIds.NONE, what);

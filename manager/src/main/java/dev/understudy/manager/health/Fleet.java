@@ -3,11 +3,11 @@ package dev.understudy.manager.health;
 import dev.understudy.manager.index.NodeMap;
 import dev.understudy.manager.index.PartitionList;
 import dev.understudy.manager.link.NodeLink;
-import dev.understudy.manager.state.Batch;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
+import dev.understudy.manager.state.Outcomes;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Config;
@@ -175,7 +175,7 @@ public final class Fleet {
   }
 
   /** Moves changed records into a batch, and marks too if the batch is going anyway or is due. */
-  public void drainInto(Batch batch, boolean marksDue) {
+  public void drainInto(Outcomes batch, boolean marksDue) {
     changed.forEach(view -> batch.nodes.add(view.record));
     changed.clear();
     if (marksDue || !batch.isEmpty()) {

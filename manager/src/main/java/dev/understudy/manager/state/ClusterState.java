@@ -66,14 +66,14 @@ public final class ClusterState {
   }
 
   /** Applies a committed command. */
-  public void apply(long raftTerm, long raftIndex, Batch batch) {
+  public void apply(long raftTerm, long raftIndex, Outcomes batch) {
     version =
         Math.max(raftTerm << INDEX_BITS | raftIndex, Math.max(version, batch.versionFloor) + 1);
     restore(batch);
   }
 
   /** Takes a chunk of a snapshot, whose configurations already have their versions. */
-  public void restore(Batch batch) {
+  public void restore(Outcomes batch) {
     if (batch.plan != null) {
       plan = batch.plan;
       configs = new Config[plan.partitions()];
@@ -107,12 +107,12 @@ public final class ClusterState {
     }
   }
 
-  Batch.Totals totals() {
+  Outcomes.Totals totals() {
     List<Long> lastChanges = nodesInOrder.values().stream().map(NodeEntry::lastChange).toList();
-    return new Batch.Totals(version, schemaVersion, reconfigurations, placed, lastChanges);
+    return new Outcomes.Totals(version, schemaVersion, reconfigurations, placed, lastChanges);
   }
 
-  private void finishRestoring(Batch.Totals totals) {
+  private void finishRestoring(Outcomes.Totals totals) {
     version = totals.version();
     schemaVersion = totals.schemaVersion();
     reconfigurations = totals.reconfigurations();
@@ -162,7 +162,7 @@ public final class ClusterState {
    * The next step of the first placement. Steps are short, so that none costs a leader its office.
    * No node may register between the first and the last.
    */
-  public Batch.LayoutStep nextLayoutStep() {
+  public Outcomes.LayoutStep nextLayoutStep() {
     return layout().stepFrom(placed);
   }
 
@@ -173,7 +173,7 @@ public final class ClusterState {
     return layout;
   }
 
-  private void layOut(Batch.LayoutStep step) {
+  private void layOut(Outcomes.LayoutStep step) {
     if (!step.equals(nextLayoutStep())) {
       throw new IllegalStateException("the log was written by a build with another placement");
     }
@@ -200,14 +200,14 @@ public final class ClusterState {
   }
 
   private Config stamped(Config draft) {
-    if (draft.version() != Batch.THIS_VERSION) {
+    if (draft.version() != Outcomes.THIS_VERSION) {
       return draft;
     }
     reconfigurations++;
     return new Config(
         draft.partition(),
         version,
-        draft.term() == Batch.THIS_VERSION ? version : draft.term(),
+        draft.term() == Outcomes.THIS_VERSION ? version : draft.term(),
         draft.primary(),
         draft.members(),
         draft.learners(),
@@ -218,7 +218,7 @@ public final class ClusterState {
         draft.released(),
         draft.successor(),
         draft.solo(),
-        draft.forcedAt() == Batch.THIS_VERSION ? version : draft.forcedAt());
+        draft.forcedAt() == Outcomes.THIS_VERSION ? version : draft.forcedAt());
   }
 
   private void putConfig(Config config) {

@@ -51,15 +51,15 @@ final class FirstFormat {
       List<Node> nodes,
       List<Integer> removedNodes,
       List<Mark> marks,
-      Batch.@Nullable LayoutStep layout,
+      Outcomes.@Nullable LayoutStep layout,
       List<Note> notes,
       List<Event> events,
       long versionFloor,
-      Batch.@Nullable Totals totals) {}
+      Outcomes.@Nullable Totals totals) {}
 
   private FirstFormat() {}
 
-  static Batch decode(Decoder in) {
+  static Outcomes decode(Decoder in) {
     Body old = BODY.decode(in);
     Map<Integer, List<Integer>> heirs = new HashMap<>();
     old.notes.forEach(note -> heirs.put(note.partition, note.heirs));
@@ -68,8 +68,8 @@ final class FirstFormat {
             .map(note -> new Notes(note.partition, note.outgoing))
             .filter(note -> !note.isEmpty())
             .toList();
-    return Batch.of(
-        new Batch.Body(
+    return Outcomes.of(
+        new Outcomes.Body(
             old.plan,
             old.newSchemas,
             old.enabledSchema,

@@ -31,13 +31,13 @@ final class FirstLayout {
     layout = Layout.of(sites, plan.partitions(), plan.replicas(), plan.copysetsPerNode());
   }
 
-  Batch.LayoutStep stepFrom(int first) {
+  Outcomes.LayoutStep stepFrom(int first) {
     int count = Math.min(PARTITIONS_PER_STEP, plan.partitions() - first);
     long checksum = 0;
     for (int partition = first; partition < first + count; partition++) {
       checksum = checksum * 1_000_003 + Arrays.hashCode(layout.members(partition));
     }
-    return new Batch.LayoutStep(count, checksum);
+    return new Outcomes.LayoutStep(count, checksum);
   }
 
   Config config(int partition, long version) {

@@ -115,10 +115,10 @@ public final class RebuiltState {
   }
 
   /** Makes a batch that holds every node and configuration the whole state. */
-  public void complete(Batch batch) {
+  public void complete(Outcomes batch) {
     batch.plan = plan;
     List<Long> lastChanges = Collections.nCopies(batch.nodes.size(), version);
-    batch.totals = new Batch.Totals(version, version, 0, plan.partitions(), lastChanges);
+    batch.totals = new Outcomes.Totals(version, version, 0, plan.partitions(), lastChanges);
   }
 
   private Member doubted(Config last, int node, long disk) {

@@ -14,10 +14,10 @@ public final class Snapshot implements Iterator<byte[]> {
   private static final int NODES_PER_CHUNK = 2000;
   private static final int CONFIGS_PER_CHUNK = 10_000;
 
-  private final ArrayDeque<Supplier<Batch>> chunks = new ArrayDeque<>();
+  private final ArrayDeque<Supplier<Outcomes>> chunks = new ArrayDeque<>();
 
   public Snapshot(ClusterState state) {
-    Batch first = new Batch();
+    Outcomes first = new Outcomes();
     first.plan = state.hasPlan() ? state.plan() : null;
     first.newSchemas.addAll(state.schemas);
     first.enabledSchema = state.enabledSchema();
@@ -26,14 +26,14 @@ public final class Snapshot implements Iterator<byte[]> {
     addNodes(List.copyOf(state.entries()));
     addConfigs(
         Arrays.asList(Arrays.copyOf(state.configs, state.placed)), new TreeMap<>(state.notes));
-    Batch last = new Batch();
+    Outcomes last = new Outcomes();
     last.totals = state.totals();
     chunks.add(() -> last);
   }
 
   private void addNodes(List<NodeEntry> entries) {
     for (int from = 0; from < entries.size(); from += NODES_PER_CHUNK) {
-      Batch batch = new Batch();
+      Outcomes batch = new Outcomes();
       int to = Math.min(entries.size(), from + NODES_PER_CHUNK);
       for (NodeEntry entry : entries.subList(from, to)) {
         batch.nodes.add(entry.record);
@@ -49,7 +49,7 @@ public final class Snapshot implements Iterator<byte[]> {
       int to = Math.min(configs.size(), from + CONFIGS_PER_CHUNK);
       chunks.add(
           () -> {
-            Batch batch = new Batch();
+            Outcomes batch = new Outcomes();
             batch.configs.addAll(configs.subList(from, to));
             batch.notes.addAll(notes.subMap(from, to).values());
             return batch;

@@ -11,11 +11,11 @@ import dev.understudy.manager.Policy;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.Judges;
 import dev.understudy.manager.link.NodeLink;
-import dev.understudy.manager.state.Batch;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
+import dev.understudy.manager.state.Outcomes;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
@@ -140,17 +140,17 @@ class DecisionsTest {
           Stream.of(row.split(" +"))
               .map(word -> Node.valueOf(word.toUpperCase(Locale.ROOT)))
               .toList();
-      Batch founding = new Batch();
+      Outcomes founding = new Outcomes();
       founding.plan = new ClusterPlan(1, 3, nodes.size());
       founding.newSchemas.add(new byte[] {1});
       founding.enabledSchema = new byte[] {1};
-      Batch failure = new Batch();
+      Outcomes failure = new Outcomes();
       for (int node = 0; node < nodes.size(); node++) {
         founding.nodes.add(record(node, Node.UP));
         failure.nodes.add(record(node, nodes.get(node)));
       }
       state.apply(1, ++index, founding);
-      Batch layout = new Batch();
+      Outcomes layout = new Outcomes();
       layout.layout = state.nextLayoutStep();
       layout.configs.add(
           Config.settled(
@@ -211,7 +211,7 @@ class DecisionsTest {
       env.schedule(
           0,
           () -> {
-            state.apply(1, committed, Batch.decode(command));
+            state.apply(1, committed, Outcomes.decode(command));
             planner.onApplied(committed);
           });
       return committed;

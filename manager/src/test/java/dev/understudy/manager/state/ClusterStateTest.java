@@ -39,7 +39,7 @@ class ClusterStateTest {
   }
 
   private static ClusterState registered() {
-    Batch batch = new Batch();
+    Outcomes batch = new Outcomes();
     batch.plan = new ClusterPlan(PARTITIONS, 3, 4);
     batch.newSchemas.add(new byte[] {1});
     batch.enabledSchema = new byte[] {1};
@@ -51,7 +51,7 @@ class ClusterStateTest {
       batch.marks.add(new Mark(life(node), 10 + node));
     }
     ClusterState state = empty();
-    state.apply(2, 5, Batch.decode(batch.encode()));
+    state.apply(2, 5, Outcomes.decode(batch.encode()));
     return state;
   }
 
@@ -61,20 +61,20 @@ class ClusterStateTest {
 
   private static ClusterState layOut(ClusterState state, int steps) {
     for (int step = 0; step < steps && !state.isLaidOut(); step++) {
-      Batch batch = new Batch();
+      Outcomes batch = new Outcomes();
       batch.layout = state.nextLayoutStep();
-      state.apply(2, 6, Batch.decode(batch.encode()));
+      state.apply(2, 6, Outcomes.decode(batch.encode()));
     }
     return state;
   }
 
-  private static Batch downToOneMember() {
-    Batch batch = new Batch();
+  private static Outcomes downToOneMember() {
+    Outcomes batch = new Outcomes();
     batch.configs.add(
         new Config(
             PARTITIONS - 1,
-            Batch.THIS_VERSION,
-            Batch.THIS_VERSION,
+            Outcomes.THIS_VERSION,
+            Outcomes.THIS_VERSION,
             life(0),
             List.of(life(0)),
             List.of(new Config.Learner(1, life(1).disk(), 0)),
@@ -88,7 +88,7 @@ class ClusterStateTest {
             0));
     batch.notes.add(new Notes(PARTITIONS - 1, 0));
     batch.events.add(new Event(0, 1, Event.Kind.RECONFIGURED, -1, -1, "why"));
-    return Batch.decode(batch.encode());
+    return Outcomes.decode(batch.encode());
   }
 
   private static List<Object> contents(ClusterState state) {
@@ -115,7 +115,7 @@ class ClusterStateTest {
   @Test
   void versionsStayAboveAnAdoptedOne() {
     ClusterState state = laidOut();
-    Batch adoption = new Batch();
+    Outcomes adoption = new Outcomes();
     adoption.versionFloor = 7L << 40;
     state.apply(3, 8, adoption);
     state.apply(3, 9, downToOneMember());
@@ -131,7 +131,7 @@ class ClusterStateTest {
     state.apply(3, 10, downToOneMember());
 
     ClusterState restored = empty();
-    snapshot.forEachRemaining(chunk -> restored.restore(Batch.decode(chunk)));
+    snapshot.forEachRemaining(chunk -> restored.restore(Outcomes.decode(chunk)));
     assertEquals(then, contents(restored));
     restored.apply(3, 10, downToOneMember());
     assertEquals(contents(state), contents(restored));
@@ -141,15 +141,15 @@ class ClusterStateTest {
   void aLayoutGoesOnFromASnapshotTakenHalfway() {
     ClusterState state = layOut(registered(), 3);
     ClusterState restored = empty();
-    new Snapshot(state).forEachRemaining(chunk -> restored.restore(Batch.decode(chunk)));
+    new Snapshot(state).forEachRemaining(chunk -> restored.restore(Outcomes.decode(chunk)));
     assertTrue(restored.isLayingOut());
     assertEquals(contents(layOut(state, PARTITIONS)), contents(layOut(restored, PARTITIONS)));
   }
 
   @Test
   void aLogOfAnotherFormatIsRefused() {
-    byte[] bytes = new Batch().encode();
+    byte[] bytes = new Outcomes().encode();
     bytes[0]++;
-    assertThrows(MalformedException.class, () -> Batch.decode(bytes));
+    assertThrows(MalformedException.class, () -> Outcomes.decode(bytes));
   }
 }

@@ -3,7 +3,7 @@ package dev.understudy.workload.scenario;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.Route;
-import dev.understudy.workload.scenario.Machine.Role;
+import dev.understudy.workload.scenario.ProcessId.Role;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -36,11 +36,11 @@ public final class Targets {
   }
 
   /** The machines, sorted and each once. A role that nobody has just now adds none. */
-  public List<Machine> resolve(List<Target> targets) {
+  public List<ProcessId> resolve(List<Target> targets) {
     return targets.stream().flatMap(this::resolve).distinct().sorted().toList();
   }
 
-  private Stream<Machine> resolve(Target target) {
+  private Stream<ProcessId> resolve(Target target) {
     Fleet fleet = scenario.fleet();
     String argument = target.argument();
     return switch (target.kind()) {
@@ -92,13 +92,13 @@ public final class Targets {
     return route(key).flatMap(route -> route.backups().stream()).mapToInt(NodeIds::machine);
   }
 
-  private static Stream<Machine> every(Role role, int count) {
+  private static Stream<ProcessId> every(Role role, int count) {
     return machines(role, IntStream.range(0, count));
   }
 
-  private static Stream<Machine> machines(Role role, IntStream indexes) {
+  private static Stream<ProcessId> machines(Role role, IntStream indexes) {
     return Arrays.stream(indexes.toArray())
         .filter(index -> index >= 0)
-        .mapToObj(index -> new Machine(role, index));
+        .mapToObj(index -> new ProcessId(role, index));
   }
 }

@@ -7,7 +7,7 @@ import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.ids.IdAccount;
-import dev.understudy.state.machine.Machine;
+import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Groups;
 import java.util.Arrays;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sequel {
   private final Map<byte[], Changed> groups = new TreeMap<>(Arrays::compareUnsigned);
-  private final Machine machine;
+  private final PartitionMachine machine;
 
   /** Takes a row. */
   @FunctionalInterface
@@ -33,7 +33,7 @@ public final class Sequel {
   public Sequel(Position position, byte[] ids) {
     Groups changes = name -> groups.computeIfAbsent(name, absent -> new Changed());
     machine =
-        new Machine(
+        new PartitionMachine(
             new NoService(),
             StateSettings.DEFAULTS.idWindowMillis(),
             () -> changes,

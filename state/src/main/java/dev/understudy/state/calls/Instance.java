@@ -5,7 +5,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
-import dev.understudy.state.machine.Machine;
+import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.GuardedStore;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ final class Instance {
             write.offset(),
             write.length(),
             entry.wallMillis(),
-            Machine.seedOf(entry, write));
+            PartitionMachine.seedOf(entry, write));
     store.setWritable(false);
     return result;
   }

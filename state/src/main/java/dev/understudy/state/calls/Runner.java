@@ -5,7 +5,7 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Place;
 import dev.understudy.service.Dropped;
-import dev.understudy.state.machine.Machine;
+import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.Restoring;
 import dev.understudy.state.work.Invocation;
@@ -47,7 +47,7 @@ final class Runner {
   }
 
   /** The outcome of a request that must not run, or null if it may. */
-  @Nullable Effect screen(Machine machine, Request request) {
+  @Nullable Effect screen(PartitionMachine machine, Request request) {
     if (RestoreStep.isIn(request.bytes(), request.offset(), request.length())) {
       return runStep(machine, request);
     }
@@ -78,7 +78,7 @@ final class Runner {
     return shared.hasRoom(openBytes.get()) ? null : NO_ROOM;
   }
 
-  private Effect runStep(Machine machine, Request request) {
+  private Effect runStep(PartitionMachine machine, Request request) {
     if (!request.isWrite()) {
       return Restoring.report(machine);
     }
@@ -92,7 +92,7 @@ final class Runner {
     return effect;
   }
 
-  StoreCall prepare(Machine machine, Request request) {
+  StoreCall prepare(PartitionMachine machine, Request request) {
     if (instance == null) {
       instance = new Instance(shared.host.service(), machine.rows(), pending, shared.tableSeed);
     }

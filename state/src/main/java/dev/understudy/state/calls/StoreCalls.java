@@ -7,7 +7,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.PartitionState.Answer;
-import dev.understudy.state.machine.Machine;
+import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Track;
@@ -39,7 +39,7 @@ public final class StoreCalls {
 
   /** Where the rows are. All but {@link #onDamaged} is called on the worker. */
   public interface Backing {
-    Machine machine();
+    PartitionMachine machine();
 
     default void beforeCall(Request request) {}
 
@@ -185,7 +185,7 @@ public final class StoreCalls {
     }
 
     @Override
-    @Nullable Invocation begin(Machine machine) {
+    @Nullable Invocation begin(PartitionMachine machine) {
       Request request = request();
       if (request != null) {
         backing.beforeCall(request);
@@ -254,7 +254,7 @@ public final class StoreCalls {
     }
 
     @Override
-    @Nullable Invocation begin(Machine machine) {
+    @Nullable Invocation begin(PartitionMachine machine) {
       for (Entry entry : decoded == null ? run.decode() : decoded) {
         if (entry.write() != null && entry.effect() == null) {
           throw new IllegalStateException("entry " + entry.index() + " lacks its effect");
@@ -314,7 +314,7 @@ public final class StoreCalls {
     }
 
     @Override
-    final @Nullable Invocation begin(Machine machine) {
+    final @Nullable Invocation begin(PartitionMachine machine) {
       if (by.isAbandoned()) {
         return null;
       }

@@ -2,7 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.calls.StoreCalls.Backing;
-import dev.understudy.state.machine.Machine;
+import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Track;
 import dev.understudy.state.work.WorkQueue;
@@ -77,7 +77,7 @@ public abstract class StoreJob implements WorkQueue.Task {
             .likelyGroup(request.bytes(), request.offset(), request.length());
   }
 
-  abstract @Nullable Invocation begin(Machine machine);
+  abstract @Nullable Invocation begin(PartitionMachine machine);
 
   void end() {}
 

@@ -4,7 +4,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.calls.Request;
 import dev.understudy.state.calls.StoreCalls;
-import dev.understudy.state.machine.Machine;
+import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.work.Track;
 import java.io.IOException;
@@ -22,7 +22,7 @@ final class StoredPartition implements StoreCalls.Backing {
   private final DiskEngine engine;
   private Position written;
   private @Nullable CachedRows rows;
-  private @Nullable Machine machine;
+  private @Nullable PartitionMachine machine;
 
   /** The total of applied bytes when the first change since the last write-back was made, or -1. */
   long changedAt = -1;
@@ -55,7 +55,7 @@ final class StoredPartition implements StoreCalls.Backing {
   }
 
   @Override
-  public Machine machine() {
+  public PartitionMachine machine() {
     if (machine == null) {
       byte[] ids = written.index() == 0 ? NO_IDS : engine.store.get(Keys.ids(area));
       if (ids == null) {

@@ -6,7 +6,7 @@ import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.ids.IdAccount;
-import dev.understudy.state.machine.Machine;
+import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.snapshot.Identity;
@@ -41,8 +41,9 @@ public record Host(
     return new Identity(partition, position, service.usesStore());
   }
 
-  public Machine machine(Supplier<? extends Groups> groups, Position position, byte[] encodedIds) {
-    return new Machine(
+  public PartitionMachine machine(
+      Supplier<? extends Groups> groups, Position position, byte[] encodedIds) {
+    return new PartitionMachine(
         service,
         settings.idWindowMillis(),
         groups,

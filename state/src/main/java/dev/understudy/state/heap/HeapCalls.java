@@ -10,7 +10,7 @@ import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.Rerun;
 import dev.understudy.state.calls.CallHost;
 import dev.understudy.state.engine.Host;
-import dev.understudy.state.machine.Machine;
+import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.work.Track;
 import java.io.IOException;
 import java.util.List;
@@ -83,7 +83,7 @@ public final class HeapCalls implements Rerun {
   }
 
   /** Starts a pass from a checkpoint or a copy. */
-  public void begin(Machine machine) {
+  public void begin(PartitionMachine machine) {
     long index = machine.position().index();
     finishedIndex = index;
     changedIndex = index;

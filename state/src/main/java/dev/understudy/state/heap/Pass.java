@@ -7,7 +7,7 @@ import dev.understudy.service.Digests;
 import dev.understudy.service.Dropped;
 import dev.understudy.service.Service;
 import dev.understudy.service.VersionedMachine;
-import dev.understudy.state.machine.Machine;
+import dev.understudy.state.machine.PartitionMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,7 @@ final class Pass {
   /** Stands for a state that cannot be saved, which the next checkpoint reports. */
   private static final VersionedMachine.Sample UNSAVED = new VersionedMachine.Sample(0, 0);
 
-  private final Machine machine;
+  private final PartitionMachine machine;
   private final Service service;
   private final VersionedMachine instance;
   private final Ledger ledger;
@@ -42,7 +42,7 @@ final class Pass {
       boolean hasSwitched,
       @Nullable Stop stop) {}
 
-  Pass(Machine machine, Service service) {
+  Pass(PartitionMachine machine, Service service) {
     this.machine = machine;
     this.service = service;
     instance = (VersionedMachine) machine.instance();

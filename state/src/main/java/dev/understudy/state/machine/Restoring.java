@@ -20,12 +20,12 @@ public final class Restoring {
   private Restoring() {}
 
   /** The answer to a step that does not take effect. */
-  public static Effect report(Machine machine) {
+  public static Effect report(PartitionMachine machine) {
     return new Effect(Effect.Kind.REPEATED, standing(machine.restoration(), machine));
   }
 
   /** Runs a step on the primary, which must have applied every write that has run. */
-  public static Effect run(Machine machine, Write write) {
+  public static Effect run(PartitionMachine machine, Write write) {
     RestoreStep step = RestoreStep.decode(write.command());
     Restoration before = machine.restoration();
     boolean isOurs = before.stage() == Stage.LOADING && before.backup() == step.backup();
@@ -50,7 +50,7 @@ public final class Restoring {
     return ids;
   }
 
-  private static Changes changesOf(RestoreStep step, Machine machine, Write write) {
+  private static Changes changesOf(RestoreStep step, PartitionMachine machine, Write write) {
     Changes changes = new Changes(write);
     long bytes = 0;
     for (RestoreStep.Run run : step.runs()) {
@@ -78,7 +78,7 @@ public final class Restoring {
     return whole;
   }
 
-  private static byte[] standing(Restoration of, Machine machine) {
+  private static byte[] standing(Restoration of, PartitionMachine machine) {
     return RestoreStep.Standing.CODEC.toBytes(
         new RestoreStep.Standing(of.stage(), of.backup(), of.steps(), machine.position()));
   }

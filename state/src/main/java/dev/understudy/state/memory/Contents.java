@@ -2,7 +2,7 @@ package dev.understudy.state.memory;
 
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.engine.Host;
-import dev.understudy.state.machine.Machine;
+import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.Slabs;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Contents implements Supplier<GroupTable>, StoreCalls.Backing {
   private static final byte[] NO_IDS = {};
 
-  final Machine machine;
+  final PartitionMachine machine;
   private final long tableSeed;
   private @Nullable GroupTable table;
   private @Nullable Slabs slabs;
@@ -31,7 +31,7 @@ final class Contents implements Supplier<GroupTable>, StoreCalls.Backing {
   }
 
   @Override
-  public Machine machine() {
+  public PartitionMachine machine() {
     return machine;
   }
 

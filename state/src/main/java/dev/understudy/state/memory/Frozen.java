@@ -2,7 +2,7 @@ package dev.understudy.state.memory;
 
 import dev.understudy.state.engine.Attempt;
 import dev.understudy.state.engine.Host;
-import dev.understudy.state.machine.Machine;
+import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.RowSource;
 import dev.understudy.state.snapshot.HeapImage;
@@ -42,7 +42,7 @@ record Frozen(SnapshotWriter snapshot, long estimatedBytes, Runnable release) {
 
   /** Saves a heap service, on the worker. */
   static Frozen ofHeap(Host host, int partition, Contents contents) {
-    Machine machine = contents.machine;
+    PartitionMachine machine = contents.machine;
     try {
       HeapImage heap = HeapImage.of(machine.instance());
       byte[] ids = machine.encodeIds();

@@ -69,7 +69,7 @@ public final class LoadDriver {
 
   /** Preloads with a few requests open, a message to each user in turn. */
   public void preload(Runnable done) {
-    preload(Batch.Pace.GENTLE, 1, (user, count) -> fill(user), done);
+    preload(FixedWork.Pace.GENTLE, 1, (user, count) -> fill(user), done);
   }
 
   /** Preloads as fast as the cluster allows. */
@@ -78,12 +78,12 @@ public final class LoadDriver {
       FillRuns runs = new FillRuns(load, caller);
       logs.add(runs.log);
       preload(
-          Batch.Pace.BULK,
+          FixedWork.Pace.BULK,
           FillRuns.LONGEST_RUN,
           (user, count) -> runs.send(user, count, clock.getAsLong()),
           done);
     } else {
-      preload(Batch.Pace.BULK, 1, (user, count) -> fill(user), done);
+      preload(FixedWork.Pace.BULK, 1, (user, count) -> fill(user), done);
     }
   }
 
@@ -96,11 +96,11 @@ public final class LoadDriver {
   }
 
   /** Goes round this client's users, with so many messages to each in a round. */
-  private void preload(Batch.Pace pace, int perRound, Filler filler, Runnable done) {
+  private void preload(FixedWork.Pace pace, int perRound, Filler filler, Runnable done) {
     long users = (load.users - index + load.clients() - 1L) / load.clients();
     long rounds = (traffic.preload() + perRound - 1L) / perRound;
     PrimitiveIterator.OfLong turns = LongStream.range(0, users * rounds).iterator();
-    new Batch(
+    new FixedWork(
             env,
             caller,
             clock,
@@ -163,18 +163,18 @@ public final class LoadDriver {
 
   /** Reads back this client's share of all the users that were written. */
   public void readBack(Runnable done) {
-    readBack(Batch.Pace.GENTLE, done);
+    readBack(FixedWork.Pace.GENTLE, done);
   }
 
   /** The same, as fast as the cluster allows. */
   public void readBackInBulk(Runnable done) {
-    readBack(Batch.Pace.BULK, done);
+    readBack(FixedWork.Pace.BULK, done);
   }
 
-  private void readBack(Batch.Pace pace, Runnable done) {
+  private void readBack(FixedWork.Pace pace, Runnable done) {
     Iterator<Integer> users = load.written.share(index, load.clients());
     Iterator<String> realKeys = realCalls.keys();
-    new Batch(
+    new FixedWork(
             env,
             caller,
             clock,

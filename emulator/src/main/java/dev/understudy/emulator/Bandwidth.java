@@ -1,11 +1,11 @@
 package dev.understudy.emulator;
 
 /** Bandwidth that is handed out first come, first served. */
-final class Link {
+final class Bandwidth {
   private final double nanosPerByte;
   private long freeAt;
 
-  Link(long mbit) {
+  Bandwidth(long mbit) {
     nanosPerByte = 8000.0 / mbit;
   }
 

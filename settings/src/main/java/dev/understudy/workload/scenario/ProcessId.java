@@ -3,7 +3,7 @@ package dev.understudy.workload.scenario;
 import org.jspecify.annotations.Nullable;
 
 /** A process of a scenario. */
-public record Machine(Role role, int index) implements Comparable<Machine> {
+public record ProcessId(Role role, int index) implements Comparable<ProcessId> {
   /** What the process runs. */
   public enum Role {
     NODE,
@@ -12,7 +12,7 @@ public record Machine(Role role, int index) implements Comparable<Machine> {
   }
 
   @Override
-  public int compareTo(Machine other) {
+  public int compareTo(ProcessId other) {
     return role == other.role ? Integer.compare(index, other.index) : role.compareTo(other.role);
   }
 
@@ -23,7 +23,7 @@ public record Machine(Role role, int index) implements Comparable<Machine> {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Machine machine && role == machine.role && index == machine.index;
+    return other instanceof ProcessId machine && role == machine.role && index == machine.index;
   }
 
   /** Such as {@code node:7}. */

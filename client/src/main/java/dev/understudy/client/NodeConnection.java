@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to one node, which is dialled when needed, and what is known of its health. */
-final class Link implements Channel.Handler<CallMessage> {
+final class NodeConnection implements Channel.Handler<CallMessage> {
   /** How long a node may say nothing before a ping, and how long it then has to answer. */
   private static final long QUIET_NANOS = 100_000_000;
 
@@ -32,17 +32,17 @@ final class Link implements Channel.Handler<CallMessage> {
 
   /** Hears from links. */
   interface Listener {
-    void onMessage(Link link, CallMessage message);
+    void onMessage(NodeConnection link, CallMessage message);
 
     /** The attempts on the link will get no answer. If undelivered, none of them arrived. */
-    void onLost(Link link, boolean undelivered, String reason);
+    void onLost(NodeConnection link, boolean undelivered, String reason);
   }
 
   final int node;
   final Outbox outbox = new Outbox();
   int openCalls;
 
-  private final Links links;
+  private final NodeConnections links;
   private @Nullable Channel<CallMessage> channel;
   private @Nullable Address address;
 
@@ -75,7 +75,7 @@ final class Link implements Channel.Handler<CallMessage> {
   /** The most slack that the first dial has been given, as the last of a crowd waits longest. */
   private long slackNanos;
 
-  Link(Links links, int node) {
+  NodeConnection(NodeConnections links, int node) {
     this.links = links;
     this.node = node;
   }
@@ -309,7 +309,7 @@ final class Link implements Channel.Handler<CallMessage> {
 
     @Override
     public void onMessage(Channel<CallMessage> from, CallMessage message) {
-      Link.this.onMessage(from, message);
+      NodeConnection.this.onMessage(from, message);
     }
 
     @Override
@@ -317,7 +317,7 @@ final class Link implements Channel.Handler<CallMessage> {
       if (this == rival) {
         rival = null;
       } else {
-        Link.this.onClosed(from, ending, reason);
+        NodeConnection.this.onClosed(from, ending, reason);
       }
     }
   }

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Which positions a partition's log has, and their terms. */
-final class Shape {
+final class Positions {
   private static final List<LogSummary.Run> UNTOUCHED = List.of(new LogSummary.Run(0, 0));
 
   /** Replaced and never changed, because terms change rarely and summaries can then share it. */
@@ -84,7 +84,7 @@ final class Shape {
     lastTermIndex = index;
   }
 
-  void become(Shape other) {
+  void become(Positions other) {
     runs = other.runs;
     baseIndex = other.baseIndex;
     lastIndex = other.lastIndex;
@@ -105,7 +105,7 @@ final class Shape {
     out.putVar(lastIndex);
   }
 
-  static Shape decode(Decoder in) {
+  static Positions decode(Decoder in) {
     List<LogSummary.Run> runs = new ArrayList<>();
     long previous = -1;
     for (int left = in.getCount(); left > 0; left--) {
@@ -116,7 +116,7 @@ final class Shape {
       runs.add(new LogSummary.Run(firstIndex, in.getVar()));
       previous = firstIndex;
     }
-    Shape shape = new Shape();
+    Positions shape = new Positions();
     shape.lastIndex = in.getVar();
     if (runs.isEmpty() || shape.lastIndex < previous || shape.lastIndex > Section.MAX_INDEX) {
       throw new MalformedException("a log has no base, or an impossible end");

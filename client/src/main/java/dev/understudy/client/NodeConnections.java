@@ -14,13 +14,13 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A client's links to nodes, of which there is a limited number. */
-final class Links {
+final class NodeConnections {
   private static final int FEW_DIALS = 32;
   private static final long HANDSHAKE_NANOS = 10_000_000;
   private static final long MOST_SLACK_NANOS = 8_000_000_000L;
 
   final Environment env;
-  final Link.Listener listener;
+  final NodeConnection.Listener listener;
   final Pace pace = new Pace();
   final Redials redials = new Redials();
 
@@ -33,12 +33,17 @@ final class Links {
   private final Switchboard switchboard;
   private final Routes routes;
   private final int limit;
-  private final Map<Integer, Link> leastRecentFirst = new LinkedHashMap<>(16, 0.75f, true);
-  private final ArrayDeque<Link> due = new ArrayDeque<>();
+  private final Map<Integer, NodeConnection> leastRecentFirst =
+      new LinkedHashMap<>(16, 0.75f, true);
+  private final ArrayDeque<NodeConnection> due = new ArrayDeque<>();
   private final Runnable sendDue = this::sendDue;
 
-  Links(
-      Environment env, Switchboard switchboard, Routes routes, int limit, Link.Listener listener) {
+  NodeConnections(
+      Environment env,
+      Switchboard switchboard,
+      Routes routes,
+      int limit,
+      NodeConnection.Listener listener) {
     this.env = env;
     this.switchboard = switchboard;
     this.routes = routes;
@@ -47,18 +52,18 @@ final class Links {
   }
 
   /** The link to a node, or null if there is no such node or every allowed link is busy. */
-  @Nullable Link to(int node) {
-    Link link = leastRecentFirst.get(node);
+  @Nullable NodeConnection to(int node) {
+    NodeConnection link = leastRecentFirst.get(node);
     if (link == null && node != NodeIds.NONE && (leastRecentFirst.size() < limit || evict())) {
-      link = new Link(this, node);
+      link = new NodeConnection(this, node);
       leastRecentFirst.put(node, link);
     }
     return link;
   }
 
   private boolean evict() {
-    for (Iterator<Link> links = leastRecentFirst.values().iterator(); links.hasNext(); ) {
-      Link link = links.next();
+    for (Iterator<NodeConnection> links = leastRecentFirst.values().iterator(); links.hasNext(); ) {
+      NodeConnection link = links.next();
       if (link.isIdle()) {
         link.close();
         links.remove();
@@ -90,7 +95,7 @@ final class Links {
   }
 
   /** Lets the link send from its outbox at the end of this turn. */
-  void sendSoon(Link link) {
+  void sendSoon(NodeConnection link) {
     if (!link.outbox.isDue && !link.outbox.isEmpty()) {
       link.outbox.isDue = true;
       if (due.isEmpty()) {
@@ -103,7 +108,7 @@ final class Links {
   private void sendDue() {
     long now = env.nanos();
     recentNanos = now;
-    for (Link link = due.poll(); link != null; link = due.poll()) {
+    for (NodeConnection link = due.poll(); link != null; link = due.poll()) {
       link.outbox.isDue = false;
       link.outbox.send(link, now);
     }
@@ -111,6 +116,6 @@ final class Links {
 
   void close() {
     sendDue();
-    leastRecentFirst.values().forEach(Link::close);
+    leastRecentFirst.values().forEach(NodeConnection::close);
   }
 }

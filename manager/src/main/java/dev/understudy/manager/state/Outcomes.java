@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * One command in the Raft log, or one chunk of a snapshot. It holds outcomes, never requests, so
  * applying it decides nothing.
  */
-public final class Batch {
+public final class Outcomes {
   /** In a configuration's version, term or {@code forcedAt}: the version that this batch gets. */
   public static final long THIS_VERSION = -1;
 
@@ -105,7 +105,7 @@ public final class Batch {
     return out.toBytes();
   }
 
-  public static Batch decode(byte[] bytes) {
+  public static Outcomes decode(byte[] bytes) {
     Decoder in = new Decoder(bytes);
     int format = in.getByte();
     if (format == FirstFormat.NUMBER) {
@@ -117,8 +117,8 @@ public final class Batch {
     return of(BODY.decode(in), ConfigList.CODEC.decode(in));
   }
 
-  static Batch of(Body body, List<Config> configs) {
-    Batch batch = new Batch();
+  static Outcomes of(Body body, List<Config> configs) {
+    Outcomes batch = new Outcomes();
     batch.plan = body.plan();
     batch.newSchemas.addAll(body.newSchemas());
     batch.enabledSchema = body.enabledSchema();

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Its parts are made at first use, because most partitions of a large fleet are idle.
  */
-public final class Machine {
+public final class PartitionMachine {
   private static final byte[] NOTHING = {};
 
   private final Service service;
@@ -44,7 +44,7 @@ public final class Machine {
    *
    * @param idWindowMillis counts only until the ids or an entry state a window
    */
-  public Machine(
+  public PartitionMachine(
       Service service,
       int idWindowMillis,
       Supplier<? extends Groups> groups,

@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A fixed amount of work, such as the preload, sent as fast as its open requests allow. */
-final class Batch {
+final class FixedWork {
   private static final int WINDOW = 32;
   private static final int WIDEST_WINDOW = 1 << 14;
   private static final long TICK_NANOS = 1_000_000_000;
@@ -38,7 +38,7 @@ final class Batch {
   private @Nullable Timer timer;
 
   /** The supplier sends the next request, or says that there is none. */
-  Batch(
+  FixedWork(
       Environment env,
       Caller caller,
       LongSupplier clock,

@@ -4,7 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.process.support.Ranges;
 import dev.understudy.protocol.NodeIds;
-import dev.understudy.workload.scenario.Machine;
+import dev.understudy.workload.scenario.ProcessId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * @param index this machine's place among the hosts
  * @param httpPort the first of the machine's HTTP ports, or 0 for none
  */
-public record Shape(
+public record ClusterLayout(
     int nodes,
     int racks,
     int managers,
@@ -34,7 +34,7 @@ public record Shape(
     int index) {
   public static final List<String> LOOPBACK = List.of("127.0.0.1");
 
-  public Shape {
+  public ClusterLayout {
     Ranges.require("--nodes", nodes, 1, 1_000_000);
     Ranges.require("--racks", racks, 1, nodes);
     Ranges.require("--managers", managers, 1, 9);
@@ -52,10 +52,10 @@ public record Shape(
   }
 
   /** One process of this machine. The rack of a manager is -1, and an HTTP port of 0 is none. */
-  public record Place(Machine machine, int rack, int port, int httpPort) {}
+  public record Place(ProcessId machine, int rack, int port, int httpPort) {}
 
-  public Shape withNodes(int count) {
-    return new Shape(
+  public ClusterLayout withNodes(int count) {
+    return new ClusterLayout(
         count,
         racks,
         managers,
@@ -91,7 +91,8 @@ public record Shape(
     List<Place> places = new ArrayList<>();
     for (int id = 0; id < managers; id++) {
       if (hostOfManager(id) == index) {
-        places.add(new Place(new Machine(Machine.Role.MANAGER, id), -1, port + id, httpPortAt(id)));
+        places.add(
+            new Place(new ProcessId(ProcessId.Role.MANAGER, id), -1, port + id, httpPortAt(id)));
       }
     }
     List<List<Integer>> hostsByRack = hostsByRack();
@@ -103,7 +104,7 @@ public record Shape(
         Ranges.require("the last port", first + loops - 1, 1, 65_535);
         places.add(
             new Place(
-                new Machine(Machine.Role.NODE, id),
+                new ProcessId(ProcessId.Role.NODE, id),
                 id % racks,
                 first,
                 httpPortAt(managers + local)));

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.understudy.cli.cluster.Shape.Place;
+import dev.understudy.cli.cluster.ClusterLayout.Place;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,10 +12,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ShapeTest {
-  private static Shape fleet(
+class ClusterLayoutTest {
+  private static ClusterLayout fleet(
       int nodes, int racks, List<String> hosts, int managerHosts, int index) {
-    return new Shape(nodes, racks, 5, 1000, 3, 2, 7000, 0, hosts, managerHosts, index);
+    return new ClusterLayout(nodes, racks, 5, 1000, 3, 2, 7000, 0, hosts, managerHosts, index);
   }
 
   @ParameterizedTest
@@ -35,14 +35,14 @@ class ShapeTest {
 
   @Test
   void growingMovesNoProcess() {
-    Shape before = fleet(12, 3, List.of("a/2", "b/0", "c/1", "d/2"), 0, 3);
+    ClusterLayout before = fleet(12, 3, List.of("a/2", "b/0", "c/1", "d/2"), 0, 3);
     assertTrue(before.withNodes(18).places().containsAll(before.places()));
     assertTrue(before.places().stream().allMatch(place -> place.rack() == 2 || place.rack() == -1));
   }
 
   @Test
   void aRackWithNoMachineIsRefused() {
-    Shape shape = fleet(12, 3, List.of("a/0", "b/2"), 0, 0);
+    ClusterLayout shape = fleet(12, 3, List.of("a/0", "b/2"), 0, 0);
     assertEquals(
         "no host is in rack 1",
         assertThrows(IllegalArgumentException.class, shape::places).getMessage());
