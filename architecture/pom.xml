@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>understudy-architecture</artifactId>
-  <description>Tests only: the rules that keep protocol code replayable.</description>
+  <description>Tests only: the rules that keep protocol code replayable and the public API closed.</description>
 
   <properties>
     <maven.install.skip>true</maven.install.skip>
@@ -16,6 +16,7 @@
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-simulation</artifactId><scope>test</scope></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-inbox</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-remote</artifactId><scope>test</scope></dependency>
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><scope>test</scope></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>test</scope></dependency>
   </dependencies>

@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  * on the way in and belong to the caller on the way out.
  */
 public interface Rows {
+  /** The row's value, or null if there is no such row. */
   byte @Nullable [] get(byte[] key);
 
+  /** Adds the row, or replaces its value. Only a write may. */
   void put(byte[] key, byte[] value);
 
   /** Sets a row to a text's UTF-8. */

@@ -10,6 +10,7 @@ public final class ServiceException extends RuntimeException {
   private final String type;
   private final String detail;
 
+  /** Stands for an exception of that class and message, which the service threw. */
   public ServiceException(String type, String detail) {
     super(detail.isEmpty() ? type : type + ": " + detail);
     this.type = type;

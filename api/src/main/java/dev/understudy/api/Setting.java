@@ -15,6 +15,7 @@ import java.lang.annotation.Target;
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.PARAMETER)
 public @interface Setting {
+  /** The name in {@code --setting NAME=VALUE}. */
   String name();
 
   /** The value if none is given, written as on the command line. */

@@ -24,6 +24,7 @@ public final class Text {
     this.length = length;
   }
 
+  /** Encodes a string, as when a test calls the service directly. */
   public static Text of(String text) {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     return new Text(bytes, 0, bytes.length);
@@ -34,14 +35,17 @@ public final class Text {
     return new Text(utf8, Objects.checkFromIndexSize(offset, length, utf8.length), length);
   }
 
+  /** Its length in UTF-8. */
   public int lengthInBytes() {
     return length;
   }
 
+  /** Writes its {@link #lengthInBytes} bytes of UTF-8 there. */
   public void copyTo(byte[] target, int at) {
     System.arraycopy(bytes, offset, target, at, length);
   }
 
+  /** A copy of its UTF-8. */
   public byte[] toBytes() {
     return Arrays.copyOfRange(bytes, offset, offset + length);
   }

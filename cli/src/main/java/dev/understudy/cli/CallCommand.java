@@ -10,7 +10,7 @@ import dev.understudy.env.Rights;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.support.Json;
 import dev.understudy.remote.CallFailedException;
-import dev.understudy.remote.Cluster;
+import dev.understudy.remote.Connection;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Signature;
 import java.util.ArrayList;
@@ -73,8 +73,8 @@ final class CallCommand implements Callable<Integer> {
             .clientSettings()
             .withLoadAllRoutes(false)
             .withTimeoutNanos((long) (timeoutSeconds * 1e9));
-    try (Cluster cluster =
-        Cluster.connect(options.managers(), options.security(Rights.CLIENT), settings)) {
+    try (Connection cluster =
+        Connection.connect(options.managers(), options.security(Rights.CLIENT), settings)) {
       if (!service.isInbox()) {
         cluster.service(service.bind().contract().type());
       }
@@ -92,7 +92,7 @@ final class CallCommand implements Callable<Integer> {
     }
   }
 
-  private @Nullable Object invoke(Cluster cluster, @Nullable RequestId given) {
+  private @Nullable Object invoke(Connection cluster, @Nullable RequestId given) {
     Schema schema = cluster.schema();
     if (words.isEmpty()) {
       StringBuilder text = new StringBuilder("name a method of " + schema.name() + ":");

@@ -9,7 +9,7 @@ import dev.understudy.gateway.Resending;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.support.Ranges;
 import dev.understudy.remote.CallFailedException;
-import dev.understudy.remote.Cluster;
+import dev.understudy.remote.Connection;
 import dev.understudy.runtime.Ports;
 import dev.understudy.runtime.Security;
 import java.time.Duration;
@@ -70,21 +70,21 @@ final class GatewayCommand implements Callable<Integer> {
     Address address = Address.parse(host + ":" + port);
     Security security = options.security(Rights.SERVER);
     Ports.requireFree(security.bindable(address));
-    List<Cluster> clients = new ArrayList<>();
+    List<Connection> clients = new ArrayList<>();
     try {
       while (clients.size() < loops) {
-        clients.add(Cluster.connect(options.managers(), security, options.clientSettings()));
+        clients.add(Connection.connect(options.managers(), security, options.clientSettings()));
       }
       return serve(clients, address, security);
     } catch (CallFailedException failed) {
       throw new Failure(failed.reason());
     } finally {
-      clients.forEach(Cluster::close);
+      clients.forEach(Connection::close);
     }
   }
 
   /** Ends only if a client fails. */
-  private int serve(List<Cluster> clients, Address address, Security security) {
+  private int serve(List<Connection> clients, Address address, Security security) {
     if (!service.isInbox()) {
       clients.get(0).service(service.bind().contract().type());
     }
@@ -96,7 +96,7 @@ final class GatewayCommand implements Callable<Integer> {
       System.out.printf(
           "Serving %s at %s:%s%n", clients.get(0).schema().name(), host, gateway.port());
       CompletableFuture<?>[] ends =
-          clients.stream().map(Cluster::stopped).toArray(CompletableFuture<?>[]::new);
+          clients.stream().map(Connection::stopped).toArray(CompletableFuture<?>[]::new);
       String reason = CompletableFuture.anyOf(ends).join().toString();
       Runtime.getRuntime().removeShutdownHook(drain);
       throw new Failure(reason);

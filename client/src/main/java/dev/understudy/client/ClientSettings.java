@@ -21,15 +21,18 @@ public record ClientSettings(
     int maxConnections,
     boolean loadAllRoutes,
     long cluster) {
+  /** 30 s for a call, 1,048,576 open calls or 256 MiB, and 4,096 connections. */
   public static final ClientSettings DEFAULTS =
       new ClientSettings(Duration.ofSeconds(30).toNanos(), 1 << 20, 256L << 20, 4096, true);
 
+  /** Refuses a time-out or limit that is not positive. */
   public ClientSettings {
     if (timeoutNanos <= 0 || maxOpenCalls <= 0 || maxOpenBytes <= 0 || maxConnections <= 0) {
       throw new IllegalArgumentException("a client's time-out and limits must be positive");
     }
   }
 
+  /** For the cluster that most of the given managers are in. */
   public ClientSettings(
       long timeoutNanos,
       int maxOpenCalls,
@@ -50,11 +53,13 @@ public record ClientSettings(
         timeoutNanos, maxOpenCalls, maxOpenBytes, maxConnections, loadAllRoutes, named);
   }
 
+  /** Changes how long a call is retried. */
   public ClientSettings withTimeoutNanos(long nanos) {
     return new ClientSettings(
         nanos, maxOpenCalls, maxOpenBytes, maxConnections, loadAllRoutes, cluster);
   }
 
+  /** Changes whether every route is loaded at the start. */
   public ClientSettings withLoadAllRoutes(boolean all) {
     return new ClientSettings(
         timeoutNanos, maxOpenCalls, maxOpenBytes, maxConnections, all, cluster);

@@ -1,7 +1,7 @@
 package dev.understudy.gateway;
 
 import dev.understudy.client.RequestId;
-import dev.understudy.remote.Cluster;
+import dev.understudy.remote.Connection;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Shape;
 import dev.understudy.service.Signature;
@@ -20,12 +20,12 @@ final class Catalog {
   /** A call that is ready to be made. */
   record Invocation(Signature method, String key, byte[] command, @Nullable RequestId id) {}
 
-  private final Cluster cluster;
+  private final Connection cluster;
   private final Map<String, Signature> methods = new LinkedHashMap<>();
   private long nextRefreshNanos;
   private boolean takesChains;
 
-  Catalog(Cluster cluster) {
+  Catalog(Connection cluster) {
     this.cluster = cluster;
     load();
   }

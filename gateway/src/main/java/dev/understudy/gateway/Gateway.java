@@ -1,7 +1,7 @@
 package dev.understudy.gateway;
 
 import dev.understudy.env.Address;
-import dev.understudy.remote.Cluster;
+import dev.understudy.remote.Connection;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.SetupException;
 import dev.understudy.runtime.Tls;
@@ -49,7 +49,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   /** What the connections on one thread share. */
-  private record Loop(Cluster cluster, Catalog catalog, Budget budget) {}
+  private record Loop(Connection cluster, Catalog catalog, Budget budget) {}
 
   /**
    * Starts listening. With TLS, a client needs a certificate from the cluster's authority.
@@ -57,11 +57,11 @@ public final class Gateway implements AutoCloseable {
    * @param clients one for each thread that the gateway should use
    * @throws SetupException if the port is taken, or is beyond loopback and unprotected
    */
-  public Gateway(List<Cluster> clients, Address address, Security security, int maxConnections) {
+  public Gateway(List<Connection> clients, Address address, Security security, int maxConnections) {
     this(clients, address, security, Limits.of(maxConnections, Resending.NEEDS_IDS));
   }
 
-  public Gateway(List<Cluster> clients, Address address, Security security, Limits limits) {
+  public Gateway(List<Connection> clients, Address address, Security security, Limits limits) {
     this.security = security;
     this.limits = limits;
     long bytes = limits.bytes() / clients.size();

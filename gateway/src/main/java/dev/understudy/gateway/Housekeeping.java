@@ -1,6 +1,6 @@
 package dev.understudy.gateway;
 
-import dev.understudy.remote.Cluster;
+import dev.understudy.remote.Connection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * have said about one connection.
  */
 final class Housekeeping {
-  private final Cluster cluster;
+  private final Connection cluster;
   private final Catalog catalog;
   private final Resending resending;
   private Replies.@Nullable Failure objectionWithoutId;
@@ -20,7 +20,7 @@ final class Housekeeping {
   /** A client sends a whole transaction before it reads that MULTI was refused. */
   private boolean inTransaction;
 
-  Housekeeping(Cluster cluster, Catalog catalog, Resending resending) {
+  Housekeeping(Connection cluster, Catalog catalog, Resending resending) {
     this.cluster = cluster;
     this.catalog = catalog;
     this.resending = resending;

@@ -3,7 +3,7 @@ package dev.understudy.gateway;
 import dev.understudy.client.Chain;
 import dev.understudy.env.Environment;
 import dev.understudy.remote.CallFailedException;
-import dev.understudy.remote.Cluster;
+import dev.understudy.remote.Connection;
 import dev.understudy.runtime.SendBudget;
 import dev.understudy.service.Signature;
 import io.netty.buffer.ByteBuf;
@@ -50,7 +50,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
       new Replies.Failure("UNKNOWN", "the command ran, but the gateway had no room for its result");
 
   private final DuplexChannel channel;
-  private final Cluster cluster;
+  private final Connection cluster;
   private final Catalog catalog;
   private final Housekeeping housekeeping;
   private final Budget budget;
@@ -105,7 +105,11 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
   }
 
   Session(
-      DuplexChannel channel, Cluster cluster, Catalog catalog, Budget budget, Resending resending) {
+      DuplexChannel channel,
+      Connection cluster,
+      Catalog catalog,
+      Budget budget,
+      Resending resending) {
     this.channel = channel;
     this.cluster = cluster;
     this.catalog = catalog;

@@ -20,6 +20,7 @@ public final class CallFailedException extends RuntimeException {
     return outcome;
   }
 
+  /** Why no answer came, for a person to read. */
   public String reason() {
     return reason;
   }

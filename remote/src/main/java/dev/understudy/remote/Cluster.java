@@ -1,30 +1,14 @@
 package dev.understudy.remote;
 
-import dev.understudy.client.Chain;
-import dev.understudy.client.Client;
 import dev.understudy.client.ClientSettings;
-import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.env.Address;
-import dev.understudy.runtime.RealEnvironment;
-import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.env.Rights;
 import dev.understudy.runtime.Security;
-import dev.understudy.service.Schema;
-import dev.understudy.service.Signature;
+import dev.understudy.runtime.Tls;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,25 +17,11 @@ import org.jspecify.annotations.Nullable;
  * lone blocking caller does its work for as long as it takes to send.
  */
 public final class Cluster implements AutoCloseable {
-  private static final long CONNECT_NANOS = Duration.ofSeconds(15).toNanos();
-  private static final Duration LONGEST_SPIN = Duration.ofSeconds(1);
+  private final Connection connection;
 
-  /** Answers must get their turn on the loop however fast calls come. */
-  private static final int CALLS_PER_TURN = 1024;
-
-  private final Allowance allowance;
-  private final RealEnvironment env;
-  private final Client client;
-  private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
-  private final CompletableFuture<String> stopped = new CompletableFuture<>();
-  private final Queue<Submission<?>> submitted = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger waiting = new AtomicInteger();
-  private final AtomicBoolean callerSpins = new AtomicBoolean();
-  private final AtomicInteger blockedCallers = new AtomicInteger();
-  private volatile long spinNanos;
-  private boolean stopping;
-  private byte[] schemaBytes = new byte[0];
-  private @Nullable Schema schema;
+  private Cluster(Connection connection) {
+    this.connection = connection;
+  }
 
   /**
    * Connects without TLS, and with the default settings.
@@ -59,34 +29,25 @@ public final class Cluster implements AutoCloseable {
    * @param managers {@code HOST:PORT,HOST:PORT,...}
    */
   public static Cluster connect(String managers) {
-    return connect(Address.parseAll(managers), Security.LOOPBACK, ClientSettings.DEFAULTS);
+    return connect(managers, null, ClientSettings.DEFAULTS);
   }
 
   /**
    * Connects, and waits up to 15 seconds, or a call's time-out if that is less, for a manager.
    *
-   * @throws CallFailedException if none answers
+   * @param managers {@code HOST:PORT,HOST:PORT,...}
+   * @param keys a directory from {@code understudy keys}, or null for no TLS
+   * @throws CallFailedException if no manager answers
    */
-  public static Cluster connect(
-      List<Address> managers, Security security, ClientSettings settings) {
-    if (managers.isEmpty()) {
-      throw new IllegalArgumentException("a client needs the address of at least one manager");
-    }
-    Cluster cluster = new Cluster(managers, security, settings);
-    long patience = Math.min(CONNECT_NANOS, settings.timeoutNanos());
-    if (!cluster.ready.completeOnTimeout(false, patience, TimeUnit.NANOSECONDS).join()) {
-      String why = cluster.onLoop(cluster.client::whyNotReady);
-      cluster.close();
-      throw new CallFailedException(Outcome.REFUSED, "cannot reach the cluster: " + why);
-    }
-    return cluster;
+  public static Cluster connect(String managers, @Nullable Path keys, ClientSettings settings) {
+    Tls tls = keys == null ? null : Tls.load(keys, Rights.CLIENT);
+    return connect(Address.parseAll(managers), new Security(tls, false), settings);
   }
 
-  private Cluster(List<Address> managers, Security security, ClientSettings settings) {
-    allowance = new Allowance(settings);
-    env = RealEnvironment.start(RuntimeOptions.client("client", security, this::onFatal));
-    client =
-        env.call(() -> Client.start(env, managers, settings, () -> ready.complete(true))).join();
+  /** The same, with keys that are already loaded, so that several connections can share them. */
+  public static Cluster connect(
+      List<Address> managers, Security security, ClientSettings settings) {
+    return new Cluster(Connection.connect(managers, security, settings));
   }
 
   /**
@@ -96,7 +57,12 @@ public final class Cluster implements AutoCloseable {
    *     version of it
    */
   public <S> Remote<S> service(Class<S> type) {
-    return new Remote<>(this, type);
+    return connection.service(type);
+  }
+
+  /** An id that can be written down, and retried from any process until it expires. */
+  public RequestId newId() {
+    return connection.newId();
   }
 
   /**
@@ -105,179 +71,12 @@ public final class Cluster implements AutoCloseable {
    * time. The default is zero.
    */
   public void spinFor(Duration time) {
-    if (time.isNegative() || time.compareTo(LONGEST_SPIN) > 0) {
-      throw new IllegalArgumentException("the time to spin must be from 0 to 1 s");
-    }
-    spinNanos = time.toNanos();
-    env.setSpin(time.toNanos());
-  }
-
-  /** Makes a call and waits for it. Callers in company leave the sending to the loop, to batch. */
-  <R> R await(Submission<R> call) throws InterruptedException, ExecutionException {
-    checkMayBlock();
-    try {
-      submit(call, blockedCallers.incrementAndGet() == 1);
-      spinUntilDone(call.future());
-      return call.future().get();
-    } finally {
-      blockedCallers.decrementAndGet();
-    }
-  }
-
-  /** Waits briefly for a call without sleeping, if that is wanted and no other caller does so. */
-  private void spinUntilDone(Future<?> call) {
-    if (spinNanos > 0 && callerSpins.compareAndSet(false, true)) {
-      long until = System.nanoTime() + spinNanos;
-      while (!call.isDone() && System.nanoTime() < until) {
-        Thread.onSpinWait();
-      }
-      callerSpins.set(false);
-    }
-  }
-
-  /** What every node can run, as last heard. */
-  public Schema schema() {
-    return onLoop(this::decodedSchema);
-  }
-
-  private Schema decodedSchema() {
-    if (schema == null || !Arrays.equals(schemaBytes, client.schema())) {
-      schemaBytes = client.schema();
-      schema = Schema.decode(schemaBytes);
-    }
-    return schema;
-  }
-
-  /** Asks for the schema again, without waiting for it. */
-  public void refreshSchema() {
-    env.execute(client::refreshSchema);
-  }
-
-  /** An id that can be written down, and retried from any process until it expires. */
-  public RequestId newId() {
-    return onLoop(client::newId);
-  }
-
-  /**
-   * Calls a method of {@link #schema} with an encoded command. The future gives the encoded result,
-   * or fails with {@link CallFailedException}.
-   *
-   * @param id for a write that may be retried by other means; a read ignores it
-   */
-  public CompletableFuture<byte[]> call(Signature method, byte[] command, @Nullable RequestId id) {
-    return submit(
-        new Submission<>(method.write(), id, method.key(command), command, Function.identity()));
-  }
-
-  /** Begins a chain, for {@link #callIn}. */
-  public Chain newChain() {
-    return onLoop(client::newChain);
-  }
-
-  /**
-   * As {@link #call}, for a call that takes effect only after the chain's earlier ones, which must
-   * have the same key. Add none to a chain in which one has failed.
-   */
-  public CompletableFuture<byte[]> callIn(
-      Chain chain, Signature method, byte[] command, @Nullable RequestId id) {
-    return submit(
-        new Submission<>(method.write(), id, method.key(command), command, Function.identity())
-            .in(chain));
-  }
-
-  /** The client's loop, for servers that share its thread. */
-  public RealEnvironment environment() {
-    return env;
-  }
-
-  /** Completes, with the reason, once the client has been closed or has failed. */
-  public CompletableFuture<String> stopped() {
-    return stopped.copy();
-  }
-
-  <R> CompletableFuture<R> submit(Submission<R> call) {
-    submit(call, false);
-    return call.future();
-  }
-
-  private void submit(Submission<?> call, boolean fromThisThread) {
-    if (!call.admit(allowance, env.nanos())) {
-      return;
-    }
-    if (env.inLoop() && !stopping) {
-      call.startOn(client);
-    } else {
-      submitted.add(call);
-      if (waiting.getAndIncrement() == 0) {
-        Executor toLoop = fromThisThread ? env::runSoonest : env;
-        toLoop.execute(this::startSubmitted);
-      }
-      if (stopped.isDone()) {
-        refuseSubmitted();
-      }
-    }
-  }
-
-  private void startSubmitted() {
-    int count = Math.min(waiting.get(), CALLS_PER_TURN);
-    for (int i = 0; i < count; i++) {
-      Submission<?> call = submitted.poll();
-      if (call != null) {
-        call.startOn(client);
-      }
-    }
-    if (waiting.addAndGet(-count) > 0) {
-      env.schedule(0, this::startSubmitted);
-    }
-  }
-
-  private void refuseSubmitted() {
-    for (Submission<?> call = submitted.poll(); call != null; call = submitted.poll()) {
-      call.refuse(stopped.join());
-    }
-  }
-
-  private void checkMayBlock() {
-    if (env.inLoop()) {
-      throw new IllegalStateException(
-          "a blocking call on the client's own thread would never end: use an asynchronous call,"
-              + " or chain with an Async method such as thenApplyAsync");
-    }
-  }
-
-  private <T> T onLoop(Supplier<T> task) {
-    if (env.inLoop()) {
-      return task.get();
-    }
-    CompletableFuture<T> result = env.call(task);
-    CompletableFuture.anyOf(result, stopped).join();
-    if (!result.isDone()) {
-      throw new CallFailedException(Outcome.REFUSED, stopped.join());
-    }
-    return result.join();
-  }
-
-  private void onFatal(Throwable failure) {
-    ready.complete(false);
-    stop("the client failed: " + failure);
-  }
-
-  private boolean stop(String reason) {
-    stopping = true;
-    try {
-      client.close();
-    } finally {
-      stopped.complete(reason);
-      refuseSubmitted();
-    }
-    return true;
+    connection.spinFor(time);
   }
 
   /** Ends the open calls with {@link CallFailedException}, and stops the thread. */
   @Override
   public void close() {
-    checkMayBlock();
-    CompletableFuture.anyOf(env.call(() -> stop("the client is closed")), stopped).join();
-    env.close();
+    connection.close();
   }
 }

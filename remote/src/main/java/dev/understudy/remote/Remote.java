@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ThreadLocalUsage") // A recorder is for one service.
 public final class Remote<S> {
-  private final Cluster cluster;
+  private final Connection cluster;
   private final Class<S> type;
   private final Map<Method, Stub> stubs = new HashMap<>();
   private final ThreadLocal<Recorder<S>> recorders = new ThreadLocal<>();
@@ -52,7 +52,7 @@ public final class Remote<S> {
     }
   }
 
-  Remote(Cluster cluster, Class<S> type) {
+  Remote(Connection cluster, Class<S> type) {
     this.cluster = cluster;
     this.type = type;
     Contract contract = Contract.of(type);

@@ -4,6 +4,7 @@ import dev.understudy.inbox.StoredInbox;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import dev.understudy.workload.load.Workload;
+import dev.understudy.workload.load.Workloads;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,7 +42,7 @@ public final class Subject {
     return new Subject(
         implementation,
         settings,
-        workload == null ? null : Workload.named(workload.getName(), workload.getClassLoader()),
+        workload == null ? null : Workloads.named(workload.getName(), workload.getClassLoader()),
         null);
   }
 
@@ -68,6 +69,6 @@ public final class Subject {
   }
 
   Workload workload(BoundService service) {
-    return workload == null ? Workload.of(service) : workload;
+    return workload == null ? Workloads.of(service) : workload;
   }
 }

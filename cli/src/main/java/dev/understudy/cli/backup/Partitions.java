@@ -19,7 +19,7 @@ import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.remote.CallFailedException;
-import dev.understudy.remote.Cluster;
+import dev.understudy.remote.Connection;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
@@ -91,8 +91,8 @@ public final class Partitions implements AutoCloseable {
     count = status.partitions();
     nodes = status.nodes();
     ClientSettings settings = ClientSettings.DEFAULTS.withCluster(clusterId());
-    try (Cluster client =
-        Cluster.connect(options.managers(), security, settings.withLoadAllRoutes(false))) {
+    try (Connection client =
+        Connection.connect(options.managers(), security, settings.withLoadAllRoutes(false))) {
       schema = client.schema();
     } catch (CallFailedException failed) {
       throw new Failure(String.valueOf(failed.getMessage()));

@@ -3,6 +3,7 @@ package dev.understudy.cli.options;
 import dev.understudy.cli.load.LoadRun;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.workload.load.Workload;
+import dev.understudy.workload.load.Workloads;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -17,8 +18,8 @@ public final class WorkloadOptions {
 
   public Workload workload(ServiceOptions options) {
     return className == null
-        ? Workload.of(options.bind())
-        : Workload.named(className, options.load(className).getClassLoader());
+        ? Workloads.of(options.bind())
+        : Workloads.named(className, options.load(className).getClassLoader());
   }
 
   public LoadRun.Source source(ServiceOptions options) {

@@ -23,6 +23,7 @@ import dev.understudy.inbox.Inbox;
 import dev.understudy.inbox.Message;
 import dev.understudy.remote.CallFailedException;
 import dev.understudy.remote.Cluster;
+import dev.understudy.remote.Connection;
 import dev.understudy.remote.Remote;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.SetupException;
@@ -129,8 +130,8 @@ class CallingTest {
   void callsThatWaitForTheClientsThreadCountTowardItsLimits() throws IOException {
     ClientSettings small =
         new ClientSettings(Duration.ofSeconds(30).toNanos(), 100, 10_000, 9, true);
-    try (Cluster client =
-        Cluster.connect(Address.parseAll(cluster.address()), Security.LOOPBACK, small)) {
+    try (Connection client =
+        Connection.connect(Address.parseAll(cluster.address()), Security.LOOPBACK, small)) {
       Remote<Inbox> limited = client.service(Inbox.class);
       for (int bodyBytes : List.of(1, 1000)) {
         CompletableFuture<Boolean> busy = new CompletableFuture<>();
@@ -160,8 +161,9 @@ class CallingTest {
     assertThrows(
         IllegalArgumentException.class,
         () -> inbox.blocking().append("misuse", "m".repeat(5 << 20)));
+    Connection loop = cluster.clients().get(0);
     CompletableFuture<Integer> onTheLoop =
-        cluster.client().environment().call(() -> inbox.blocking().unread("misuse"));
+        loop.environment().call(() -> loop.service(Inbox.class).blocking().unread("misuse"));
     assertInstanceOf(
         IllegalStateException.class,
         assertThrows(CompletionException.class, onTheLoop::join).getCause());
@@ -235,7 +237,7 @@ class CallingTest {
     // Room for the commands, and for no list that has to wait.
     try (Gateway small =
         new Gateway(
-            List.of(cluster.client()),
+            cluster.clients().subList(0, 1),
             new Address("127.0.0.1", 0),
             Security.LOOPBACK,
             new Gateway.Limits(9, 30_000, Resending.NEEDS_IDS))) {

@@ -6,9 +6,11 @@ import dev.understudy.cli.cluster.FreePorts;
 import dev.understudy.cli.cluster.Launch;
 import dev.understudy.cli.cluster.LocalCluster;
 import dev.understudy.cli.support.Operations;
+import dev.understudy.client.ClientSettings;
 import dev.understudy.env.Address;
 import dev.understudy.gateway.Gateway;
 import dev.understudy.remote.Cluster;
+import dev.understudy.remote.Connection;
 import dev.understudy.runtime.Security;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
@@ -17,7 +19,8 @@ import java.time.Duration;
 import java.util.List;
 
 /** Three real nodes and a manager that host the inbox, with clients and a gateway in this JVM. */
-public record ServingCluster(LocalCluster processes, List<Cluster> clients, Gateway gateway)
+public record ServingCluster(
+    LocalCluster processes, Cluster client, List<Connection> clients, Gateway gateway)
     implements AutoCloseable {
 
   public static ServingCluster start(Path directory) throws IOException {
@@ -32,16 +35,17 @@ public record ServingCluster(LocalCluster processes, List<Cluster> clients, Gate
           Operations::isWhole,
           Duration.ofSeconds(60));
     }
-    List<Cluster> clients =
-        List.of(Cluster.connect(file.address()), Cluster.connect(file.address()));
+    List<Connection> clients = List.of(connect(file), connect(file));
     return new ServingCluster(
         processes,
+        Cluster.connect(file.address()),
         clients,
         new Gateway(clients, new Address("127.0.0.1", 0), Security.LOOPBACK, 100));
   }
 
-  public Cluster client() {
-    return clients.get(0);
+  private static Connection connect(ClusterFile file) {
+    return Connection.connect(
+        Address.parseAll(file.address()), Security.LOOPBACK, ClientSettings.DEFAULTS);
   }
 
   public String address() throws IOException {
@@ -51,7 +55,8 @@ public record ServingCluster(LocalCluster processes, List<Cluster> clients, Gate
   @Override
   public void close() throws IOException {
     gateway.close();
-    clients.forEach(Cluster::close);
+    client.close();
+    clients.forEach(Connection::close);
     processes.stopAll();
     processes.close();
   }

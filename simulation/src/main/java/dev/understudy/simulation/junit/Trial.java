@@ -24,6 +24,7 @@ public final class Trial {
     this.directory = directory;
   }
 
+  /** The seed that decides this run's faults and timing. */
   public long seed() {
     return seed;
   }

@@ -41,7 +41,9 @@ public @interface UnderFaults {
    */
   String upgradeFrom() default "";
 
+  /** How many seeds to run, each as one test. */
   int seeds() default 20;
 
+  /** The seeds count up from this one. */
   long firstSeed() default 1;
 }

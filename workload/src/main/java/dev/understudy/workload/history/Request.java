@@ -28,6 +28,7 @@ public record Request(
     @Nullable String error) {
   private static final int LONGEST_SHOWN = 60;
 
+  /** Whether the service ran it, and returned or threw. */
   public boolean answered() {
     return outcome == Outcome.OK;
   }
