@@ -14,27 +14,27 @@
 
   <modules>
     <module>api</module>
-    <module>env</module>
-    <module>emulator</module>
-    <module>runtime</module>
-    <module>protocol</module>
-    <module>service</module>
-    <module>inbox</module>
-    <module>log</module>
-    <module>state</module>
-    <module>rocks</module>
-    <module>raft</module>
-    <module>manager</module>
-    <module>node</module>
-    <module>settings</module>
-    <module>process</module>
-    <module>client</module>
-    <module>remote</module>
-    <module>workload</module>
-    <module>simulation</module>
-    <module>gateway</module>
+    <module>core/env</module>
+    <module>core/runtime</module>
+    <module>core/protocol</module>
+    <module>core/service</module>
+    <module>client/client</module>
+    <module>client/remote</module>
+    <module>server/log</module>
+    <module>server/state</module>
+    <module>server/rocks</module>
+    <module>server/raft</module>
+    <module>server/manager</module>
+    <module>server/node</module>
+    <module>server/settings</module>
+    <module>server/process</module>
+    <module>server/gateway</module>
+    <module>testkit/emulator</module>
+    <module>testkit/workload</module>
+    <module>testkit/simulation</module>
+    <module>examples/inbox</module>
     <module>cli</module>
-    <module>architecture</module>
+    <module>checks/architecture</module>
   </modules>
 
   <properties>
@@ -150,7 +150,7 @@
     <profile>
       <id>release</id>
       <modules>
-        <module>archive</module>
+        <module>cli/archive</module>
       </modules>
       <build>
         <plugins>

@@ -8,7 +8,7 @@ calm machine, and the pauses by about a fifth.
 
 ## Method
 
-`bench/stores/appends memory` applies the appends of `cost-per-write.toml` with no log and no network. It ran with a pinned
+`checks/bench/stores/appends memory` applies the appends of `cost-per-write.toml` with no log and no network. It ran with a pinned
 node's JVM options on an 8-core virtual machine whose speed drifted by a factor of two. So four variants ran at once, on two
 cores each, and changed cores between four or eight rounds. A figure is the median of the steps from 9 to 21 million appends,
 in nanoseconds an append: all threads' CPU, and in brackets the time paused. Compare only within a column; differences under

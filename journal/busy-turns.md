@@ -3,7 +3,7 @@
 [write-cost.md](write-cost.md) left a write at 3.8 µs on each node, with a flat profile and half a core idle. This is the second attempt.
 [memory-store.md](memory-store.md) and [checkpoints.md](checkpoints.md) have the part below the log.
 
-Rates are of `bench/write-cost`. "Alone" means alternating runs on a virtual machine that did nothing else. The others are single runs
+Rates are of `checks/bench/write-cost`. "Alone" means alternating runs on a virtual machine that did nothing else. The others are single runs
 beside other work, which differ by 15% without any change.
 
 ## The problem

@@ -48,7 +48,7 @@ whole fleet never ended ([bugs/restart-buries-the-manager.md](bugs/restart-burie
 ## Scaling two prices after the manager got faster
 
 731a4fb and 8b3456e made the real manager cheaper ([manager-at-scale.md](manager-at-scale.md#a-restart-of-the-whole-fleet)). We did not fit again, but scaled the
-two prices by the loops' processor time in `bench/managers/run`: a review from 11.6 to 7.3 µs (0.63, the leader's gain) and a configuration from 2.72 to 1.6 µs
+two prices by the loops' processor time in `checks/bench/managers/run`: a review from 11.6 to 7.3 µs (0.63, the leader's gain) and a configuration from 2.72 to 1.6 µs
 (0.59, a follower's). The figures behind those two ratios were lost, and lower prices flatter every emulated result, so the measurement was repeated. These are three
 alternating pairs on 8 cores that an emulator run also used, in ms of each loop's own processor time:
 

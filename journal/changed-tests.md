@@ -2,7 +2,7 @@
 
 A fault test may be replaced only by one as strict. This is a model's reading of every change to an existing test, checker,
 scenario, planted bug or emulator model since 0.1.0, by one that wrote none of them. Tests that were only added are left out.
-The first two tables go up to 3ab6632, and their runs were made on commit 0281dd5, with single classes patched as `planted/run` does.
+The first two tables go up to 3ab6632, and their runs were made on commit 0281dd5, with single classes patched as `checks/planted/run` does.
 [Later changes](#since-3ab6632) were judged by reading.
 
 ## Looser
@@ -14,7 +14,7 @@ The first two tables go up to 3ab6632, and their runs were made on commit 0281dd
 | Two or more flipped bits in a last write excuse a loss on any node, not only on one that is alone. | Looser, and changed after seed 10503164 lost writes. R6 allows that loss: one replica was damaged at its crash and the other never returned. The excuse also ignores marks and other damage, which the promise does not. It still needs every whole copy to be out of reach. With the fix for damaged tails taken out, the same 4 of 120 runs fail with it and without it (commit 91dc1c6). |
 | Waiting frames share a TCP segment and its fate. | Kinder to the system. It was [measured against Linux](packet-loss.md) and is still harsher at 10% loss, but rare stalls at 20% are too short. The better waits are the model's doing, not the product's. |
 | `accept-stale-proposal` removes both version checks, and primaries now repeat old proposals at random. | An easier bug to find, but the old one left the second check in place, which hid nearly all of it. |
-| `planted/run` allows 10,000 seeds, up from 5,000. | Looser. `restart-forgets-grace` takes 5,025, so the old limit would miss it. The table gives that number. |
+| `checks/planted/run` allows 10,000 seeds, up from 5,000. | Looser. `restart-forgets-grace` takes 5,025, so the old limit would miss it. The table gives that number. |
 | `checkpoint-not-synced` drops the sync of the head too. | An easier bug. Dropping only that of the contents fails `ManyCheckpointsTest`. |
 
 Three seeds were open as breaches of P4. With today's system and the **old** clock:
@@ -106,7 +106,7 @@ No story failed either when a primary committed or read beside a stand-in that w
 
 ## Recovery by evidence
 
-Judged by reading, from 6bfe78a to 346967a, by a model that wrote none of these changes. Every fix in `planted/undone/` was then taken out against its story.
+Judged by reading, from 6bfe78a to 346967a, by a model that wrote none of these changes. Every fix in `checks/planted/undone/` was then taken out against its story.
 
 | Change | Verdict |
 |---|---|
@@ -209,5 +209,5 @@ These are as strict, or stricter:
 | Seeds lose the managers' disks and a partition's members together. | Stricter. They still spare that where a restored or given-up copy could mislead, so that case stays unexplored. |
 | `SaturationTest` lets a slow node get primaries back, where it allowed two changes of any kind. | Changed after a failure, and as strict: no other move may happen, for longer, and the node's share is bounded. |
 | A retry's entry is found as a repeat, not by its command. | The entry no longer holds the command. The inbox is checked as before. |
-| `RepairTest`'s held-up report, `OutdatedKnowledgeTest`'s followers, `planted/guards`. | Stricter: the two stories passed with their fixes out, and the guards now run in CI. |
+| `RepairTest`'s held-up report, `OutdatedKnowledgeTest`'s followers, `checks/planted/guards`. | Stricter: the two stories passed with their fixes out, and the guards now run in CI. |
 | `PacingTest`, `EntryCodecsTest`, `UncommittedRowsTest`, `DamageTest`, `ReleasedDataTest`. | They follow a changed mechanism, and assert as much. |

@@ -17,7 +17,7 @@ heartbeats. A partition has 4 MB in the main benchmark and 60 MB in production.
 The first and third were rejected on those grounds without being built. Pages carry an epoch, and are copied only while
 a snapshot is open, so there is no cost between checkpoints. Sorting, encoding and checksums run on the worker.
 
-`bench/stores/appends memory` ends by checkpointing all 225 partitions. One run on two cores of a shared machine wrote
+`checks/bench/stores/appends memory` ends by checkpointing all 225 partitions. One run on two cores of a shared machine wrote
 721 MB in 1.47 s, with 1.53 s of CPU, of which 141 ms were on the loop: 0.6 ms a partition.
 
 ## One format for everything
@@ -35,7 +35,7 @@ the old one. That failed in two ways. With 22,500 partitions the file operations
 files cost more than their bytes: writing and syncing a fresh file took 315 to 516 µs of CPU a megabyte, and overwriting an
 old one 118 to 206 (a script that wrote 4 MB files on ext4, in pieces of 256 KB to 1 MB).
 
-The first two rows are `bench/stores/appends memory`, alternating on a busy 8-core virtual machine.
+The first two rows are `checks/bench/stores/appends memory`, alternating on a busy 8-core virtual machine.
 
 | Option | Result |
 |---|---|

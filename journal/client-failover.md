@@ -28,7 +28,7 @@ would move the calls just before a paused node's failover at 0.7 s, so that was 
 
 | Longest write wait, ms | Relay after 0.95 s | After 0.6 s around a cut |
 |---|---|---|
-| `bench/faults sim`, cut from clients, seeds 1 to 3 | 973 to 976 | 623 to 625 (641 on real processes) |
+| `checks/bench/faults sim`, cut from clients, seeds 1 to 3 | 973 to 976 | 623 to 625 (641 on real processes) |
 | The same for a power loss, a pause, other cuts and a bad network | | Unchanged |
 | 1,000 emulated nodes lose a rack, and the managers' leader pauses 300 ms later | 923 | 923 |
 | 400 of those nodes lose power for 5 s | 7,008 | 7,009 |

@@ -22,7 +22,7 @@ Storing our 32 KB pages as values would have made every read a point read, and l
 cold user would read and rewrite whole pages, through every level of compaction. By arithmetic that is about 30 KB for
 200 bytes, so it was not built. RocksDB gets rows, and the memory store's pages gather changes in front of it.
 
-`bench/stores/appends disk 25` on two cores of an otherwise idle machine, with a touched 1 GB heap. Three runs each; the
+`checks/bench/stores/appends disk 25` on two cores of an otherwise idle machine, with a touched 1 GB heap. Three runs each; the
 figures cover the five-second periods after the first.
 
 | | Appends a second | CPU for each |
@@ -75,7 +75,7 @@ Neither found a bug in its first 1,600 or so explored seeds. A slow store did re
 
 ## Blocks and background threads
 
-Filling three nodes with 13 GB each (`bench/stores/large`, 4-core virtual machines, 4,096 appends of 1 KB open), in
+Filling three nodes with 13 GB each (`checks/bench/stores/large`, 4-core virtual machines, 4,096 appends of 1 KB open), in
 periods of 30 s:
 
 | | Appends a second | Longest wait |
@@ -111,7 +111,7 @@ store took 178,000 to 258,000 appends a second with that, and 216,000 to 279,000
 ## The collector
 
 When a page became three objects, the memory store gained and this one lost: changed rows live for about a second, just
-long enough to be copied. `bench/stores/appends disk 25` on two cores of a virtual machine, in five-second periods:
+long enough to be copied. `checks/bench/stores/appends disk 25` on two cores of a virtual machine, in five-second periods:
 
 | | Appends a second | Paused |
 |---|---|---|

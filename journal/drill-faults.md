@@ -22,7 +22,7 @@ ones by a hop limit that no packet meets ([early-verdicts.md](early-verdicts.md)
 
 ## A slow failover that was the machine
 
-In the first run of `bench/faults drill`, a power loss, a wipe and a rollback of one node each cost 2.8 to 3.0 s,
+In the first run of `checks/bench/faults drill`, a power loss, a wipe and a rollback of one node each cost 2.8 to 3.0 s,
 where a pause cost 1.4 s. That looked like a timer. Ten more runs gave 0.9 to 1.5 s nine times, and 2.9 s once.
 In that one the managers also lost their leader, and a second stall of over 700 ms came 12 s later with no
 fault. The machine's load was 60 to 90 on 20 cores throughout. The logs of the first three were not kept, so

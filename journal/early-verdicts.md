@@ -30,7 +30,7 @@ One needless failover with its return is about 260.
 | 1% loss on every node, mean of 24 seeds | 895 (101) | | 892 (99) | 952 (96) |
 | 5% loss, the same | 2,871 (2,804) | | 2,915 (2,950) | 2,955 (3,056) |
 
-On real processes, with `bench/unplug`: one run each, on 4 cores that other runs shared. In brackets are the verdicts.
+On real processes, with `checks/bench/unplug`: one run each, on 4 cores that other runs shared. In brackets are the verdicts.
 
 | Real | 1 | 2 | 3 | **4** |
 |---|---|---|---|---|

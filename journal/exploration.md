@@ -49,9 +49,9 @@ They are not drawn: the check of P4 would need a rule for calls that give up.
 ## Which test guards which bug
 
 Of 13 saved seeds that we [tried](changed-tests.md#many-regression-seeds-no-longer-reach-their-bugs), 8 no longer reached their bugs. These fixed bugs
-have a story or a unit test. `planted/guards` takes each fix out again; each test below then fails, and passes with it.
+have a story or a unit test. `checks/planted/guards` takes each fix out again; each test below then fails, and passes with it.
 
-| Bug | Guard | In `planted/undone/` |
+| Bug | Guard | In `checks/planted/undone/` |
 |---|---|---|
 | [sick-primary-drops-its-backup](bugs/sick-primary-drops-its-backup.md) | `DropTest`; the drop itself is now only advice | `old-image-keeps-its-vote` |
 | [commit-below-the-base](bugs/commit-below-the-base.md) | `ReplicaTest`, which sets up the log as a copy would | `commit-below-the-base` |

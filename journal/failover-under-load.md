@@ -28,7 +28,7 @@ The grace is over before anyone complains, and the fence is one round trip. Five
    and a partition that has answered nothing for 40 ms is sent next to nothing more.
 2. **The optimizing compiler took one of a node's two cores for over a second.** A failover takes branches that were never taken, which throws away a few very large
    compiled methods. The slower code mattered little, with a tenth to a fifth of the loops' samples. The harm was that the loops waited for a core as long as they ran.
-3. **The load generator paused for 100 to 265 ms** to copy the backlog into a heap that was growing. That counts as waiting, as it would in an application. Its heap is now fixed in `bench/variations`.
+3. **The load generator paused for 100 to 265 ms** to copy the backlog into a heap that was growing. That counts as waiting, as it would in an application. Its heap is now fixed in `checks/bench/variations`.
 4. **Complaints were rounded up to ticks,** so they came up to 50 ms late and apart, and the managers wait for the second.
 5. **The managers ran their failover code for the first time.** [manager-at-scale.md](manager-at-scale.md) has the managers' side.
 
@@ -66,7 +66,7 @@ In the emulator a kill went from 588 to 314 ms. What remains is the 300 ms for w
 
 ## Old against new
 
-`bench/variations`, in turn, on the 8-core machine, both with the load's heap fixed. Each side ran at 70% of its own peak: 216,000 writes/s for the release, and 243,000 for commit 0281dd5
+`checks/bench/variations`, in turn, on the 8-core machine, both with the load's heap fixed. Each side ran at 70% of its own peak: 216,000 writes/s for the release, and 243,000 for commit 0281dd5
 with less inlining. These runs include the paused node's return.
 
 | Longest write wait, ms | The release | 0281dd5 |
@@ -82,7 +82,7 @@ A young generation of 24 MB for the load, in turn with the usual 96, changed not
 
 ## In return
 
-An hour at 90% of peak caused no reconfiguration: `bench/typed/run async:2560:30 async:2560:30 paced:90:3600` at commit a616c91, on the 8-core machine. It offered 243,415 writes/s against a peak of 270,462,
+An hour at 90% of peak caused no reconfiguration: `checks/bench/typed/run async:2560:30 async:2560:30 paced:90:3600` at commit a616c91, on the 8-core machine. It offered 243,415 writes/s against a peak of 270,462,
 and checked 890,724,293 ids. The p99 was 27 ms, and the longest wait 466 ms, in the first minute. The hour was not repeated once the peak had risen.
 It uses the typed benchmark because a drill's history of an hour would not fit in memory.
 

@@ -16,7 +16,7 @@ Those marked † are three runs of ab2eb35.
 
 ## Beside JRaft
 
-`bench/compare` runs [a tuned SOFAJRaft](../bench/peers/README.md) and Understudy in turn, for 20 s each. JRaft runs at its peak with no
+`checks/bench/compare` runs [a tuned SOFAJRaft](../checks/bench/peers/README.md) and Understudy in turn, for 20 s each. JRaft runs at its peak with no
 limit on latency, takes no snapshots and does not de-duplicate. Understudy has 5,376 in flight from two clients, the most that its p99 allows.
 
 | Round | JRaft, 3 groups: writes/s (p99) | Understudy, memory store: writes/s (p99) | Ratio |
@@ -31,13 +31,13 @@ the groups and an eighth of the p99. The limit is memory latency and the system 
 
 | With 225 groups | Writes/s | p99 | Command |
 |---|---|---|---|
-| JRaft, in another sitting | 91,651 | 6,947 ms | `bench/peers/run --groups 225 --warmup 10 --seconds 10 --phases warm,closed` |
-| Understudy, disk store | 271,818 | 56 ms | `bench/variations 560000 'disk store$'` |
+| JRaft, in another sitting | 91,651 | 6,947 ms | `checks/bench/peers/run --groups 225 --warmup 10 --seconds 10 --phases warm,closed` |
+| Understudy, disk store | 271,818 | 56 ms | `checks/bench/variations 560000 'disk store$'` |
 
 ## The typed client
 
 A drill encodes calls with the service's typed methods and sends them with the real client, but it does not pass through
-`Remote`, with its proxies and futures. `bench/typed/run` does, and checks that each user's ids are 1 to n, once each.
+`Remote`, with its proxies and futures. `checks/bench/typed/run` does, and checks that each user's ids are 1 to n, once each.
 
 | Calls | Writes/s | p50, ms | p99, ms |
 |---|---|---|---|
@@ -51,7 +51,7 @@ The floor's sync has the disk to itself. Beside two others, as a replica's is he
 
 ## Variations
 
-`bench/variations 560000 PATTERN` runs these. The number is the peak rate, of which some rows take a share.
+`checks/bench/variations 560000 PATTERN` runs these. The number is the peak rate, of which some rows take a share.
 
 | Row | Writes/s | p99, ms | Aim |
 |---|---|---|---|
@@ -86,15 +86,15 @@ Most of a burst queues in the clients, and the longest wait is the time that it 
 | `burst, 128 clients` | 534,021 | 81 ms | 336 ms | 5.4 s |
 
 At 90% of peak for 33 minutes there was no reconfiguration, and all 758 million ids were right. That was on a machine of 8 cores, where 90% was 370,872 writes/s, at a p99 of 21 ms:
-`bench/typed/run async:2560:30 async:2560:30 paced:90:1980`. A whole hour has been run only on a616c91, before early verdicts, at 243,415 writes/s. It had none either.
+`checks/bench/typed/run async:2560:30 async:2560:30 paced:90:1980`. A whole hour has been run only on a616c91, before early verdicts, at 243,415 writes/s. It had none either.
 
 ## The sparse shape
 
-In production a node has 16 peers and leads 375 writes a second, so hardly anything is batched. `bench/sparse --store memory` runs 24 such nodes.
+In production a node has 16 peers and leads 375 writes a second, so hardly anything is batched. `checks/bench/sparse --store memory` runs 24 such nodes.
 In three runs of f8699ad a write cost its three nodes 686 to 716 µs of processor time, 7.3 TCP segments and 12 to 13 context switches, at a p99 of about 5 ms.
 Most of that is syncs, sends and wake-ups, which `turn_gap` [shares among writes](real-fleet.md) at the price of latency.
 
 ## An idle node
 
-`bench/idle --store memory` starts three nodes with 2,250 replicas each. They serve after 5.1 s. Each then uses 0.9% of a core, 23 threads and 126 MB,
+`checks/bench/idle --store memory` starts three nodes with 2,250 replicas each. They serve after 5.1 s. Each then uses 0.9% of a core, 23 threads and 126 MB,
 within the aim of 2% and 40 threads.

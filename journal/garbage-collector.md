@@ -9,7 +9,7 @@ second. That alone breaks a p99 of 20 ms. What survives a collection is mostly i
 
 ## Options
 
-Single runs of `bench/write-cost`, as writes/s (p99 in ms), with a touched 3 GB heap. Compare only within a column.
+Single runs of `checks/bench/write-cost`, as writes/s (p99 in ms), with a touched 3 GB heap. Compare only within a column.
 
 | | Sitting 1 | 2, host busy | 3, host busy | 4 |
 |---|---|---|---|---|

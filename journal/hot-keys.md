@@ -9,7 +9,7 @@ A node's store calls ran in order of arrival, and a client sent its calls oldest
 We first meant the worker to put off a partition's calls once they had used their time. But the worker may not read a clock, or runs would not replay. So the loop counts instead: a call costs 1, and 1 more for each 2 KB
 that it reads or changes, and a partition may have only so much at the worker. A service that burns processor time without touching rows is not seen.
 
-`bench/neighbours/run`, one run each on an idle host. A cell is the others' p99 in ms, with the hot key in another client and in the same one. With no hot key it was 1.9 to 3.6.
+`checks/bench/neighbours/run`, one run each on an idle host. A cell is the others' p99 in ms, with the hot key in another client and in the same one. With no hot key it was 1.9 to 3.6.
 
 | A partition's share | Hot appends | Their rate | Hot lists of 1,000 |
 |---|---|---|---|

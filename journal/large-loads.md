@@ -43,7 +43,7 @@ So a load may now take 75% of the memory. A check as long as its run is **not so
 
 ## The ways to call, on the disk store
 
-`STORE=disk bench/typed/run`, on three nodes of two cores, with inboxes still filling. Phases of 3 to 4 s, in turn.
+`STORE=disk checks/bench/typed/run`, on three nodes of two cores, with inboxes still filling. Phases of 3 to 4 s, in turn.
 
 | Appends, writes/s | `async` | Gateway, 16 connections | Blocking threads |
 |---|---|---|---|

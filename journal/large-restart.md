@@ -40,7 +40,7 @@ lookups, which had gone to the disk one at a time.
 
 ## Measurements
 
-`bench/stores/large` on three virtual machines with 4 cores and 16 GB, with the manager and the load on a fourth. All
+`checks/bench/stores/large` on three virtual machines with 4 cores and 16 GB, with the manager and the load on a fourth. All
 three nodes are killed in the same instant and started at once. "Cold" drops the page cache in between, which itself
 takes 0.2 to 1 s of the wait; the host's cache cannot be dropped, so cold reads vary. Longest write wait, in seconds, of
 every restart that was made:

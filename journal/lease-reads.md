@@ -9,7 +9,7 @@ of a turn. That needs no clock, and a successor need not wait.
 ## Measured
 
 Real processes: three nodes of two cores on a busy machine, default timing, one run each
-(`bench/variations 240000 '^(reads|light|killed)'`).
+(`checks/bench/variations 240000 '^(reads|light|killed)'`).
 
 | | Leases | Rounds |
 |---|---|---|
@@ -17,9 +17,9 @@ Real processes: three nodes of two cores on a busy machine, default timing, one 
 | Reads/s with 2,560 in flight | 1,553,527 | 1,636,142 |
 | A node's cores at that rate | 0.90 | 1.42 |
 | Longest write wait, a node killed at 168,000 writes/s | 719 ms | 719 ms |
-| The same on six unpinned nodes at 1,400 writes/s (`ONLY=^kill bench/faults drill --store memory`) | 572 ms | 404 ms |
+| The same on six unpinned nodes at 1,400 writes/s (`ONLY=^kill checks/bench/faults drill --store memory`) | 572 ms | 404 ms |
 
-The emulator, with 24 nodes, a heartbeat of 50 ms and a suspicion time of 350 ms (`bench/suspicion`):
+The emulator, with 24 nodes, a heartbeat of 50 ms and a suspicion time of 350 ms (`checks/bench/suspicion`):
 
 | | Leases | Rounds |
 |---|---|---|

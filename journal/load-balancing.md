@@ -28,7 +28,7 @@ was and all others looked idle. And no replica ever moved for load.
   that. Moving the primary's own replica would have forced a handover to a busy member first.
 - Balancing by count avoids heavy partitions. It needs no memory of why they moved, so a new leader undoes nothing.
 
-On real processes, `bench/operations skew --small` puts 12 users of 450 requests/s on nine nodes (disk store, one
+On real processes, `checks/bench/operations skew --small` puts 12 users of 450 requests/s on nine nodes (disk store, one
 busy machine). The busiest node went from 1,801 requests/s to 921; two users on a node is the best possible. That took
 five handovers and no copy, and the longest write wait was 33 ms. A second run ended alike, at 962, but the machine had three times as much work as
 cores, and a write waited 419 ms.

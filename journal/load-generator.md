@@ -16,7 +16,7 @@ None of these was timed alone, since the machine drifts by more than any of them
 | Drawing a user searched a table. | 6 to 8% | A guide table. |
 
 Calls now leave at the end of the turn, grouped by partition. One typed client on one thread then made 703,000 writes/s against real nodes, at 0.82 µs of its process's CPU a write
-(`TypedClientBenchmark ADDRESS async 4096`, with `keep = 5`). `bench/typed/run` has four of them.
+(`TypedClientBenchmark ADDRESS async 4096`, with `keep = 5`). `checks/bench/typed/run` has four of them.
 
 Two later changes are small beside the noise of a shared machine:
 

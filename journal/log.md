@@ -8,7 +8,7 @@ it has lost when its disk is damaged.
 
 ## Measurements
 
-`bench/log/run`: the log alone, 225 partitions, 200-byte commands, 2,048 entries in flight, ext4 on a virtual disk. The
+`checks/bench/log/run`: the log alone, 225 partitions, 200-byte commands, 2,048 entries in flight, ext4 on a virtual disk. The
 32-core machine was shared with other builds (load average about 15). Two runs; the second had a profiler on.
 
 | | Run 1 | Run 2 |

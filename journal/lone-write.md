@@ -7,7 +7,7 @@ the backup, its log's thread, the backup again, the primary, the client's loop a
 
 ## Options
 
-`bench/typed/run`, one blocking caller, the median in ms. Each figure is one run, and a floor was measured with each.
+`checks/bench/typed/run`, one blocking caller, the median in ms. Each figure is one run, and a floor was measured with each.
 The commit "Try small syncs on the loop, and spinning in place of sleeping" has the code.
 
 | | Wake-ups | 32 cores, shared (floor 0.25 to 0.33) | 8 cores (floor 0.15 to 0.22) |
@@ -36,7 +36,7 @@ That the hand-off to the log's thread was the largest part. On the larger machin
 
 ## Borrowed turns, alone
 
-They were to go if they gave under 10%. `bench/typed/run` with one blocking caller and the disk store, three rounds in turn on a busy machine, two phases each:
+They were to go if they gave under 10%. `checks/bench/typed/run` with one blocking caller and the disk store, three rounds in turn on a busy machine, two phases each:
 
 | Median, ms | Round 1 | Round 2 | Round 3 |
 |---|---|---|---|

@@ -58,7 +58,7 @@ back afterwards.
 
 ## A failover in real time
 
-The emulator's 2 ms for a commit hid what a real JVM does with 11,250 decisions that it has never made before. `bench/managers/run` starts three real managers with 300,000 partitions, and 4,000
+The emulator's 2 ms for a commit hid what a real JVM does with 11,250 decisions that it has never made before. `checks/bench/managers/run` starts three real managers with 300,000 partitions, and 4,000
 stand-in nodes that use the real session code. It times from the first complaint until the last primary has its configuration. These are three runs each, in turn, with everything on one virtual
 machine of 4 cores.
 

@@ -16,7 +16,7 @@ Commit 6c97ed7 has both, behind switches. Neither was kept.
 - **Gathering:** new calls wait, for at most 1 ms, until they are a quarter of those already at the node. With 12 links that put 12 calls in a frame, and not 5.
 - **Reading ahead:** the calls that a frame answers are read into the cache in one short loop, as nodes do with replicas.
 
-| `bench/variations` at 6c97ed7, three rounds on an idle machine with a busy host | 2 cores, writes/s | 8 cores, 12,288 in flight |
+| `checks/bench/variations` at 6c97ed7, three rounds on an idle machine with a busy host | 2 cores, writes/s | 8 cores, 12,288 in flight |
 |---|---|---|
 | 17a52e8, before | 583,000, 583,000, 492,000 | 643,000, 746,000, 907,000 |
 | Reading ahead | 533,000, 537,000, 520,000 | 712,000, 677,000, 710,000 |
@@ -34,7 +34,7 @@ They save up to a tenth of the client's time and move no rate. That does not pay
 
 ## The limit
 
-`bench/variations` at ab2eb35, three rounds on the idle machine. "No disk" puts the nodes' data in memory, so its writes are not saved: it only shows what the rest can do.
+`checks/bench/variations` at ab2eb35, three rounds on the idle machine. "No disk" puts the nodes' data in memory, so its writes are not saved: it only shows what the rest can do.
 
 | Row | Writes/s | p99, ms | A node's cores |
 |---|---|---|---|

@@ -37,7 +37,7 @@ outgrows 32 KB becomes a list of such pages.
 - **That small pages would be kinder to the collector**, since a growing group is then never copied. They were much
   worse: an inbox spans six pages, so its queue keeps making and dropping them, and each lives long enough to be promoted.
 - **That the work would be in the page.** With 225 users, all in the cache, the whole apply path takes 497 ns, with
-  request ids, argument decoding and the harness (`bench/stores/appends`). With 45,000 it takes 1,280 to 1,800 ns. In a
+  request ids, argument decoding and the harness (`checks/bench/stores/appends`). With 45,000 it takes 1,280 to 1,800 ns. In a
   profile, finding the group took 30% of the time, and moving slots and rows about 12%. The store is bound by cache and
   TLB misses.
 - **That touching a cold page's hot spots early would hide most of them.** Alternating it on and off within one process

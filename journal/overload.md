@@ -20,7 +20,7 @@ Commit ed0f82e has three parts.
 2. That refusal says that the node is crowded. The client shrinks the link's window to what was kept, down to 16 calls, and for a second lets it grow by one for 16 answers.
 3. A wait in the client's own backlog no longer counts as a late partition, while the node is answering. It had every client ask the backups and the managers about every partition.
 
-`bench/variations 560000 '^burst, 128'`, three rounds in turn on a machine of 32 cores that did nothing else, though its host was busy. No run reconfigured.
+`checks/bench/variations 560000 '^burst, 128'`, three rounds in turn on a machine of 32 cores that did nothing else, though its host was busy. No run reconfigured.
 
 | Commit | Refusal p50, ms | Refusal p99, ms | Longest wait, ms |
 |---|---|---|---|

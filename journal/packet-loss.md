@@ -5,7 +5,7 @@ back-off, and never held the model against a real kernel.
 
 ## Measured
 
-`bench/tcp-loss` echoes frames of 200 bytes for 30 s between two virtual machines: Linux 7.3 with SACK, RACK and tail-loss
+`checks/bench/tcp-loss` echoes frames of 200 bytes for 30 s between two virtual machines: Linux 7.3 with SACK, RACK and tail-loss
 probes, segments of 1,460 bytes, a round trip of 2 ms, one run each. `LossFigures`, in the emulator's tests, does the same there.
 A cell is the median / 99th percentile of the round trip, in ms.
 
@@ -63,7 +63,7 @@ every open call was sent twice. Hence the 20 ms. The waits are still far over a 
 
 ## The product under real loss
 
-`bench/unplug every-link-20%` loses a fifth of all packets each way, on every link, for 40 s: Linux with cubic, six nodes, 600 requests/s, on a busy machine.
+`checks/bench/unplug every-link-20%` loses a fifth of all packets each way, on every link, for 40 s: Linux with cubic, six nodes, 600 requests/s, on a busy machine.
 
 | | Longest write wait, s | Verdicts |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Past the page cache, and fewer wake-ups
 
 [busy-turns.md](busy-turns.md) ended at 1.6 times JRaft's peak. This third attempt reached 1.8, so **twice is still missed**.
-Rates are of `bench/write-cost` on an idle machine of 32 cores, where one run differs from the next by a tenth.
+Rates are of `checks/bench/write-cost` on an idle machine of 32 cores, where one run differs from the next by a tenth.
 
 ## The problem
 
@@ -32,7 +32,7 @@ The last two together gave 679,000 against 647,000 in six pairs, of which two we
 | Writes/s at 4,096 in flight | 564,000, 530,000, 562,000 | 564,000, 618,000, 466,000 (the host was busy) |
 | Typed client at 5,120 | 579,000, 593,000, 586,000 | 598,000, 651,000, 615,000 |
 | A lone write, ms | 0.73, 0.69, 0.63 | 0.61, 0.64, 0.65 |
-| `bench/sparse`: µs a write | 802, 796, 782 | 686, 692, 716 |
+| `checks/bench/sparse`: µs a write | 802, 796, 782 | 686, 692, 716 |
 | Its context switches | 14.6, 14.2, 14.9 | 12.5, 12.9, 12.1 |
 | A killed node at 70% of peak: longest wait, ms | 605, 624, 683 | 458, 506, 547 |
 | A paused one | 944, 920, 858 | 902, 1,092, 1,071; in three later runs 899 to 942 |

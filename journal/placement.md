@@ -22,7 +22,7 @@ nodes that include all three copies of some partition. Peers are the mean, with 
 | 32 | 33 | 66.0 (65-66) | +5% | 4.2% | 67.0 (65-70) | 76.1 (70-82) |
 | random | 225 | 425.3 (408-441) | +4% | 24.4% | 430.1 (411-447) | 477.7 (458-497) |
 
-With the protocol running, in the emulator with measured prices, on commit 4694f0f: `bench/scale copysets-{4,8,16,32,0}`
+With the protocol running, in the emulator with measured prices, on commit 4694f0f: `checks/bench/scale copysets-{4,8,16,32,0}`
 (400 nodes at the fleet's load for each node and client, and a rack of 10 lost). The table above came out the same on that commit.
 
 | Setting | Frames/s a node | Modelled cores a node | Write p99 of untouched partitions | Longest write wait | Reconfigurations |

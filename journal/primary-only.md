@@ -24,7 +24,7 @@ Only the choices were built; the other column is reasoning.
 ## What it costs
 
 Three nodes of two cores on an otherwise idle 32-core machine, 9536d9e and cc9cf1d in turn, three times. The first two rows are
-`bench/write-cost` for 6 s after 12 s of warm-up, and the last two the same with one write in flight.
+`checks/bench/write-cost` for 6 s after 12 s of warm-up, and the last two the same with one write in flight.
 
 | | Every replica runs | Only the primary |
 |---|---|---|

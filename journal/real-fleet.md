@@ -5,7 +5,7 @@ The latest figures are in [docs/real-fleet.md](../docs/real-fleet.md), and the e
 
 ## The cost of a sparse write
 
-With 16 peers and 375 writes/s a node, nothing batches. `bench/sparse --store memory --small` gave 937 us of node CPU and 10 context switches for each write, over its three replicas, on a busy machine.
+With 16 peers and 375 writes/s a node, nothing batches. `checks/bench/sparse --store memory --small` gave 937 us of node CPU and 10 context switches for each write, over its three replicas, on a busy machine.
 The profile was wake-ups and system calls: 23% in two scheduler functions, 18% writing and syncing the log, 13% writing sockets, and 7% applying the write. A write is six frames and three syncs,
 and each wakes a sleeping thread.
 
@@ -67,7 +67,7 @@ That is 6 or 7%. Fewer than two in three heartbeats had needed a bare acknowledg
 halve the rest, but a 600 ms pause would then look like a failure, so we left them. Fewer copysets with a turn gap took a write from 9.1 to 7.2 segments. Three of those are the client's: with thousands of connections that each carry a
 request a second, nothing can share a packet.
 
-**CPU.** `bench/sparse` at 100 writes/s a node gave 1,159 us a write before these changes and 1,209 after, and with the run's settings 932 and 752. Those are single runs, and show no gain that we would trust. The profile is flat:
+**CPU.** `checks/bench/sparse` at 100 writes/s a node gave 1,159 us a write before these changes and 1,209 after, and with the run's settings 932 and 752. Those are single runs, and show no gain that we would trust. The profile is flat:
 its largest leaf is the scheduler's context switch at 7%, and the rest is ordinary Netty and protocol code, each piece a few percent. We read that as cache misses after each wake-up, and did not count them. On 75 nodes, doubling the gap
 from 4 to 8 ms left a machine as busy as before (74% and 73%), and huge pages took about a tenth off another.
 

@@ -3,7 +3,7 @@
 **Problem.** Three rounds of fixes to the old recovery rules each added a witness or a wait, and each left losses that took hundreds of thousands of
 seeds to find. The new rules came with a search of one design, in which only the primary changes the members and commits freeze meanwhile. We built
 another: the managers drop at once, and whoever leaves stays a *voucher* until the floor has risen. Nobody had searched that one, nor the managers' own rule.
-So [a model](../model/README.md) was written beside the product code, by a model that wrote none of it.
+So [a model](../checks/model/README.md) was written beside the product code, by a model that wrote none of it.
 
 Java rather than Spin: it needs nothing installed, and its readers already know the language. Spin was not tried.
 

@@ -8,7 +8,7 @@ its lag in applying held back acknowledgements.
 ## Method
 
 A patch that is not in the tree printed, ten times a second for each loop, its roles, its worker's queue, its refusals, and each thread's time on a core and waiting for one. The client printed every write that
-took over 0.5 s, with how much of that it had spent at the node. The set-up was that of `bench/peak-faults`. Timelines come from single runs on 8 cores of a busy machine. Comparisons come from an idle one of 32 cores, running three or four drills at once.
+took over 0.5 s, with how much of that it had spent at the node. The set-up was that of `checks/bench/peak-faults`. Timelines come from single runs on 8 cores of a busy machine. Comparisons come from an idle one of 32 cores, running three or four drills at once.
 
 The first timeline settled the suspicion. **The waits began before the returned node was a member of anything, and no request was refused.** It was the two survivors that fell behind. They are
 about 85% busy while the third is away, so whatever takes a fifth of a node for three seconds makes a backlog of a second. We found five causes.

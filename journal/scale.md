@@ -129,7 +129,7 @@ have not been repeated since: a later try at 40,000 ran out of a 29 GB heap, and
 ### From 40 to 40,000 nodes
 
 A rack goes silent at light load: 75 partitions and 2 requests/s for each node. A rack has 50 nodes, or 5
-in the smallest fleet. Rates are averages over 5 s that include the failure. `bench/scale 40 400 4000 40000`.
+in the smallest fleet. Rates are averages over 5 s that include the failure. `checks/bench/scale 40 400 4000 40000`.
 
 ![Waits, messages, memory and start-up time against the number of nodes](../docs/images/scale.svg)
 

@@ -60,4 +60,4 @@ that serve calls; that is not proven.
 A limiter is the next thing to try. It also slows flushes, on which copies and restarts wait, so it must follow the rate of writes.
 No physical limit has been shown.
 
-[The next attempt](disk-store-tail.md) found other causes. Before it, `bench/stores/shapes` gave 137,137 writes/s for queues (p99 20 ms), 148,898 for counters (31) and 63,502 for conversations (26), on an idle machine and with two loops a node.
+[The next attempt](disk-store-tail.md) found other causes. Before it, `checks/bench/stores/shapes` gave 137,137 writes/s for queues (p99 20 ms), 148,898 for counters (31) and 63,502 for conversations (26), on an idle machine and with two loops a node.

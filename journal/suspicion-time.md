@@ -7,7 +7,7 @@ milliseconds. A shorter suspicion time cuts the headline figure directly, and tu
 
 ## Measured
 
-`bench/suspicion`, in the emulator: 24 nodes, 600 partitions, 4,000 requests/s for 30 s, the worst of three seeds. A cell is the longest write wait and, in brackets,
+`checks/bench/suspicion`, in the emulator: 24 nodes, 600 partitions, 4,000 requests/s for 30 s, the worst of three seeds. A cell is the longest write wait and, in brackets,
 the reconfigurations. One real failure is about 77. *Pauses* freezes six nodes in turn for 100 to 600 ms, as a bad collector would. *Loss* is on every node at once, so
 a link sees twice the figure. These runs had a fixed patience.
 
@@ -64,7 +64,7 @@ A pause of 600 ms is at the very limit, as the heartbeat before it may be 100 ms
 An early verdict waits for a heartbeat and one retransmission, and the successor for the grace. So the heartbeat had to halve, and the lease with it. Times that must outlast packet loss or a cold start
 had been multiples of the heartbeat and the suspicion time. They now have floors, 100 and 700 ms, so they did not shrink too.
 
-`bench/suspicion`, the worse of two seeds. The last column is the read p99 at 1% loss.
+`checks/bench/suspicion`, the worse of two seeds. The last column is the read p99 at 1% loss.
 
 | Heartbeat, lease, grace, suspicion (ms) | Dead machine | Pauses | 1% loss | 5% loss | Frames/s a node | Reads |
 |---|---|---|---|---|---|---|
@@ -72,7 +72,7 @@ had been multiples of the heartbeat and the suspicion time. They now have floors
 | 50, 200, 240, 450 | 265 | 445 (732) | 806 (381) | 3,132 (2,722) | 1,568 | 264 |
 | **50, 200, 240, 700** | 265 | 602 (0) | 1,254 (100) | 3,289 (3,302) | 1,568 | 253 |
 
-The second row was the default for twenty minutes. It met the aim for a pause, at 581 ms with `bench/unplug`. But a real fleet at peak load then gave up ten live nodes as silent in four minutes, with waits of up to 17 s,
+The second row was the default for twenty minutes. It met the aim for a pause, at 581 ms with `checks/bench/unplug`. But a real fleet at peak load then gave up ten live nodes as silent in four minutes, with waits of up to 17 s,
 and none at 700 ms. Nothing in the emulator or on six real nodes had shown that. So a paused process still costs 0.76 s, and the dead machine's 100 ms cost 16% more frames.
 
 At 450 ms a blip of 250 ms on the whole network also moved 750 roles, since the emulated TCP needs 600 ms to recover. A node that has lost nearly all its peers therefore waits at least 700 ms. That would have slowed the verdict on a node that
@@ -88,14 +88,14 @@ At 70% of peak a failover adds 300 ms or more to the detection ([returning-node.
 | The peer's kernel acknowledges, so the network is not to blame | A starved process looks the same, and it does nothing for a cut. Not built. |
 | **The link's own history** | A starved peer, or one behind a lossy network, is late again and again. Each link already remembered its longest gap for 21 s. |
 
-A link that has been steady for 5 s and has had no gap over 200 ms in that memory now gets 400 ms, and every other link the 700. `bench/suspicion 50-200-240-700`, the worst of three seeds, on one build with and without the rule:
+A link that has been steady for 5 s and has had no gap over 200 ms in that memory now gets 400 ms, and every other link the 700. `checks/bench/suspicion 50-200-240-700`, the worst of three seeds, on one build with and without the rule:
 
 | | Paused for good | Pauses | 1% loss | 5% loss | Read p99 at 1% loss |
 |---|---|---|---|---|---|
 | 700 ms for all | 696 | 602 (0) | 1,092 (200) | 3,720 (3,665) | 258 |
 | **400 ms for a punctual peer** | 396 | 395 (1,024) | 972 (917) | 3,061 (3,846) | 252 |
 
-**The price is needless failovers:** a node's first pause of 400 to 700 ms now costs it its roles, and 1% loss moves over four times as many. No row's longest wait grew, and that is the figure we put first. On real processes, with `bench/unplug`, a pause went from 762 to 429 ms
+**The price is needless failovers:** a node's first pause of 400 to 700 ms now costs it its roles, and 1% loss moves over four times as many. No row's longest wait grew, and that is the figure we put first. On real processes, with `checks/bench/unplug`, a pause went from 762 to 429 ms
 and a cut link from 701 to 442. Six pauses of 350 ms gave no verdict, and six of 500 ms gave four. 1% loss for 30 s gave none. On 124 machines at 1.5 million writes/s no live node was judged silent in 300 s, and three were in an earlier run that was overloaded.
 
 An earlier guess about the waits after a node's return, that it was admitted to some partitions while it still caught up on others, was tried here and showed nothing. The causes lay [elsewhere](returning-node.md).

@@ -14,7 +14,7 @@ A new node with the empty state can thus take over for two members that are cut 
 
 ## The kinds
 
-| Kind | Cause | Change | Guard in `planted/undone/` |
+| Kind | Cause | Change | Guard in `checks/planted/undone/` |
 |---|---|---|---|
 | No primary after an empty start; the commonest | A stand-in threw away its given-up state and asked for a copy of the empty one. The source died meanwhile. | A log that starts at 0 needs no copy. | `empty-state-is-copied` |
 | A recovery's source restarts; old seed 7300528595 | The dry run named an entry that was not synced. It became the floor, and a power loss took it. | Only synced entries are named. | `unsynced-entry-offered` |

@@ -5,7 +5,7 @@ In eight the command itself failed. In two it printed production's wrong answer 
 
 ## Method
 
-The bugs were written from outside, after reading the user docs, and none is in `planted/bugs`. Five are in small services. Five are in the protocol, under the inbox, as a
+The bugs were written from outside, after reading the user docs, and none is in `checks/planted/bugs`. Five are in small services. Five are in the protocol, under the inbox, as a
 changed class in front of the jars. The build was bc0a5d9c.
 
 Each ran on a local cluster of three nodes, three managers and six partitions, with `--small --faults --record`. `load` sent 300 or 800 requests a second for 25 s,

@@ -20,7 +20,7 @@ With the first, `BackupApplies` went, and `Applier` no longer calls the primary 
 The primary made a write's changes at once, while its rows were in the cache, and kept what they replaced. A checkpoint or the end of a term took them back. A long range, or over 16 KB replaced, fell back to waiting for the commit.
 Commit ff775199 has it, and it passed 150 explored seeds.
 
-`bench/write-cost --loops 1` with two clients and the data in memory, on a machine of 32 cores that ran four such clusters at once. Old and new alternated.
+`checks/bench/write-cost --loops 1` with two clients and the data in memory, on a machine of 32 cores that ran four such clusters at once. Old and new alternated.
 
 | Writes/s | Round 1 | Round 2 | Round 3 |
 |---|---|---|---|

@@ -5,7 +5,7 @@
 The aim was twice JRaft's 3-group peak at a p99 of 20 ms, and then four times. This first attempt reached about 370,000 writes/s, and
 [busy-turns.md](busy-turns.md) goes on from there. [baseline.md](baseline.md) has the old and new runs.
 
-Rates here are single runs of `bench/write-cost` on an otherwise idle virtual machine whose speed drifts by a third. Only
+Rates here are single runs of `checks/bench/write-cost` on an otherwise idle virtual machine whose speed drifts by a third. Only
 those in one table are from one sitting. Profiles are async-profiler's, taken on a busy machine.
 
 ## Where it stood

@@ -1,6 +1,6 @@
 # A process that had handed over kept its connections open and silent
 
-**Found by** the `restart` row of `bench/faults drill`: 213 ms on a quiet machine, where the emulator gave 12. It came
+**Found by** the `restart` row of `checks/bench/faults drill`: 213 ms on a quiet machine, where the emulator gave 12. It came
 back as 212 ms on a busy one, which pointed to a timer and not to load.
 
 **Cause.** After its handover a node called `Runtime.halt`. The JVM then waits up to 300 ms for threads in native code,

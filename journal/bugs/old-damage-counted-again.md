@@ -1,6 +1,6 @@
 # Old damage cost a disk its id at a later boot
 
-**Found by** the outside check on real processes (`audit/run`, seed 204, memory store), as a breach of P4. No answer was wrong.
+**Found by** the outside check on real processes (`checks/audit/run`, seed 204, memory store), as a breach of P4. No answer was wrong.
 
 **Cause.** A bad tail beside other damage counts as a loss that cannot be traced, and the disk takes a new id. The node was copied anew, but the
 damaged segment stayed in its log, and a recycled file always seemed to have a bad tail. So the next boot gave up the repaired copies too, just

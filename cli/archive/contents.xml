@@ -1,0 +1,32 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>bin</id>
+  <formats><format>tar.gz</format></formats>
+  <files>
+    <file><source>../../bin/understudy</source><outputDirectory>bin</outputDirectory><fileMode>0755</fileMode></file>
+    <file><source>../../examples/install</source><outputDirectory>examples</outputDirectory><fileMode>0755</fileMode></file>
+    <file><source>../../examples/run</source><outputDirectory>examples</outputDirectory><fileMode>0755</fileMode></file>
+    <file><source>../../pom.xml</source><outputDirectory>lib</outputDirectory><destName>parent.pom</destName></file>
+  </files>
+  <fileSets>
+    <fileSet>
+      <directory>../..</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>*.md</include>
+        <include>LICENSE</include>
+        <include>bin/*.options</include>
+        <include>docs/**</include>
+        <include>examples/wallet/pom.xml</include>
+        <include>examples/wallet/src/**</include>
+        <include>scenarios/**</include>
+      </includes>
+    </fileSet>
+  </fileSets>
+  <dependencySets>
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+    </dependencySet>
+  </dependencySets>
+</assembly>

@@ -1,0 +1,17 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.understudy</groupId>
+    <artifactId>understudy-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>understudy-gateway</artifactId>
+  <description>Serves a hosted service over the Redis protocol.</description>
+
+  <dependencies>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-remote</artifactId></dependency>
+    <dependency><groupId>io.netty</groupId><artifactId>netty-codec-redis</artifactId></dependency>
+  </dependencies>
+</project>
