@@ -166,7 +166,7 @@ public final class Recorder {
       open.incrementAndGet();
       openOfUser().incrementAndGet();
       if (client < CLIENTS) {
-        clusters.get(client).environment().execute(() -> beginTyped(client));
+        beginTyped(client);
       } else {
         beginAtGateway(client);
       }
