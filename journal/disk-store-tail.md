@@ -98,3 +98,14 @@ At 50,000 calls a second on a busy machine, the build before the throttle and th
 | A node is killed | 627, 754, 617 | 622, 746, 795 |
 | It returns | 94, 88, 114 | 61, 61, 74 |
 | All are killed and started | 7,583, 7,273, 4,669 | 5,330, 5,793, 5,406 |
+
+## Beside the first release
+
+`drill scenarios/full-inboxes.toml --cores-per-node 2`, alternately, on a quiet machine of 32 cores, with a heap of 8 to 24 GB for the load. Every answer was checked; the first run of 6bfe78a left one key undecided.
+
+| | Writes/s | p99, ms | Longest wait, ms | Reconfigurations |
+|---|---|---|---|---|
+| 6bfe78a | 24,643; 33,531; 25,857 | 322 to 354 | 563 to 724 | None |
+| fd11b9c4 | 125,079; 104,472; 128,718 | 31 to 38 | 67 to 96 | None; **680**; none |
+
+That is 4.8 times by the medians. The 680 broke the scenario's own limit. It is three for each partition, as when a node is [set aside](shedding-load.md) and taken back; the logs were not kept.

@@ -34,3 +34,14 @@ It also acknowledges before `fsync` and has no request ids, so its published spe
 | Long timers | Suspicion after 700 ms, affordable because a false alarm costs one node its roles for a moment | [suspicion-time.md](suspicion-time.md) |
 | A stored write for each partition | One Raft entry for each failure | [raft-core.md](raft-core.md) |
 | Rack-blind placement | Copysets across racks, about 16 peers a node | [placement.md](placement.md) |
+
+## Where the bottleneck has moved
+
+| The wait or cost | Was set by | Is now set by |
+|---|---|---|
+| A fault at peak | The suspicion time | The grace, and then the survivors' cold caches and spare processor time ([returning-node.md](returning-node.md)) |
+| A return at peak | The survivors' collector | On a large fleet, probably a learner that is admitted while its node still catches up elsewhere |
+| A full fleet's tail | One saturated node that refused for all its partitions | Uneven machines near their limit, among which primaries keep moving ([shedding-load.md](shedding-load.md)) |
+| The disk store's p99 | Scans, on every replica | Threads that wait for one of two cores ([disk-store-tail.md](disk-store-tail.md)) |
+| The memory store | | Memory latency, above all with thousands of partitions ([many-partitions.md](many-partitions.md)) |
+| An overload | | Requests that are read, refused and sent again ([overload.md](overload.md)) |
