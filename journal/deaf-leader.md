@@ -33,3 +33,6 @@ and its successor committed that entry. The partition was then left with members
 
 Stepping down sooner would cost elections under packet loss. Confirming each verdict with a round to the other managers would add a round trip to every failover. So a leader gives no verdict on silence unless a majority has answered
 within three heartbeats, which is less than the time to a first complaint. The audit's episode went from 2 failures in 2 runs to a longest wait of 1.2 s in one, and one of the story's three seeds fails without the rule.
+
+**That is only part of a fix.** With the managers' cut 0.1 to 0.5 s after the nodes', 1 of 12 tries still left requests waiting for the whole cut. The leader then still hears a majority when it gives the verdict.
+Not tried: a successor that reconsiders the drops which it inherits uncommitted.
