@@ -102,7 +102,24 @@ public final class Schemas {
     return isNew ? first.withVersions(List.of(first.version())).encode() : enabledSchema;
   }
 
-  /** What rebuilt managers enable. They cannot know which code a store service first had. */
+  /** Whether nodes with these schemas run one service, with the same settings. */
+  public static boolean agree(List<byte[]> nodeSchemas) {
+    return nodeSchemas.stream()
+            .map(Schema::decode)
+            .map(
+                schema ->
+                    List.of(
+                        schema.name(),
+                        schema.settings().stream().filter(each -> !each.isDefault()).toList()))
+            .distinct()
+            .count()
+        <= 1;
+  }
+
+  /**
+   * What rebuilt managers enable if nobody remembers what was. They cannot know which code a store
+   * service first had.
+   */
   public static byte[] toEnableAnew(List<byte[]> nodeSchemas) {
     return nodeSchemas.stream()
             .map(Schema::decode)

@@ -114,7 +114,7 @@ final class Leadership implements NodeLinks.Listener {
 
   void onApplied(long index, Outcomes batch) {
     batch.events.forEach(agenda::announce);
-    if (!batch.removedNodes.isEmpty()) {
+    if (!batch.removedNodes.isEmpty() || batch.enabledSchema.length > 0) {
       charter = null;
     }
     if (batch.enabledSchema.length > 0) {
@@ -203,7 +203,12 @@ final class Leadership implements NodeLinks.Listener {
   private Charter charter() {
     if (charter == null) {
       List<Integer> nodes = state.entries().stream().map(entry -> entry.record().node()).toList();
-      charter = Charter.of(state.plan().encode(), nodes);
+      charter =
+          new Charter(
+              state.plan().encode(),
+              Charter.runsOf(nodes),
+              state.enabledSchema(),
+              state.schemaVersion());
     }
     return charter;
   }
@@ -211,6 +216,7 @@ final class Leadership implements NodeLinks.Listener {
   private void onReport(NodeLink link, NodeView view, ReportMessage.Report report) {
     judges.vitals().onReport(view, report);
     pusher.onReport(view, report.syncedVersion());
+    operations.onReport(view);
     if (state.isLaidOut() && !agenda.isRushed()) {
       link.keepTold(charter());
     }

@@ -46,6 +46,9 @@ final class Cluster implements Targets.View {
   /** The nodes that differ from the scenario in these settings, from their next start. */
   final Map<Integer, StateSettings> ownStateSettings = new HashMap<>();
 
+  /** The nodes that run another service than the scenario's, from their next start. */
+  final Map<Integer, Service> ownServices = new HashMap<>();
+
   private final World world;
   private final Scenario scenario;
   private final Watch watch;
@@ -166,7 +169,8 @@ final class Cluster implements Targets.View {
   private Consumer<Runnable> startNode(NodeOptions options, Machine machine, Environment env) {
     machine.setTurnGap(scenario.settings().number("turn_gap", Pacing.DEFAULT_LONGEST_GAP_NANOS));
     boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
-    Service service = watch.service(machine);
+    Service own = ownServices.get(NodeIds.machine(options.node()));
+    Service service = own == null ? watch.service(machine) : own;
     Node node =
         Node.start(
             env,

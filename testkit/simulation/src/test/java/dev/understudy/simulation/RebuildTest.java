@@ -348,14 +348,14 @@ class RebuildTest {
     }
   }
 
-  private static void wipeManagers(Story story, int count) {
+  static void wipeManagers(Story story, int count) {
     List<Host> wiped = story.cluster.managers.subList(0, count);
     wiped.forEach(manager -> manager.hold(Machine::wipe));
     wiped.forEach(Host::release);
   }
 
   /** The command, which makes a new client for each repeat. */
-  private static final class Command {
+  static final class Command {
     private final Story story;
     private final Environment env;
     private final List<Address> reached;

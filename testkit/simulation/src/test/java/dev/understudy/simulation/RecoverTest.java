@@ -245,6 +245,34 @@ class RecoverTest {
     }
   }
 
+  /** The members only freeze, so the partition goes on in the same term and with the same floor. */
+  @Test
+  void aPartitionThatHasServedSinceTheDryRunIsLeftAlone() {
+    try (Story story = new Story(1, "fleet.nodes", 4)) {
+      story.client.append("before");
+      List<Machine> members = story.config().nodes().stream().map(story::node).toList();
+      members.forEach(Machine::pause);
+      StoryOperator operator = new StoryOperator(story);
+      Recover accept = dryRun(story, operator, NodeIds.NONE);
+      members.forEach(Machine::resume);
+      story.client.append("since");
+      story.run(ofSeconds(2));
+      members.forEach(Machine::pause);
+      story.run(ofSeconds(10));
+
+      assertTrue(operator.ask(accept, Refused.class).reason().contains("has changed"));
+      members.forEach(Machine::resume);
+      assertEquals(List.of("before", "since"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void aVersionThatNoDryRunGaveRecoversNothing() {
+    try (Story story = new Story(1)) {
+      new StoryOperator(story).ask(new Recover(0, -4), Refused.class);
+    }
+  }
+
   /** Stops a backup after one write, and makes enough others for checkpoints. */
   private static int leaveBehind(Story story) {
     int backup = story.backups().get(0);

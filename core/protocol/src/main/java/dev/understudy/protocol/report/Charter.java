@@ -9,13 +9,15 @@ import java.util.stream.IntStream;
  * What a cluster is made of. Every node stores it, so that rebuilt managers know whom to wait for.
  *
  * @param plan as the managers encode it
+ * @param schema the enabled schema, with the service's settings; empty if the node was never told
+ * @param schemaVersion the version that enabled it
  */
-public record Charter(byte[] plan, List<Run> roster) {
+public record Charter(byte[] plan, List<Run> roster, byte[] schema, long schemaVersion) {
   /** Nodes with consecutive ids. */
   public record Run(int first, int count) {}
 
   /** The nodes must be in ascending order. */
-  public static Charter of(byte[] plan, Collection<Integer> nodes) {
+  public static List<Run> runsOf(Collection<Integer> nodes) {
     List<Run> runs = new ArrayList<>();
     for (int node : nodes) {
       Run last = runs.isEmpty() ? null : runs.get(runs.size() - 1);
@@ -25,7 +27,7 @@ public record Charter(byte[] plan, List<Run> roster) {
         runs.add(new Run(node, 1));
       }
     }
-    return new Charter(plan, List.copyOf(runs));
+    return List.copyOf(runs);
   }
 
   public IntStream nodes() {

@@ -41,6 +41,7 @@ final class Census {
   private final Map<Integer, Config> highest = new TreeMap<>();
   private final Map<Integer, Answer> answers = new TreeMap<>();
   private final Map<Member, Long> askedNanos = new HashMap<>();
+  private final SchemaMemory schema = new SchemaMemory();
   private @Nullable ClusterPlan plan;
   private long epoch;
   private long highestTerm;
@@ -54,6 +55,7 @@ final class Census {
     this.remembered = remembered;
     if (remembered.isLaidOut()) {
       plan = remembered.plan();
+      schema.offer(remembered.enabledSchema(), remembered.schemaVersion());
       remembered.entries().forEach(entry -> roster.add(entry.record().node()));
       onStored(IntStream.range(0, plan.partitions()).mapToObj(remembered::config).toList());
     }
@@ -94,6 +96,7 @@ final class Census {
     if (charter != null) {
       plan = ClusterPlan.decode(charter.plan()).orElse(plan);
       charter.nodes().forEach(roster::add);
+      schema.offer(charter.schema(), charter.schemaVersion());
     }
     if (inventory.askedEpoch() == epoch) {
       RebuiltState.Disk disk = new RebuiltState.Disk(life.disk(), Set.copyOf(inventory.intact()));
@@ -124,6 +127,14 @@ final class Census {
   /** False until a node that stores the charter has answered, or this manager remembers it. */
   boolean knowsTheCluster() {
     return plan != null && !answers.isEmpty();
+  }
+
+  boolean knowsTheSchema() {
+    return schema.isKnown(inventories());
+  }
+
+  private List<RebuildMessage.Inventory> inventories() {
+    return answers.values().stream().map(Answer::inventory).toList();
   }
 
   /** The machines that have neither answered in this round nor been written off, ascending. */
@@ -158,10 +169,10 @@ final class Census {
   /** The whole state, once nobody is awaited. */
   Outcomes state(long newEpoch) {
     Set<Integer> everyone = everyone();
-    answers.keySet().retainAll(everyone);
     Outcomes batch = new Outcomes();
-    everyone.forEach(node -> batch.nodes.add(record(node, batch.newSchemas)));
-    batch.enabledSchema = Schemas.toEnableAnew(batch.newSchemas);
+    batch.enabledSchema = schema.toEnable(inventories());
+    answers.keySet().retainAll(everyone);
+    everyone.forEach(node -> batch.nodes.add(record(node, batch)));
     RebuiltState rebuilt = rebuilt(newEpoch);
     for (int partition = 0; partition < Objects.requireNonNull(plan).partitions(); partition++) {
       Config last = highest.get(partition);
@@ -185,26 +196,34 @@ final class Census {
   }
 
   /** No boot is registered and every node is down, until it registers as after a restart. */
-  private NodeRecord record(int node, List<byte[]> schemas) {
+  private NodeRecord record(int node, Outcomes batch) {
     NodeEntry entry = remembered.find(node);
     Answer answer = answers.get(node);
-    int schema = 0;
+    byte[] runs =
+        entry == null ? batch.enabledSchema : remembered.schemas().get(entry.record().schema());
     int rack = entry == null ? 0 : entry.record().rack();
     Address address = entry == null ? UNKNOWN : entry.record().address();
     if (answer != null) {
       rack = answer.inventory.rack();
       address = answer.inventory.address();
-      byte[] own = answer.inventory.schema();
-      while (schema < schemas.size() && !Arrays.equals(schemas.get(schema), own)) {
-        schema++;
-      }
-      if (schema == schemas.size()) {
-        schemas.add(own);
-      }
+      runs = answer.inventory.schema();
     }
+    // A node that will be refused must have no say in what is enabled next.
+    boolean fits = Schemas.objection(runs, batch.enabledSchema) == null;
+    int number = numberOf(fits ? runs : batch.enabledSchema, batch.newSchemas);
     Member life = new Member(node, answer == null ? 0 : answer.disk.id(), Member.LOST);
     boolean draining = entry != null && entry.record().draining();
-    return new NodeRecord(life, rack, address, List.of(), List.of(), schema, Health.DOWN, draining);
+    return new NodeRecord(life, rack, address, List.of(), List.of(), number, Health.DOWN, draining);
+  }
+
+  private static int numberOf(byte[] schema, List<byte[]> schemas) {
+    for (int number = 0; number < schemas.size(); number++) {
+      if (Arrays.equals(schemas.get(number), schema)) {
+        return number;
+      }
+    }
+    schemas.add(schema);
+    return schemas.size() - 1;
   }
 
   /** A charter may be older than a configuration, or be missing from nodes that hold data. */

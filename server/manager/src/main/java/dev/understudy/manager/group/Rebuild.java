@@ -43,6 +43,10 @@ final class Rebuild {
   private static final String LED = "the managers have a leader, and need no rebuilding";
   private static final String IN_DOUBT = "some members' copies are gone";
 
+  private static final String UNLIKE =
+      "the nodes run different services or settings, and none stores which the cluster had;"
+          + " start them all as the cluster was created";
+
   final Cause cause;
   private final Coordinator self;
   private final Environment env;
@@ -227,6 +231,8 @@ final class Rebuild {
       end(new Refused("some nodes have run on"));
     } else if (complete && leavesDoubtUnasked()) {
       end(new Refused(IN_DOUBT));
+    } else if (complete && census != null && !census.knowsTheSchema()) {
+      end(new Refused(UNLIKE));
     } else if (cause == Cause.DRY_RUN && (complete || isOverdue())) {
       end(done(stakes()));
     } else if (complete && census != null && env.nanos() - roundNanos > longestSurveyNanos) {
@@ -259,6 +265,8 @@ final class Rebuild {
       beginRound(asked, nextEpoch(asked));
     } else if (hasEveryAnswer() && leavesDoubtUnasked()) {
       end(new Refused(IN_DOUBT));
+    } else if (hasEveryAnswer() && !asked.knowsTheSchema()) {
+      end(new Refused(UNLIKE));
     } else if (hasEveryAnswer()) {
       Outcomes batch = asked.state(epoch);
       String what = "the managers were rebuilt from " + asked.answered() + " nodes";

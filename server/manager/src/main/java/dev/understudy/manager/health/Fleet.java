@@ -291,9 +291,13 @@ public final class Fleet {
 
   /** Whether its reports and answers arrive as they should. */
   public boolean isInTouch(NodeView view) {
+    return isHeard(view) && !isMute(view);
+  }
+
+  /** Whether its reports arrive, though it may not hear the managers. */
+  public boolean isHeard(NodeView view) {
     return view.heardNanos != 0
-        && agenda.now() - view.heardNanos <= reportIntervalNanos() + MUTE_NANOS
-        && !isMute(view);
+        && agenda.now() - view.heardNanos <= reportIntervalNanos() + MUTE_NANOS;
   }
 
   /** Whether it has been up and in touch for long enough to be part of a voluntary change. */

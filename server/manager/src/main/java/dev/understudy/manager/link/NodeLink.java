@@ -65,9 +65,9 @@ public final class NodeLink {
     channel.send(message);
   }
 
-  /** Sends the charter, unless this connection has carried its roster. */
+  /** Sends the charter, unless this connection has carried it. A leader makes each one once. */
   public void keepTold(Charter charter) {
-    if (toldCharter == null || !toldCharter.roster().equals(charter.roster())) {
+    if (!charter.equals(toldCharter)) {
       toldCharter = charter;
       send(new RebuildMessage.Keep(charter));
     }

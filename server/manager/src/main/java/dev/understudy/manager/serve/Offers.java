@@ -1,5 +1,6 @@
 package dev.understudy.manager.serve;
 
+import dev.understudy.manager.health.Fleet;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.report.ReportMessage.Holding;
@@ -16,12 +17,23 @@ final class Offers {
   private static final int KEPT = 4;
 
   private final Map<Integer, TreeMap<Long, Offer>> byPartition = new TreeMap<>();
+  private final Map<Integer, Long> lapsedThrough = new TreeMap<>();
 
-  /** What a dry run promised to keep, of a partition with that floor. */
-  record Offer(Holding kept, EntryId floor) {
-    /** A risen floor shows that the partition has had a primary since. */
-    boolean standsFor(Config config) {
-      return config.evidence().floor().equals(floor);
+  /**
+   * What a dry run promised to keep, of a partition with that floor.
+   *
+   * @param silent the members that the leader was not hearing at that time
+   */
+  record Offer(Holding kept, EntryId floor, List<Integer> silent, long nanos) {
+    /**
+     * A risen floor shows that the partition has had a primary since. Members that were only frozen
+     * go on with the same floor, and may save a write before they report that they serve.
+     */
+    boolean standsFor(Config config, Fleet fleet) {
+      return config.evidence().floor().equals(floor)
+          && silent.stream()
+              .map(fleet::find)
+              .noneMatch(node -> node == null || fleet.wasHeardSince(node, nanos));
     }
 
     /** A log that ends in a later term need not hold the entries that were named. */
@@ -33,24 +45,42 @@ final class Offers {
     }
   }
 
-  void add(long version, Inspection dryRun) {
+  void add(long version, Inspection dryRun, List<Integer> silent, long nanos) {
     TreeMap<Long, Offer> offers =
         byPartition.computeIfAbsent(dryRun.config.partition(), unused -> new TreeMap<>());
     offers.merge(
         version,
-        new Offer(dryRun.best(), dryRun.config.evidence().floor()),
+        new Offer(dryRun.best(), dryRun.config.evidence().floor(), silent, nanos),
         (one, other) -> Inspection.BY_END.compare(one.kept, other.kept) < 0 ? other : one);
     if (offers.size() > KEPT) {
       offers.pollFirstEntry();
     }
   }
 
+  boolean isEmpty() {
+    return byPartition.isEmpty();
+  }
+
+  /** Ends the partition's dry runs so far. They are still listed, so that a command can say so. */
+  void lapse(int partition) {
+    TreeMap<Long, Offer> offers = byPartition.get(partition);
+    if (offers != null) {
+      lapsedThrough.put(partition, offers.lastKey());
+    }
+  }
+
+  /** Null if there was none, or it has lapsed. */
   @Nullable Offer find(long version, int partition) {
     TreeMap<Long, Offer> offers = byPartition.get(partition);
-    return offers == null ? null : offers.get(version);
+    return offers == null || version <= lapsedThrough.getOrDefault(partition, 0L)
+        ? null
+        : offers.get(version);
   }
 
   List<Integer> partitionsAt(long version) {
-    return byPartition.keySet().stream().filter(each -> find(version, each) != null).toList();
+    return byPartition.entrySet().stream()
+        .filter(each -> each.getValue().containsKey(version))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 }

@@ -49,6 +49,10 @@ public final class Operations {
     return view;
   }
 
+  public void onReport(NodeView node) {
+    recoveries.onReport(node);
+  }
+
   public void onHolding(NodeView node, ReportMessage.Holding holding) {
     recoveries.onHolding(node, holding);
   }

@@ -36,6 +36,9 @@ final class Recoveries {
   /** The managers may be trying another primary just when a partition is forced. */
   private static final int FORCE_ATTEMPTS = 3;
 
+  private static final String NO_SUCH_DRY_RUN =
+      "the leading manager knows no such dry run; repeat it";
+
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
@@ -56,7 +59,11 @@ final class Recoveries {
     int partition = request.partition();
     Config config = state.config(partition);
     long accepted = request.acceptLossAt();
-    if (accepted != 0 && config.forcedAt() > accepted) {
+    if (accepted < 0) {
+      reply.accept(new Refused(NO_SUCH_DRY_RUN));
+    } else if (accepted != 0 && config.forcedAt() > accepted && view.isUnavailable(config)) {
+      reply.accept(new Refused(hasChanged(partition)));
+    } else if (accepted != 0 && config.forcedAt() > accepted) {
       int source = config.primary().node();
       reply.accept(new Recovery(partition, accepted, true, source, 0, "It has been recovered."));
     } else if (accepted == 0 ? !view.isUnavailable(config) : view.isServing(config)) {
@@ -76,12 +83,24 @@ final class Recoveries {
             ? view.unavailable().stream().limit(MAX_AT_ONCE).map(Config::partition).toList()
             : offers.partitionsAt(accepted);
     if (accepted != 0 && partitions.isEmpty()) {
-      reply.accept(new Refused("the leading manager knows no such dry run; repeat it"));
+      reply.accept(new Refused(NO_SUCH_DRY_RUN));
     } else {
       run(
           partitions,
           accepted,
           (found, version) -> reply.accept(summary(found, version, accepted)));
+    }
+  }
+
+  /** What a partition saves from now on, no dry run so far has offered to give up. */
+  void onReport(NodeView node) {
+    if (!offers.isEmpty()) {
+      for (int partition : node.entry().partitions()) {
+        Config config = state.config(partition);
+        if (config.primary().node() == node.node() && view.isServing(config)) {
+          offers.lapse(partition);
+        }
+      }
     }
   }
 
@@ -100,8 +119,12 @@ final class Recoveries {
       return new Refused("no live node can take partition " + partition);
     }
     return accepted && !isRecovered(found, version)
-        ? new Refused("partition " + partition + " has changed since the dry run; repeat it")
+        ? new Refused(hasChanged(partition))
         : describe(found, version);
+  }
+
+  private static String hasChanged(int partition) {
+    return "partition " + partition + " has changed since the dry run; repeat it";
   }
 
   private RecoveryOfAll summary(List<Inspection> found, long version, long accepted) {
@@ -167,8 +190,15 @@ final class Recoveries {
   }
 
   private long offer(List<Inspection> found) {
-    found.forEach(each -> offers.add(state.version(), each));
+    found.forEach(each -> offers.add(state.version(), each, silentMembers(each), agenda.now()));
     return state.version();
+  }
+
+  private List<Integer> silentMembers(Inspection found) {
+    return found.absent().stream()
+        .filter(node -> found.config.member(node) != null)
+        .filter(node -> fleet.find(node) == null || !fleet.isHeard(fleet.view(node)))
+        .toList();
   }
 
   private void force(List<Inspection> found, long accepted, int attempts, Runnable then) {
@@ -189,7 +219,7 @@ final class Recoveries {
     Config config = state.config(found.config.partition());
     Offers.Offer offer = offers.find(accepted, config.partition());
     return offer != null
-        && offer.standsFor(config)
+        && offer.standsFor(config, fleet)
         && offer.isMetBy(found.best())
         && !isRecovered(found, accepted)
         && !view.isServing(config)

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CharterFile {
   private static final String NAME = "charter";
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final int HEADER_BYTES = 8;
   private static final long RETRY_NANOS = 5_000_000_000L;
   private static final Codec<Contents> CODEC = Records.codec(Contents.class);
@@ -35,6 +35,16 @@ final class CharterFile {
   private boolean retryDue;
 
   private record Contents(@Nullable Charter charter, List<Long> promised) {}
+
+  private record FirstCharter(byte[] plan, List<Charter.Run> roster) {}
+
+  private record FirstContents(@Nullable FirstCharter charter, List<Long> promised) {
+    Contents upgraded() {
+      return new Contents(
+          charter == null ? null : new Charter(charter.plan, charter.roster, new byte[0], 0),
+          promised);
+    }
+  }
 
   CharterFile(Environment env) {
     this.env = env;
@@ -111,11 +121,15 @@ final class CharterFile {
     Decoder in = new Decoder(found);
     int checksum = in.getInt();
     int length = in.getInt();
-    if (length > HEADER_BYTES
-        && length <= found.length
-        && checksum == checksum(found, length)
-        && in.getByte() == FORMAT) {
-      contents = CODEC.decode(in);
+    if (length > HEADER_BYTES && length <= found.length && checksum == checksum(found, length)) {
+      int format = in.getByte();
+      if (format == 1) {
+        contents = Records.codec(FirstContents.class).decode(in).upgraded();
+      } else if (format == FORMAT) {
+        contents = CODEC.decode(in);
+      } else {
+        env.halt("the charter has format " + format + ", and this build reads 1 to " + FORMAT);
+      }
       bytes = Arrays.copyOf(found, length);
     }
   }
