@@ -8,6 +8,7 @@ import dev.understudy.env.Rights;
 import dev.understudy.process.support.Ranges;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.process.web.WebServer;
+import dev.understudy.runtime.LogPipe;
 import dev.understudy.runtime.Security;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "dashboard",
     description =
-        "Serves a read-only status page. With --tls it needs the server's and the operator's keys.")
+        "Serves a read-only status page. With --tls it needs the gateway's and the operator's keys.")
 final class DashboardCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
@@ -36,8 +37,9 @@ final class DashboardCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     Address address = new Address(host, Ranges.require("--port", port, 1, 65_535));
-    Security security = cluster.security(Rights.SERVER);
+    Security security = cluster.security(Rights.GATEWAY);
     Operations operations = cluster.operations();
+    LogPipe.install();
     WebServer.start(
         address, security, new Dashboard(request -> operations.send(request, PATIENCE)));
     System.out.println((security.tls() == null ? "http://" : "https://") + address + "/");

@@ -10,6 +10,8 @@ import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.support.Ranges;
 import dev.understudy.remote.CallFailedException;
 import dev.understudy.remote.Connection;
+import dev.understudy.runtime.Halt;
+import dev.understudy.runtime.LogPipe;
 import dev.understudy.runtime.Ports;
 import dev.understudy.runtime.Security;
 import java.time.Duration;
@@ -26,7 +28,7 @@ import picocli.CommandLine.Option;
     description = {
       "Serves the hosted service over the Redis protocol: INBOX.APPEND alice hi [ID id].",
       "SIGTERM makes it answer the commands that have begun first.",
-      "The cluster describes its service, so --service is optional. With --tls it needs server keys."
+      "The cluster describes its service, so --service is optional. With --tls it needs gateway keys."
     })
 final class GatewayCommand implements Callable<Integer> {
   /** A call ends within 30 s, and its reply must then be read. */
@@ -68,8 +70,9 @@ final class GatewayCommand implements Callable<Integer> {
     Ranges.require("--max-connections", maxConnections, 1, Integer.MAX_VALUE);
     Ranges.require("--loops", loops, 1, 64);
     Address address = Address.parse(host + ":" + port);
-    Security security = options.security(Rights.SERVER);
+    Security security = options.security(Rights.GATEWAY);
     Ports.requireFree(security.bindable(address));
+    LogPipe.install();
     List<Connection> clients = new ArrayList<>();
     try {
       while (clients.size() < loops) {
@@ -106,6 +109,6 @@ final class GatewayCommand implements Callable<Integer> {
   private static void drain(Gateway gateway) {
     boolean whole = gateway.drain(DRAIN_LIMIT);
     System.err.println("The gateway has stopped" + (whole ? "" : " with commands unanswered"));
-    Runtime.getRuntime().halt(0);
+    Halt.withCode(0);
   }
 }

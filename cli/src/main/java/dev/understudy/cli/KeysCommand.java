@@ -15,7 +15,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "keys",
-    description = "Makes an authority, and certificates for servers, operators and clients.")
+    description =
+        "Makes an authority, and certificates for servers, gateways, operators and clients.")
 final class KeysCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DIR", description = "A new directory for the keys.")
   private Path directory = Path.of("");
@@ -43,7 +44,7 @@ final class KeysCommand implements Callable<Integer> {
     System.out.println(
         "Made keys in "
             + directory
-            + ". Give each machine ca.pem and only its own pair: server.*, operator.* or client.*.");
+            + ". Give each machine ca.pem and only its own pair: server.*, gateway.*, operator.* or client.*.");
     return 0;
   }
 }

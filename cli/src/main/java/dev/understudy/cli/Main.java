@@ -3,6 +3,7 @@ package dev.understudy.cli;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.ManagerCommand;
 import dev.understudy.process.NodeCommand;
+import dev.understudy.runtime.LogPipe;
 import dev.understudy.runtime.SetupException;
 import dev.understudy.workload.scenario.ScenarioException;
 import java.io.FileDescriptor;
@@ -86,7 +87,25 @@ public final class Main {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(Main::onBadUsage)
         .setExecutionExceptionHandler((failure, where, parsed) -> onFailure(failure));
-    System.exit(line.execute(arguments));
+    int exitCode = isIntact(arguments) ? line.execute(arguments) : 2;
+    LogPipe.drain();
+    System.exit(exitCode);
+  }
+
+  /** The JVM puts this character in the place of bytes that it could not decode. */
+  private static boolean isIntact(String[] arguments) {
+    for (int i = 0; i < arguments.length; i++) {
+      if (arguments[i].contains("\uFFFD")) {
+        System.err.println(
+            "understudy: argument "
+                + (i + 1)
+                + " is not valid "
+                + System.getProperty("native.encoding")
+                + " text: set LC_ALL to an installed locale that fits it, such as C.UTF-8");
+        return false;
+      }
+    }
+    return true;
   }
 
   private static int onBadUsage(CommandLine.ParameterException bad, String[] arguments) {

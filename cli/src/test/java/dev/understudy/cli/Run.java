@@ -21,9 +21,18 @@ record Run(Process process, Path out, Path err) implements AutoCloseable {
   private static final long LIMIT_SECONDS = 180;
 
   static Run start(Path scratch, Object... arguments) throws IOException {
+    return inShell("exec \"$@\"", scratch, arguments);
+  }
+
+  /** As {@link #start}, from a shell script that gets the command as its arguments. */
+  static Run inShell(String script, Path scratch, Object... arguments) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
+                "bash",
+                "-c",
+                script,
+                "bash",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@../bin/common.options",
                 "-XX:TieredStopAtLevel=1",

@@ -31,7 +31,10 @@ public interface Connection {
   /** Stops or resumes delivery to the receiver, which makes the sender's backlog grow. */
   void setReading(boolean reading);
 
-  /** Marks this as one of many client connections, which share a bounded part of each turn. */
+  /**
+   * Marks this as one of many client connections, which share a bounded part of each turn. If there
+   * is no room for another client, it ends.
+   */
   default void rationReading() {}
 
   /**

@@ -7,6 +7,12 @@ public interface Network {
   /** No frame may be longer. A connection that brings a longer one is closed. */
   int MAX_FRAME_BYTES = 32 << 20;
 
+  /** The same for a connection that is {@linkplain Connection#rationReading rationed}. */
+  int MAX_CLIENT_FRAME_BYTES = 8 << 20;
+
+  /** The same for the first frame of an accepted connection. */
+  int MAX_GREETING_BYTES = 4 << 10;
+
   /** Accepts connections at this loop's address, asking for a receiver for each. */
   void listen(Function<Connection, Receiver> acceptor);
 

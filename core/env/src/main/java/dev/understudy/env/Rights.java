@@ -8,5 +8,7 @@ public enum Rights {
   OPERATOR,
   /** A node or manager: may replicate, report and read routes. */
   SERVER,
-  ALL
+  ALL,
+  /** As a client, and may listen for the gateway's or the status page's callers. */
+  GATEWAY
 }

@@ -20,7 +20,16 @@ public final class Halt extends Error {
         cause.printStackTrace(System.err);
       }
     } finally {
-      Runtime.getRuntime().halt(1);
+      withCode(1);
+    }
+  }
+
+  /** Ends the process without shutdown hooks, once its {@link LogPipe} has had time to empty. */
+  public static void withCode(int exitCode) {
+    try {
+      LogPipe.drain();
+    } finally {
+      Runtime.getRuntime().halt(exitCode);
     }
   }
 }

@@ -86,7 +86,7 @@ public final class Keys {
     X509v3CertificateBuilder draft =
         draft(new X500Name("OU=" + name + ",CN=Understudy " + name), pair);
     KeyPurposeId[] uses = {KeyPurposeId.id_kp_clientAuth};
-    if (role == Rights.SERVER) {
+    if (role == Rights.SERVER || role == Rights.GATEWAY) {
       uses = new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
       GeneralName[] names = hosts.stream().map(Keys::hostName).toArray(GeneralName[]::new);
       draft.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));

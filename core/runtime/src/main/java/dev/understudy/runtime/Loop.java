@@ -183,10 +183,11 @@ final class Loop {
 
   void log(Environment.Level level, String message) {
     var logger = LoggerFactory.getLogger(name);
+    String line = LogLine.of(message);
     switch (level) {
-      case INFO -> logger.info(message);
-      case WARN -> logger.warn(message);
-      case ALARM -> logger.error("ALARM: {}", message);
+      case INFO -> logger.info(line);
+      case WARN -> logger.warn(line);
+      case ALARM -> logger.error("ALARM: {}", line);
     }
   }
 

@@ -24,6 +24,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -47,6 +48,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private final NettyNetwork network;
   private final Loop loop;
   private final boolean dialed;
+
+  /** Null if it was dialed. */
+  private final @Nullable Admission admission;
+
   private final ReadSizes sizes;
   private final Backlog backlog;
   private final Receiver receiver;
@@ -71,9 +76,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
 
   private boolean refused;
 
-  NettyConnection(NettyNetwork network, boolean dialed, Function<Connection, Receiver> receivers) {
+  NettyConnection(
+      NettyNetwork network,
+      @Nullable Admission admission,
+      Function<Connection, Receiver> receivers) {
     this.network = network;
-    this.dialed = dialed;
+    this.admission = admission;
+    dialed = admission == null;
     loop = network.loop;
     sizes = new ReadSizes(network.budget, loop.ticks, this);
     backlog = new Backlog(loop);
@@ -200,6 +209,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   @Override
   public void rationReading() {
     sizes.ration();
+    if (admission != null && ending == null) {
+      admission.onClient(this);
+    }
+  }
+
+  /** The socket's file descriptor, or 0 before it has one. */
+  int descriptor() {
+    return channel instanceof UnixChannel socket ? socket.fd().intValue() : 0;
   }
 
   @Override
@@ -378,7 +395,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
         && unread != null
         && unread.readableBytes() >= Integer.BYTES) {
       int length = unread.getInt(unread.readerIndex());
-      if (length < 0 || length > Network.MAX_FRAME_BYTES) {
+      if (length < 0 || length > frameLimit()) {
         reject(describeBadLength(length));
         return;
       }
@@ -413,12 +430,19 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  private static String describeBadLength(int length) {
+  private int frameLimit() {
+    if (firstFrameDue != null) {
+      return Network.MAX_GREETING_BYTES;
+    }
+    return sizes.isRationed() ? Network.MAX_CLIENT_FRAME_BYTES : Network.MAX_FRAME_BYTES;
+  }
+
+  private String describeBadLength(int length) {
     boolean tlsRecord = length >>> 16 == 0x1603 || length >>> 16 == 0x1503;
     return tlsRecord
         ? "the other side uses TLS and this one does not (--tls)"
         : "a frame of %s bytes is over the limit of %d (is it speaking another protocol?)"
-            .formatted(Integer.toUnsignedString(length), Network.MAX_FRAME_BYTES);
+            .formatted(Integer.toUnsignedString(length), frameLimit());
   }
 
   private void dropUnread() {
@@ -434,6 +458,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     if (firstFrameDue != null) {
       firstFrameDue.cancel();
       firstFrameDue = null;
+      Objects.requireNonNull(admission).onGreeted(this);
     }
   }
 

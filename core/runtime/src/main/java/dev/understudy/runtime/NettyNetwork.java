@@ -40,7 +40,6 @@ final class NettyNetwork implements Network {
 
   private final RuntimeOptions options;
   private final Names names = new Names(InetAddress::getByName, System::nanoTime);
-  private int accepted;
   private long quietUntilNanos;
 
   NettyNetwork(Loop loop, RuntimeOptions options) {
@@ -55,6 +54,7 @@ final class NettyNetwork implements Network {
         options
             .security()
             .bindable(Objects.requireNonNull(options.listen(), "this loop has no address"));
+    Admission admission = new Admission(options.maxConnections(), Admission.descriptorLimit());
     new ServerBootstrap()
         .group(loop.netty())
         .channel(EpollServerSocketChannel.class)
@@ -65,7 +65,7 @@ final class NettyNetwork implements Network {
             new ServerChannelRecvByteBufAllocator()
                 .respectMaybeMoreData(false)
                 .maxMessagesPerRead(ACCEPTS_PER_TURN))
-        .childHandler(initializer(channel -> accept(channel, acceptor)))
+        .childHandler(initializer(channel -> accept(channel, admission, acceptor)))
         .bind(address)
         .addListener(
             bound -> {
@@ -75,27 +75,18 @@ final class NettyNetwork implements Network {
             });
   }
 
-  private void accept(Channel channel, Function<Connection, Receiver> acceptor) {
-    if (accepted >= options.maxConnections()) {
-      warn(
-          "refused "
-              + channel.remoteAddress()
-              + ": at the limit of "
-              + accepted
-              + " connections (--max-connections)");
-      channel.close().addListener(ignored -> {});
-      return;
-    }
-    accepted++;
-    channel.closeFuture().addListener(closed -> accepted--);
+  private void accept(
+      Channel channel, Admission admission, Function<Connection, Receiver> acceptor) {
     Tls tls = options.security().tls();
-    new NettyConnection(this, false, acceptor)
-        .attach(channel, tls == null ? null : tls.accepting());
+    NettyConnection connection = new NettyConnection(this, admission, acceptor);
+    connection.attach(channel, tls == null ? null : tls.accepting());
+    channel.closeFuture().addListener(closed -> admission.onClosed(connection));
+    admission.onAccepted(connection);
   }
 
   @Override
   public Connection connect(Address address, Receiver receiver) {
-    NettyConnection connection = new NettyConnection(this, true, self -> receiver);
+    NettyConnection connection = new NettyConnection(this, null, self -> receiver);
     if (NetUtil.createByteArrayFromIpAddressString(address.host()) != null) {
       dial(new InetSocketAddress(address.host(), address.port()), connection);
     } else {

@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
  * rights. New connections use the files as they were a second or two ago.
  */
 public final class Tls {
-  static final List<Rights> ROLES = List.of(Rights.CLIENT, Rights.OPERATOR, Rights.SERVER);
+  static final List<Rights> ROLES =
+      List.of(Rights.CLIENT, Rights.OPERATOR, Rights.SERVER, Rights.GATEWAY);
   static final String AUTHORITY = "ca";
 
   private static final Logger LOG = LoggerFactory.getLogger("tls");
@@ -169,7 +170,7 @@ public final class Tls {
       throw new SSLPeerUnverifiedException("unreadable certificate subject: " + bad.getMessage());
     }
     throw new SSLPeerUnverifiedException(
-        "the certificate of '" + subject + "' has no OU of client, operator or server");
+        "the certificate of '" + subject + "' has no OU of client, gateway, operator or server");
   }
 
   static String nameOf(Rights role) {

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts loops for a test, and stops them after it. */
 final class Loops implements AutoCloseable {
+  static final byte[] AS_CLIENT = {'c'};
+  static final byte[] AS_PEER = {'p'};
+
   final BlockingQueue<Throwable> fatal = new LinkedBlockingQueue<>();
   private final List<RealEnvironment> started = new ArrayList<>();
 
@@ -86,6 +89,23 @@ final class Loops implements AutoCloseable {
                       return heard;
                     }));
     return accepted;
+  }
+
+  /** Echoes, and takes a connection for a client's once it has sent {@link #AS_CLIENT}. */
+  static Receiver echoingClientsAndPeers(Connection connection) {
+    return new Receiver() {
+      @Override
+      public void onFrame(byte[] bytes, int offset, int length) {
+        byte[] frame = Arrays.copyOfRange(bytes, offset, offset + length);
+        if (Arrays.equals(frame, AS_CLIENT)) {
+          connection.rationReading();
+        }
+        connection.send(frame, length);
+      }
+
+      @Override
+      public void onClosed(boolean refused, String reason) {}
+    };
   }
 
   static void echo(Environment env) {

@@ -131,7 +131,8 @@ class NetworkTest {
           return heard;
         });
     RealEnvironment client = loops.start((Address) null);
-    byte[][] frames = new byte[40][1 << 20];
+    byte[][] frames = new byte[41][1 << 20];
+    frames[0] = Loops.AS_PEER;
     Connection sender = dial(client, address, new Heard(), frames);
     Connection receiver = next(accepted);
     assertNull(heard.frames.poll(200, TimeUnit.MILLISECONDS));
@@ -156,15 +157,32 @@ class NetworkTest {
   }
 
   @Test
-  void connectionsBeyondTheLimitAreClosed() throws Exception {
-    startEcho(loops.options(address, null, Security.LOOPBACK).withMaxConnections(1));
+  void clientsBeyondTheLimitAreClosedButPeersAreNot() throws Exception {
+    RealEnvironment server =
+        loops.start(loops.options(address, null, Security.LOOPBACK).withMaxConnections(1));
+    listen(server, Loops::echoingClientsAndPeers);
     RealEnvironment client = loops.start((Address) null);
-    dial(client, address, heard, new byte[1]);
+    dial(client, address, heard, Loops.AS_CLIENT);
     next(heard.frames);
     Heard second = new Heard();
-    dial(client, address, second, new byte[1]);
+    dial(client, address, second, Loops.AS_CLIENT);
     next(second.endings);
+    Heard peer = new Heard();
+    dial(client, address, peer, Loops.AS_PEER);
+    next(peer.frames);
     assertTrue(second.frames.isEmpty() && heard.endings.isEmpty());
+  }
+
+  @Test
+  void aGreetingAndAClientsFramesHaveLowerLimits() throws Exception {
+    listen(loops.start(address), Loops::echoingClientsAndPeers);
+    RealEnvironment client = loops.start((Address) null);
+    dial(client, address, heard, new byte[Network.MAX_GREETING_BYTES + 1]);
+    next(heard.endings);
+    assertTrue(heard.frames.isEmpty());
+    dial(client, address, heard, Loops.AS_CLIENT, new byte[Network.MAX_CLIENT_FRAME_BYTES + 1]);
+    next(heard.endings);
+    assertTrue(heard.frames.stream().allMatch(frame -> frame.length == 1));
   }
 
   @Test
@@ -338,7 +356,9 @@ class NetworkTest {
           loops.start(loops.options(null, null, secure(keys, role))),
           address,
           new Heard(),
+          Loops.AS_PEER,
           new byte[100_000]);
+      next(heard.frames);
       assertEquals(100_000, next(heard.frames).length);
       assertEquals(role, server.call(next(accepted)::rights).join());
     }

@@ -103,4 +103,14 @@ class TlsTest {
       }
     }
   }
+
+  @Test
+  void aGatewaysKeysCannotPassForAServer() throws Exception {
+    Path keys = keys("keys", Duration.ofDays(1));
+    Security gateway = new Security(Tls.load(keys, Rights.GATEWAY), false);
+    RealEnvironment env = loops.start(loops.options(address, null, gateway));
+    Loops.on(env, () -> Loops.echo(env));
+    String ending = next(dial(Tls.load(keys, Rights.CLIENT)).endings);
+    assertTrue(ending.contains("no server's certificate"), ending);
+  }
 }

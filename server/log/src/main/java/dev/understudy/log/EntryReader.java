@@ -33,7 +33,10 @@ final class EntryReader {
   /** Rounds start at the oldest data, which gathers readers; this often, at the oldest request. */
   private static final int FAIR_ROUND = 3;
 
-  /** Entries count as damaged after this many rounds in a row could not read the disk. */
+  /**
+   * The node stops after this many rounds in a row could not read the disk. A failed read shows
+   * nothing about what is stored, and its cause may be shared by every replica.
+   */
   private static final int MAX_FAILURES = 25;
 
   private final SharedLog log;
@@ -262,6 +265,10 @@ final class EntryReader {
       }
       jobs.forEach(job -> waiting.add(job.request));
       log.env.schedule(SharedLog.RETRY_NANOS, this::startRound);
+      return;
+    }
+    if (failed != null) {
+      log.env.halt("cannot read the log: " + failed.getMessage() + ". Nothing was changed.");
       return;
     }
     failures = 0;

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 
 /**
  * Says whose a process's directory is. Each loop's log names its own cluster and node; this catches
@@ -21,7 +22,7 @@ final class Nameplate {
         Files.exists(file)
             ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8).trim()
             : "";
-    if (owner.equals(identity)) {
+    if (withAsciiDigits(owner).equals(identity)) {
       return;
     } else if (!owner.isEmpty()) {
       throw new IllegalArgumentException(
@@ -31,5 +32,12 @@ final class Nameplate {
     // A power loss empties a file that was copied and never synced. The logs say what else it took.
     DurableFiles.createDirectories(directory);
     DurableFiles.replace(file, (identity + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Earlier releases wrote the number of loops in the digits of their locale. */
+  private static String withAsciiDigits(String text) {
+    return Pattern.compile("\\p{Nd}")
+        .matcher(text)
+        .replaceAll(digit -> Integer.toString(Integer.parseInt(digit.group())));
   }
 }

@@ -121,7 +121,7 @@ public final class NodeCommand implements Callable<Integer> {
         new NodeStart(bound.implementation().getName(), new Settings(actual)).toText();
     return new Server(name, server, turnGapNanos)
         .run(
-            "%s --loops %d --store %s"
+            "%s --loops %s --store %s"
                 .formatted(name, loops, onDisk ? StoreKind.DISK : StoreKind.MEMORY),
             IntStream.range(0, loops).mapToObj(loop -> "loop-" + loop).toList(),
             RuntimeOptions.DEFAULT_MAX_CONNECTIONS,

@@ -10,6 +10,7 @@ import dev.understudy.process.support.Ranges;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.process.web.WebServer;
 import dev.understudy.runtime.Halt;
+import dev.understudy.runtime.LogPipe;
 import dev.understudy.runtime.Ports;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
@@ -91,6 +92,7 @@ public final class Server implements Endpoints.Roles {
       Hosts.requireReachable(options.host, options.managers().stream().map(Address::host).toList());
     }
     Nameplate.claim(options.directory, identity);
+    LogPipe.install();
     for (int loop = 0; loop < subdirectories.size(); loop++) {
       Path directory = options.directory.resolve(subdirectories.get(loop));
       String loopName = subdirectories.size() == 1 ? name : name + "." + loop;
@@ -181,14 +183,14 @@ public final class Server implements Endpoints.Roles {
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
     }
-    Runtime.getRuntime().halt(exitCode);
+    Halt.withCode(exitCode);
   }
 
   private static boolean stopAtEndOfInput() throws IOException {
     try {
       return System.in.transferTo(OutputStream.nullOutputStream()) >= 0;
     } finally {
-      Runtime.getRuntime().halt(1);
+      Halt.withCode(1);
     }
   }
 }

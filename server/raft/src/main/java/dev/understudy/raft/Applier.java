@@ -104,7 +104,11 @@ final class Applier {
     }
 
     void readAt(long position) {
-      SnapshotBlock.read(file, position, found -> onBlock(position, found));
+      SnapshotBlock.read(
+          file,
+          position,
+          found -> onBlock(position, found),
+          failure -> env.halt("cannot read " + Snapshots.FILE + ": " + failure.getMessage()));
     }
 
     private void onBlock(long position, Frame.@Nullable Found<SnapshotBlock> found) {

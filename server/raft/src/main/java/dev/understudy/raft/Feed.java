@@ -251,7 +251,8 @@ final class Feed {
       if (!reading && !sentLast && sentBytes - storedBytes < replica.limits.windowBytes()) {
         reading = true;
         long position = sentBytes;
-        SnapshotBlock.read(file, position, found -> onRead(position, found));
+        SnapshotBlock.read(
+            file, position, found -> onRead(position, found), failure -> onRead(position, null));
       }
     }
 

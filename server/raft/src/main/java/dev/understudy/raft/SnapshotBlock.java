@@ -3,6 +3,7 @@ package dev.understudy.raft;
 import dev.understudy.env.DiskFile;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +20,17 @@ record SnapshotBlock(Snapshot snapshot, List<Piece> pieces, boolean last) {
   /** All or part of one of the state's chunks. */
   record Piece(byte[] bytes, boolean endsChunk) {}
 
-  /** Reads the block at a position, or gives null if it is damaged or unreadable. */
+  /** Reads the block at a position, or gives null if it is damaged. */
   static void read(
-      DiskFile file, long position, Consumer<Frame.@Nullable Found<SnapshotBlock>> then) {
+      DiskFile file,
+      long position,
+      Consumer<Frame.@Nullable Found<SnapshotBlock>> then,
+      Consumer<IOException> failed) {
     file.read(
         position,
         MAX_FRAME_BYTES,
         bytes -> then.accept(Frame.decode(CODEC, bytes, 0, position)),
-        failure -> then.accept(null));
+        failed);
   }
 
   @Override

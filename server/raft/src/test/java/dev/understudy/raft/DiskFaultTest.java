@@ -187,4 +187,22 @@ class DiskFaultTest {
     group.world.runFor(ofSeconds(1));
     assertTrue(machine.haltReason().contains("a node's data directory"), machine.haltReason());
   }
+
+  @Test
+  void aSnapshotThatCannotBeReadIsNotTakenForDamaged() {
+    Group group = Group.running(1, 3, EARLY_SNAPSHOTS, 5000);
+    group.commitMany(200, 100);
+    group.world.runFor(ofSeconds(1));
+    Group.Manager unlucky = group.followers().get(0);
+    unlucky.machine.drive().failReads(Snapshots.FILE::equals);
+    unlucky.machine.kill();
+    unlucky.start();
+    group.world.runFor(ofSeconds(1));
+
+    assertEquals(0, group.reached("damaged directory"));
+    assertTrue(String.valueOf(unlucky.machine.haltReason()).contains("cannot read"));
+    unlucky.machine.drive().heal();
+    unlucky.start();
+    group.awaitAllCaughtUp();
+  }
 }

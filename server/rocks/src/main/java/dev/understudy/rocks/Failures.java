@@ -11,6 +11,13 @@ final class Failures {
   static DiskStore.Failure of(RocksDBException cause) {
     Status status = cause.getStatus();
     return new DiskStore.Failure(
-        status != null && status.getCode() == Status.Code.Corruption, cause);
+        status != null && status.getCode() == Status.Code.Corruption && !isFailedAccess(status),
+        cause);
+  }
+
+  /** RocksDB reports a table that it could not reach as corruption, and quotes the real error. */
+  private static boolean isFailedAccess(Status status) {
+    String state = String.valueOf(status.getState());
+    return state.contains("IO error") && !state.contains("No such file or directory");
   }
 }

@@ -8,6 +8,7 @@ import dev.understudy.api.Store;
 import dev.understudy.api.Write;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A service in which an entry that is repeated or skipped shows. */
 public interface Counters {
@@ -41,6 +42,9 @@ public interface Counters {
 
   /** The counters on the heap. */
   final class Heap implements Counters, HeapState<Map<String, Long>> {
+    /** Lets a test make the larger states unloadable. */
+    static final AtomicInteger LOADS_AT_MOST = new AtomicInteger(Integer.MAX_VALUE);
+
     private final Map<String, Long> values = new HashMap<>();
 
     @Override
@@ -60,6 +64,9 @@ public interface Counters {
 
     @Override
     public void load(Map<String, Long> saved) {
+      if (saved.size() > LOADS_AT_MOST.get()) {
+        throw new IllegalStateException("too many counters");
+      }
       values.putAll(saved);
     }
   }

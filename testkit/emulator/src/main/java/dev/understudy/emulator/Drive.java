@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** A machine's disk, which outlives its processes: its faults, and a look at what it holds. */
 public final class Drive {
@@ -19,6 +20,7 @@ public final class Drive {
   private long syncNanos;
   private int syncsToFail;
   private boolean stalled;
+  private Predicate<String> unreadable = name -> false;
 
   /** Tells the monitor. */
   Runnable onDamage = () -> {};
@@ -63,10 +65,16 @@ public final class Drive {
     syncsToFail = count;
   }
 
+  /** Fails the reads of files with such names, which stay as they are, until it is healed. */
+  public void failReads(Predicate<String> names) {
+    unreadable = names;
+  }
+
   /** Ends every fault. Damage stays. */
   public void heal() {
     syncNanos = hardware.syncNanos();
     syncsToFail = 0;
+    unreadable = name -> false;
     fill(false);
     stall(false);
   }
@@ -127,6 +135,10 @@ public final class Drive {
 
   long drawSyncNanos() {
     return syncNanos * 9 / 10 + random.nextLong(1 + syncNanos / 5);
+  }
+
+  boolean failsRead(String name) {
+    return unreadable.test(name);
   }
 
   boolean failsSync() {

@@ -149,6 +149,9 @@ final class EmulatedDisk implements Disk {
           new DiskLane.Operation(0, false, done) {
             @Override
             void begin() throws IOException {
+              if (drive.failsRead(name)) {
+                throw new IOException("Input/output error");
+              }
               result[0] = opened().read(position, length);
               bytes = result[0].length;
             }

@@ -6,6 +6,7 @@ import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
 import dev.understudy.log.SharedLog;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.wire.Channel;
 import dev.understudy.simulation.check.Configurations;
 import dev.understudy.simulation.check.Prospects;
 import dev.understudy.simulation.trace.Sighting;
@@ -72,6 +73,9 @@ final class Mishaps implements Monitor {
     if ((level == Environment.Level.ALARM || message.contains(DAMAGE_REPORT))
         && !hasCause(message)) {
       watch.verdicts.broken("alarm", -1, machine + ": " + message);
+    }
+    if (message.contains(Channel.REFUSED_VALUE)) {
+      watch.verdicts.broken("crash", -1, machine + ": " + message);
     }
     if (level == Environment.Level.ALARM && message.contains("damaged")) {
       harms.onDamageFound(machine);

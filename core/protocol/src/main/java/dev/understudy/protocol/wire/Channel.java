@@ -2,8 +2,8 @@ package dev.understudy.protocol.wire;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
-import dev.understudy.env.Environment;
 import dev.understudy.env.Receiver;
+import dev.understudy.env.Rights;
 import dev.understudy.env.Work;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +15,9 @@ public final class Channel<M> {
   /** A frame this long goes out without waiting for the end of the turn. */
   static final int FULL_BYTES = 64 << 10;
 
+  /** Is logged when a handler has thrown, which no message of a right program makes it do. */
+  public static final String REFUSED_VALUE = "a message could not be handled: ";
+
   private static final int AHEAD_MESSAGES = 64;
 
   private final Switchboard switchboard;
@@ -23,6 +26,7 @@ public final class Channel<M> {
   private @Nullable Connection connection;
   private @Nullable Encoder buffer;
   private boolean greeted;
+  private boolean fromOutside;
 
   /** Hears from one channel. After {@link Channel#close} it hears nothing. */
   public interface Handler<M> {
@@ -60,6 +64,7 @@ public final class Channel<M> {
 
   Receiver adopt(Connection accepted, Hello hello) {
     connection = accepted;
+    fromOutside = hello.purpose().isOpenTo(Rights.OPERATOR);
     greeted = true;
     handler.onOpen(this, hello);
     return new Frames();
@@ -164,14 +169,32 @@ public final class Channel<M> {
           while (in.remaining() > 0 && messages.size() < AHEAD_MESSAGES) {
             messages.add(codec.decode(in));
           }
-        } catch (MalformedException bad) {
+        } catch (RuntimeException bad) {
           deliver(messages);
-          String reason = "malformed message: " + bad.getMessage();
-          switchboard.env.log(Environment.Level.WARN, "closed a connection: " + reason);
-          end(Ending.BROKEN, reason);
+          reject("malformed message: " + bad.getMessage());
           return;
         }
         deliver(messages);
+      }
+    }
+
+    private void reject(String reason) {
+      switchboard.warn("closed a connection: " + reason);
+      end(Ending.BROKEN, reason);
+    }
+
+    /**
+     * A value that a handler refuses is the sender's mistake, unless a server sent it. Any other
+     * failure, such as a broken invariant, is this process's own, which must then not go on.
+     */
+    private void handle(M message) {
+      try {
+        handler.onMessage(Channel.this, message);
+      } catch (MalformedException | IllegalArgumentException | IndexOutOfBoundsException bad) {
+        if (!fromOutside) {
+          throw bad;
+        }
+        reject(REFUSED_VALUE + bad);
       }
     }
 
@@ -185,7 +208,7 @@ public final class Channel<M> {
           switchboard.env.trace(partitionOf(message), new Passage.Received(message));
         }
         switchboard.env.did(Work.MESSAGE);
-        handler.onMessage(Channel.this, message);
+        handle(message);
       }
     }
 

@@ -13,16 +13,22 @@ import dev.understudy.protocol.Member;
  *     which counts as 0, and ignores the other side's.
  */
 public record Hello(long cluster, Purpose purpose, Member sender, String refusal, int revision) {
-  /** The version of every wire format. */
+  /** The version of every wire format that clients use. */
   public static final int PROTOCOL_VERSION = 1;
+
+  /**
+   * That of servers and operators. An earlier release accepts any later revision, and only another
+   * version keeps it from reading the messages that follow a greeting.
+   */
+  private static final int SERVERS_VERSION = 2;
 
   /** From this revision on, a client slows down when a node refuses it as one of a crowd. */
   public static final int CROWDED_REFUSALS = 3;
 
   /** Servers and operators of earlier revisions speak another protocol. Their clients do not. */
-  private static final int RECOVERY_BY_EVIDENCE = 4;
+  private static final int SERVERS_REVISION = 5;
 
-  static final int REVISION = RECOVERY_BY_EVIDENCE;
+  static final int REVISION = SERVERS_REVISION;
 
   private static final int MAGIC = 0x59445355;
   private static final Codec<Body> BODY = Records.codec(Body.class);
@@ -31,7 +37,7 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
       Codec.of(
           (hello, out) -> {
             Body body = new Body(hello.cluster, hello.purpose, hello.sender, hello.refusal);
-            BODY.encode(body, out.putInt(MAGIC).putInt(PROTOCOL_VERSION));
+            BODY.encode(body, out.putInt(MAGIC).putInt(hello.version()));
             out.putVar(hello.revision);
           },
           in -> {
@@ -39,7 +45,7 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
               throw new MalformedException("the other side does not speak Understudy's protocol");
             }
             int version = in.getInt();
-            if (version != PROTOCOL_VERSION) {
+            if (version != PROTOCOL_VERSION && version != SERVERS_VERSION) {
               throw new MalformedException(
                   "protocol version " + version + " cannot talk to version " + PROTOCOL_VERSION);
             }
@@ -48,9 +54,16 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
             return new Hello(body.cluster, body.purpose, body.sender, body.refusal, revision);
           });
 
+  /** Every release must be able to read why it is refused. */
+  private int version() {
+    return purpose.isOpenTo(Rights.CLIENT) || !refusal.isEmpty()
+        ? PROTOCOL_VERSION
+        : SERVERS_VERSION;
+  }
+
   /** Whether its messages would be misread. */
   boolean isOutdated() {
-    return revision < RECOVERY_BY_EVIDENCE && !purpose.isOpenTo(Rights.CLIENT);
+    return revision < SERVERS_REVISION && !purpose.isOpenTo(Rights.CLIENT);
   }
 
   /** What every release sends. */

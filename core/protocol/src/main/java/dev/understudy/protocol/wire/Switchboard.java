@@ -19,6 +19,7 @@ public final class Switchboard {
   private static final int KEPT_BUFFERS = 256;
   private static final int KEPT_LARGE_BUFFERS = 32;
   private static final int GATHERED_BYTES = 8 << 10;
+  private static final long WARNING_GAP_NANOS = 1_000_000_000;
 
   final Environment env;
   private final Map<Hello.Purpose, Consumer<Incoming>> acceptors = new TreeMap<>();
@@ -27,6 +28,7 @@ public final class Switchboard {
   private final Runnable flushAll = this::flushAll;
   private boolean flushDue;
   private long gatherNanos;
+  private long quietUntilNanos;
   private long cluster;
   private Member self;
 
@@ -91,6 +93,15 @@ public final class Switchboard {
     return hello.refusal();
   }
 
+  /** The other side can cause these at will, so at most one a second is logged. */
+  void warn(String message) {
+    long now = env.nanos();
+    if (now >= quietUntilNanos) {
+      quietUntilNanos = now + WARNING_GAP_NANOS;
+      env.log(Environment.Level.WARN, message);
+    }
+  }
+
   /** Lends a buffer until the flush, so that an idle channel holds none. */
   Encoder borrowBuffer(Channel<?> channel) {
     unflushed.add(channel);
@@ -146,7 +157,9 @@ public final class Switchboard {
       }
       Hello.Purpose purpose = hello.purpose();
       Consumer<Incoming> acceptor = acceptors.get(purpose);
-      if (!objection(hello).isEmpty()) {
+      if (!hello.refusal().isEmpty()) {
+        refuse(purpose, "only the side that accepts a connection may refuse it");
+      } else if (!objection(hello).isEmpty()) {
         refuse(purpose, objection(hello));
       } else if (!purpose.isOpenTo(connection.rights())) {
         refuse(purpose, "a " + connection.rights() + " certificate may not be used for " + purpose);
@@ -168,7 +181,7 @@ public final class Switchboard {
     }
 
     private void refuse(Hello.Purpose purpose, String reason) {
-      env.log(Environment.Level.WARN, "refused a connection: " + reason);
+      warn("refused a connection: " + reason);
       greet(connection, purpose, reason);
       connection.close();
     }

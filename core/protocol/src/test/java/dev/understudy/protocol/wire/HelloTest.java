@@ -15,7 +15,7 @@ class HelloTest {
     for (Hello.Purpose purpose : Hello.Purpose.values()) {
       assertEquals(
           purpose != Hello.Purpose.CALLS && purpose != Hello.Purpose.ROUTES,
-          new Hello(1, purpose, Member.NOBODY, "", 3).isOutdated());
+          new Hello(1, purpose, Member.NOBODY, "", 4).isOutdated());
     }
   }
 
@@ -36,5 +36,25 @@ class HelloTest {
     byte[] bytes = Hello.CODEC.toBytes(ofRevision(1));
     assertEquals(ofRevision(1), Hello.CODEC.decode(new Decoder(bytes, 0, bytes.length)));
     assertEquals(ofRevision(0), Hello.CODEC.decode(new Decoder(bytes, 0, bytes.length - 1)));
+  }
+
+  @Test
+  void onlyWhatClientsSendAndRefusalsKeepTheFirstVersion() {
+    for (Hello.Purpose purpose : Hello.Purpose.values()) {
+      assertEquals(purpose.isOpenTo(Rights.CLIENT) ? 1 : 2, versionOf(purpose, ""));
+      assertEquals(1, versionOf(purpose, "no"));
+    }
+  }
+
+  private static int versionOf(Hello.Purpose purpose, String refusal) {
+    Hello hello = new Hello(1, purpose, Member.NOBODY, refusal, Hello.REVISION);
+    return new Decoder(Hello.CODEC.toBytes(hello), Integer.BYTES, Integer.BYTES).getInt();
+  }
+
+  @Test
+  void aGatewayMayDoOnlyWhatAClientMay() {
+    for (Hello.Purpose purpose : Hello.Purpose.values()) {
+      assertEquals(purpose.isOpenTo(Rights.CLIENT), purpose.isOpenTo(Rights.GATEWAY));
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
+import dev.understudy.env.Receiver;
 import dev.understudy.protocol.Member;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ class SwitchboardTest {
 
     @Override
     public void onMessage(Channel<String> channel, String message) {
+      if (message.isEmpty()) {
+        throw new IllegalArgumentException("no text");
+      }
       events.add(message);
     }
 
@@ -74,5 +78,37 @@ class SwitchboardTest {
     assertEquals(
         List.of("BROKEN: malformed message: 1000000 items cannot fit in 0 bytes", "good"),
         atServer.events);
+  }
+
+  @Test
+  void aDialersTextIsNeitherSentBackNorLogged() {
+    Hello hello = new Hello(CLUSTER, Hello.Purpose.CALLS, Member.NOBODY, "ALARM", Hello.REVISION);
+    byte[] frame = Hello.CODEC.toBytes(hello);
+    List<String> refusals = new ArrayList<>();
+    Receiver replies =
+        new Receiver() {
+          @Override
+          public void onFrame(byte[] bytes, int offset, int length) {
+            refusals.add(Hello.CODEC.decode(new Decoder(bytes, offset, length)).refusal());
+          }
+
+          @Override
+          public void onClosed(boolean refused, String reason) {}
+        };
+    world
+        .add("client")
+        .start()
+        .network()
+        .connect(server.address(), replies)
+        .send(frame, frame.length);
+    world.runFor(Duration.ofSeconds(1));
+    assertEquals(List.of("only the side that accepts a connection may refuse it"), refusals);
+  }
+
+  @Test
+  void aValueThatTheHandlerRefusesEndsOnlyItsOwnConnection() {
+    assertTrue(send(CLUSTER, Hello.Purpose.CALLS, TEXT, "").get(0).startsWith("BROKEN"));
+    assertEquals(List.of(), send(CLUSTER, Hello.Purpose.CALLS, TEXT, "good"));
+    assertTrue(atServer.events.contains("good"));
   }
 }

@@ -3,6 +3,7 @@ package dev.understudy.process.options;
 import dev.understudy.env.Rights;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.Tls;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,21 @@ public final class SecurityOptions {
 
   /** Loads the keys of a role, if TLS is on. */
   public Security security(Rights role) {
-    return new Security(keys == null ? null : Tls.load(keys, role), insecure);
+    return new Security(keys == null ? null : Tls.load(keys, issued(role, keys)), insecure);
+  }
+
+  /** Earlier keys have no pair for gateways, and their authority cannot issue one any more. */
+  private static Rights issued(Rights role, Path keys) {
+    if (role == Rights.GATEWAY
+        && Files.notExists(keys.resolve("gateway.pem"))
+        && Files.exists(keys.resolve("server.pem"))) {
+      System.err.println(
+          "Warning: "
+              + keys
+              + " has no gateway.pem, so this process uses the server's keys, with which it could act as a node. Renew the keys.");
+      return Rights.SERVER;
+    }
+    return role;
   }
 
   /** The same options, for a process that this one starts. */

@@ -33,6 +33,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * operators and servers only.
  */
 public final class WebServer implements AutoCloseable {
+  private static final Set<Rights> MAY_LOOK = Set.of(Rights.OPERATOR, Rights.SERVER);
   private static final int MAX_CONNECTIONS = 256;
   private static final long CONNECTION_SECONDS = 30;
 
@@ -154,7 +156,7 @@ public final class WebServer implements AutoCloseable {
 
     private static boolean mayLook(@Nullable SslHandler tls) {
       try {
-        return tls == null || Tls.rightsOf(tls.engine().getSession()) != Rights.CLIENT;
+        return tls == null || MAY_LOOK.contains(Tls.rightsOf(tls.engine().getSession()));
       } catch (SSLPeerUnverifiedException anonymous) {
         return false;
       }

@@ -96,6 +96,11 @@ public final class HeapCalls implements Rerun {
     }
   }
 
+  /** Takes the place of {@link #begin}. */
+  public void onUnloadable(String reason) {
+    stop(new Stop.Unloadable(reason));
+  }
+
   boolean isRunning(Pass pass) {
     return stage instanceof Running running && running.pass == pass;
   }

@@ -47,4 +47,12 @@ public sealed interface Stop {
       return new Note.Trust();
     }
   }
+
+  /** The service cannot load its checkpoint, which is kept. A resumption only tries again. */
+  record Unloadable(String describe) implements Stop {
+    @Override
+    public Note.Resumption resumption() {
+      return new Note.Trust();
+    }
+  }
 }

@@ -13,7 +13,7 @@ import java.util.Objects;
 /** Reads one checkpoint into memory. The worker checks and decodes it, a piece at a time. */
 final class CheckpointLoad {
   private static final int PIECE_BYTES = 480 << 10;
-  private static final int READ_TRIES = 5;
+  private static final int READ_TRIES = 10;
   private static final long RETRY_NANOS = 500_000_000;
 
   private final Environment env;
@@ -22,8 +22,8 @@ final class CheckpointLoad {
   private final Checkpoint checkpoint;
   private final String name;
   private final ContentsBuilder builder;
-  private final DiskFile file;
   private final Outcome outcome;
+  private DiskFile file;
   private long offset;
   private int failedReads;
 
@@ -32,6 +32,9 @@ final class CheckpointLoad {
     void onLoaded(Contents contents, long fileBytes);
 
     void onDamaged(String reason);
+
+    /** The checkpoint is intact, but the service's own code failed on it. */
+    void onUnloadable(String reason);
   }
 
   CheckpointLoad(Host host, Packs packs, Checkpoint checkpoint, Outcome outcome) {
@@ -61,14 +64,23 @@ final class CheckpointLoad {
 
   private void onFailed(IOException failure, int length) {
     if (++failedReads < READ_TRIES) {
-      env.schedule(RETRY_NANOS, () -> read(length));
+      env.schedule(RETRY_NANOS, () -> reopen(length));
     } else {
-      close();
-      outcome.onDamaged(name + " cannot be read: " + failure.getMessage());
+      // That shows nothing about what is stored, and its cause may be shared by every replica.
+      env.halt(
+          "cannot read " + pack.name + ": " + failure.getMessage() + ". It was left as it is.");
     }
   }
 
+  /** It may have been the opening that failed. */
+  private void reopen(int length) {
+    file.close();
+    file = env.disk().open(pack.name, Disk.Lane.BULK);
+    read(length);
+  }
+
   private void onRead(byte[] bytes, int asked) {
+    failedReads = 0;
     boolean atEnd = bytes.length < asked;
     Attempt.offload(
         env,
@@ -107,6 +119,8 @@ final class CheckpointLoad {
     close();
     if (failure instanceof MalformedException) {
       outcome.onDamaged(name + ": " + failure.getMessage());
+    } else if (failure instanceof ContentsBuilder.NotLoaded) {
+      outcome.onUnloadable(name + " is intact, but " + failure.getMessage());
     } else {
       // Every replica would refuse it too, so treating it as damage would destroy the partition.
       env.halt(

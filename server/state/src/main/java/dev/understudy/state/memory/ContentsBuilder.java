@@ -17,7 +17,7 @@ final class ContentsBuilder {
   static final class NotLoaded extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    NotLoaded(Exception cause) {
+    NotLoaded(Throwable cause) {
       super("the service cannot load it: " + cause, cause);
     }
   }
@@ -46,7 +46,11 @@ final class ContentsBuilder {
     if (!host.service().usesStore()) {
       try {
         reader.heap().loadInto(contents.machine.instance());
-      } catch (IOException | RuntimeException e) {
+      } catch (IOException
+          | RuntimeException
+          | LinkageError
+          | AssertionError
+          | StackOverflowError e) {
         throw new NotLoaded(e);
       }
     }

@@ -379,6 +379,15 @@ final class MemoryState implements LiveState {
               engine.host.events().onDamaged(partition, reason);
             }
           }
+
+          @Override
+          public void onUnloadable(String reason) {
+            engine.loads.release();
+            if (!closed) {
+              Objects.requireNonNull(heap).onUnloadable(reason);
+              resume();
+            }
+          }
         };
     new CheckpointLoad(engine.host, engine.files.packs, engine.files.current(partition), outcome)
         .start();

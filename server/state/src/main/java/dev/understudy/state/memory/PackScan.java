@@ -78,13 +78,13 @@ final class PackScan {
           settle(pack);
           onHeadDone();
         },
-        failure -> {
-          env.log(
-              Environment.Level.ALARM,
-              pack.name + " cannot be read, and is set aside: " + failure.getMessage());
-          packs.setAside(pack, "damaged-" + pack.name);
-          onHeadDone();
-        });
+        failure ->
+            env.halt(
+                "cannot read "
+                    + pack.name
+                    + ": "
+                    + failure.getMessage()
+                    + ". It was left as it is."));
     file.close();
   }
 

@@ -1,0 +1,148 @@
+package dev.understudy.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.cli.cluster.FreePorts;
+import dev.understudy.process.support.Waiting;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the machine around a process may do to it. */
+@Timeout(180)
+class HostTroubleTest {
+  @TempDir private Path scratch;
+  private final int port = FreePorts.firstOf(1);
+
+  private Run manager(String script) throws IOException {
+    return Run.inShell(
+        script,
+        scratch,
+        "manager",
+        "--id=0",
+        "--dir",
+        scratch.resolve("data"),
+        "--port",
+        port,
+        "--managers=127.0.0.1:" + port,
+        "--init",
+        "--nodes=3",
+        "--partitions=1");
+  }
+
+  @Test
+  void aCrowdOfConnectionsLeavesDescriptorsForFiles() throws Exception {
+    List<Socket> crowd = new ArrayList<>();
+    try (Run manager = manager("ulimit -n 400; exec \"$@\"").awaitOutput("is ready")) {
+      while (crowd.size() < 500) {
+        crowd.add(new Socket(InetAddress.getLoopbackAddress(), port));
+      }
+      manager.awaitOutput("closed the connection");
+      assertTrue(new File("/proc/" + manager.process().pid() + "/fd").list().length < 350);
+    } finally {
+      for (Socket socket : crowd) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void aFullLogPipeHoldsUpNeitherAManagerNorItsStop() throws Exception {
+    String pipe = "'" + scratch.resolve("pipe") + "'";
+    String fill = "mkfifo " + pipe + "; exec 2<>" + pipe + "; head -c 65536 /dev/zero >&2";
+    try (Run manager = manager(fill + "; exec \"$@\"").awaitOutput("is ready")) {
+      manager.process().destroy();
+      manager.exits(0);
+    }
+  }
+
+  @Test
+  void anArgumentThatCannotBeDecodedIsRefused() throws Exception {
+    Run.inShell(
+            "LC_ALL=C.UTF-8 exec \"$@\" $'caf\\xe9'",
+            scratch,
+            "call",
+            "--cluster=127.0.0.1:" + port,
+            "unread")
+        .refuses(2, "argument 4 is not valid UTF-8");
+  }
+
+  @Test
+  void theLauncherDecodesArgumentsThoughTheLocaleIsNotInstalled() throws Exception {
+    Path home = Files.createDirectories(scratch.resolve("home/bin")).getParent();
+    for (String file : List.of("understudy", "common.options")) {
+      Files.copy(
+          Path.of("../bin", file), home.resolve("bin/" + file), StandardCopyOption.COPY_ATTRIBUTES);
+    }
+    Files.createDirectories(home.resolve("lib"));
+    try (var jar =
+        new JarOutputStream(Files.newOutputStream(home.resolve("lib/all.jar")), thisClassPath())) {
+      jar.flush();
+    }
+    for (String variable : List.of("LANG", "LC_TIME")) {
+      String script =
+          "unset LC_ALL LC_CTYPE; LANG=C.UTF-8; export LANG %s=xx_XX.UTF-8; exec \"$0\" keys x $'--\\xd0\\x98'"
+              .formatted(variable);
+      Process launcher =
+          new ProcessBuilder("bash", "-c", script, home.resolve("bin/understudy").toString())
+              .redirectErrorStream(true)
+              .start();
+      String said = new String(launcher.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      assertEquals(2, launcher.waitFor());
+      assertTrue(said.contains("--И"), said);
+    }
+  }
+
+  private static Manifest thisClassPath() {
+    Manifest manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest
+        .getMainAttributes()
+        .put(
+            Attributes.Name.CLASS_PATH,
+            Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+                .map(entry -> Path.of(entry).toUri().toString())
+                .collect(Collectors.joining(" ")));
+    return manifest;
+  }
+
+  @Test
+  void aDirectoryThatWasNamedInOtherDigitsStillOpens() throws Exception {
+    Path data = Files.createDirectories(scratch.resolve("data"));
+    Files.writeString(data.resolve("process.txt"), "node:0 --loops ١ --store memory\n");
+    try (Run node =
+        Run.start(
+            scratch,
+            "node",
+            "--id=0",
+            "--rack=0",
+            "--dir",
+            data,
+            "--port",
+            port,
+            "--loops=1",
+            "--managers=127.0.0.1:" + FreePorts.firstOf(1),
+            "--store=memory")) {
+      while (node.process().isAlive() && !Files.exists(data.resolve("loop-0/lock"))) {
+        Waiting.millis(20);
+      }
+      assertTrue(node.process().isAlive());
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.understudy.state;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.World;
+import dev.understudy.state.StateRig.Kind;
+import dev.understudy.state.heap.Stop;
+import dev.understudy.state.memory.Pack;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A checkpoint that cannot be read or loaded just now is not damaged, and is kept. */
+class UnreadCheckpointsTest {
+  private final World world = new World(1);
+
+  private StateRig saved(Kind kind) {
+    StateRig rig = new StateRig(world, kind);
+    rig.add(0, 100);
+    rig.checkpoint(0);
+    return rig;
+  }
+
+  private static boolean isPack(String name) {
+    return Pack.numberOf(name) >= 0;
+  }
+
+  private static void assertStopsAndLosesNothing(StateRig rig) {
+    rig.world.runFor(Duration.ofMinutes(1));
+    assertEquals(List.of(), rig.damaged);
+    assertNotNull(rig.machine.haltReason());
+    rig.machine.drive().heal();
+    rig.start();
+    assertEquals(100, rig.states.partition(0).appliedIndex());
+    rig.assertExact(0);
+  }
+
+  @Test
+  void aHeadThatCannotBeReadIsNotSetAside() {
+    StateRig rig = saved(Kind.MEMORY);
+    rig.machine.drive().failReads(UnreadCheckpointsTest::isPack);
+    rig.restart();
+    assertStopsAndLosesNothing(rig);
+  }
+
+  @Test
+  void contentsThatCannotBeReadAreNotSetAside() {
+    StateRig rig = saved(Kind.MEMORY);
+    int[] reads = {0};
+    rig.machine.drive().failReads(name -> isPack(name) && ++reads[0] > 1);
+    rig.restart();
+    assertTrue(rig.states.partition(0).isBusy());
+    assertStopsAndLosesNothing(rig);
+  }
+
+  @Test
+  void aStateThatTheServiceCannotLoadStopsOnlyItsOwnPartition() {
+    StateRig rig = saved(Kind.HEAP);
+    rig.add(1, 10);
+    rig.checkpoint(1);
+    Counters.Heap.LOADS_AT_MOST.set(10);
+    try {
+      rig.restart();
+      assertTrue(rig.states.partition(0).isBusy());
+      world.runFor(Duration.ofSeconds(5));
+      assertTrue(rig.machine.isRunning(), rig.machine.haltReason());
+      assertInstanceOf(Stop.Unloadable.class, rig.states.partition(0).rerun().stop());
+      rig.assertExact(1);
+    } finally {
+      Counters.Heap.LOADS_AT_MOST.set(Integer.MAX_VALUE);
+    }
+    rig.restart();
+    assertEquals(100, rig.states.partition(0).appliedIndex());
+    rig.assertExact(0);
+  }
+}
