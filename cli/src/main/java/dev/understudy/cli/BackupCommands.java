@@ -2,6 +2,7 @@ package dev.understudy.cli;
 
 import dev.understudy.cli.backup.Exporter;
 import dev.understudy.cli.backup.Partitions;
+import dev.understudy.cli.backup.Reopener;
 import dev.understudy.cli.backup.Restorer;
 import dev.understudy.cli.backup.Saver;
 import dev.understudy.cli.options.ClusterOptions;
@@ -105,14 +106,20 @@ final class BackupCommands {
               ? null
               : Duration.ofSeconds(Ranges.require("--archive", archiveSeconds, 0, 31 * 86_400));
       try (Partitions partitions = connect()) {
-        Saver.Report saved =
-            new Saver(partitions, directory, copiesAtOnce(partitions)).save(resume, archiving);
+        Saver saver = new Saver(partitions, directory, copiesAtOnce(partitions));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> print(saver.stopArchiving())));
+        print(saver.save(resume, archiving));
+        return 0;
+      }
+    }
+
+    private void print(Saver.@Nullable Report saved) {
+      if (saved != null) {
         System.out.println(
             json
                 ? Json.line(saved)
                 : "Saved %d partitions (%d were there already), %,d bytes, with every write from before %s."
                     .formatted(saved.partitions(), saved.kept(), saved.bytes(), saved.through()));
-        return 0;
       }
     }
   }
@@ -124,8 +131,14 @@ final class BackupCommands {
         "The cluster refuses calls meanwhile. After an interruption, run it again."
       })
   static final class Restore extends Transfer {
-    @Option(names = "--from", required = true, paramLabel = "DIR", description = "The backup.")
-    private Path directory = Path.of("");
+    @Option(names = "--from", paramLabel = "DIR", description = "The backup.")
+    private @Nullable Path directory;
+
+    @Option(
+        names = "--give-up",
+        description =
+            "Instead, empty and open the partitions that an unfinished restore has closed.")
+    private boolean giveUp;
 
     @Option(
         names = "--at",
@@ -139,8 +152,30 @@ final class BackupCommands {
 
     @Override
     public Integer call() throws IOException {
+      if (giveUp ? directory != null || time != null : directory == null) {
+        throw new IllegalArgumentException("give either --from, or --give-up without --at");
+      }
+      return directory == null ? giveUp() : restore(directory);
+    }
+
+    private int giveUp() throws IOException {
       try (Partitions partitions = connect()) {
-        Restorer.Report restored = new Restorer(partitions, directory, time, atOnce(16)).restore();
+        Reopener.Report opened =
+            new Reopener(partitions, atOnce(16)).giveUp(scratch(), copiesAtOnce(partitions));
+        String text =
+            opened.finished() > 0
+                ? "The restore had loaded everything, so its last %d partitions were opened with their rows."
+                    .formatted(opened.finished())
+                : "Emptied and opened %d partitions that were closed.".formatted(opened.emptied());
+        System.out.println(json ? Json.line(opened) : text);
+        return 0;
+      }
+    }
+
+    private int restore(Path from) throws IOException {
+      try (Partitions partitions = connect();
+          var source = new dev.understudy.cli.backup.Backup(from)) {
+        Restorer.Report restored = new Restorer(partitions, source, time, atOnce(16)).restore();
         System.out.println(
             json
                 ? Json.line(restored)
@@ -157,23 +192,28 @@ final class BackupCommands {
   static final class Export extends Transfer {
     @Override
     public Integer call() throws IOException {
-      Path scratch = Files.createTempDirectory("understudy-export-");
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> delete(scratch.toFile())));
       // System.out would hide a full disk or a closed pipe.
       OutputStream out =
           new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
       try (Partitions partitions = connect()) {
-        long rows = new Exporter(partitions, out).export(scratch, copiesAtOnce(partitions));
+        long rows = new Exporter(partitions, out).export(scratch(), copiesAtOnce(partitions));
         System.err.printf("Exported %,d rows.%n", rows);
         return 0;
       }
     }
+  }
 
-    private static void delete(File directory) {
-      for (File file : Objects.requireNonNullElse(directory.listFiles(), new File[0])) {
-        file.delete();
-      }
-      directory.delete();
+  /** For partitions in transit. It goes when the process ends. */
+  private static Path scratch() throws IOException {
+    Path scratch = Files.createTempDirectory("understudy-transit-");
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> delete(scratch.toFile())));
+    return scratch;
+  }
+
+  private static void delete(File directory) {
+    for (File file : Objects.requireNonNullElse(directory.listFiles(), new File[0])) {
+      file.delete();
     }
+    directory.delete();
   }
 }

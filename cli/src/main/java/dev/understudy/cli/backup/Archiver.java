@@ -13,6 +13,7 @@ import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.state.archive.LogTail;
+import dev.understudy.state.machine.Position;
 import java.io.ByteArrayOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -21,17 +22,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the partitions' logs to an archive, from where a backup began. */
 final class Archiver implements LogTail.Listener, AutoCloseable {
   private static final long SYNC_MILLIS = 250;
+  private static final long LAST_SYNC_SECONDS = 5;
 
   private final Partitions partitions;
   private final Path endFile;
@@ -41,11 +46,15 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   private final CompletableFuture<Void> syncing;
   private volatile Archive.End synced;
   private volatile @Nullable RuntimeException failure;
+  private volatile boolean hasForked;
   private volatile boolean closed;
 
   // These belong to the loop.
   private final long[] throughMillis;
   private final boolean[] located;
+  private final List<Lineage> lineages;
+  private final Map<Integer, Position> saved = new HashMap<>();
+  private byte[] schema;
   private long bytes;
 
   Archiver(Partitions partitions, BackupDirectory directory, Manifest plan) throws IOException {
@@ -55,6 +64,8 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     synced = new Archive.End(0, Instant.parse(plan.began()).toEpochMilli());
     writeEnd(synced);
     throughMillis = new long[partitions.count];
+    lineages = plan.starts().stream().map(Lineage::new).toList();
+    schema = plan.schema();
     located = new boolean[partitions.count];
     Arrays.fill(throughMillis, synced.throughMillis());
     env =
@@ -63,6 +74,51 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     Switchboard switchboard = new Switchboard(env, partitions.cluster, Member.NOBODY);
     env.execute(() -> LogTail.start(env, switchboard, plan.starts(), this));
     syncing = Waiting.inBackground("archive-sync", this::keepSyncing);
+  }
+
+  /** Takes the position at which a partition was saved, which its entries must pass through. */
+  void onSaved(int partition, Position position) {
+    env.execute(
+        () -> {
+          saved.put(partition, position);
+          compare(partition);
+        });
+  }
+
+  private void compare(int partition) {
+    Position position = saved.get(partition);
+    if (position != null && lineages.get(partition).contradicts(position)) {
+      onBroken(partition, LogTail.Break.FORKED);
+    }
+  }
+
+  /** Whether some partition has given up entries that are in the archive. */
+  boolean hasForked() {
+    return hasForked;
+  }
+
+  /** Waits until it is known to be of the saved partitions' history. False if it stops short. */
+  boolean joinsSaved() {
+    long deadline = System.nanoTime() + partitions.patience.toNanos();
+    while (!env.call(this::agreesWithSaved).join()) {
+      if (failure != null || System.nanoTime() > deadline) {
+        return false;
+      }
+      Waiting.millis(SYNC_MILLIS);
+    }
+    return true;
+  }
+
+  private boolean agreesWithSaved() {
+    return saved.entrySet().stream()
+        .allMatch(each -> lineages.get(each.getKey()).agreesWith(each.getValue()));
+  }
+
+  /** Ends the archive where it has been synced, and returns that time. Any thread may call it. */
+  Instant stop() {
+    closed = true;
+    syncing.copy().completeOnTimeout(null, LAST_SYNC_SECONDS, TimeUnit.SECONDS).join();
+    return Instant.ofEpochMilli(synced.throughMillis());
   }
 
   /** Returns once it has every write of so much more time, and with the time that it reaches. */
@@ -75,9 +131,6 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
       if (end.throughMillis() != seenMillis) {
         seenMillis = end.throughMillis();
         movedNanos = System.nanoTime();
-      }
-      if (syncing.isDone()) {
-        syncing.join();
       }
       String reached = "It has every write from before " + Instant.ofEpochMilli(seenMillis) + ".";
       if (failure != null) {
@@ -99,10 +152,19 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
               end.bytes() / 1_000_000,
               (System.currentTimeMillis() - seenMillis) / 1000.0));
     }
-    return Instant.ofEpochMilli(synced.throughMillis());
+    return stop();
   }
 
-  private boolean keepSyncing() throws IOException {
+  private boolean keepSyncing() {
+    try {
+      syncUntilClosed();
+    } catch (IOException | RuntimeException unsynced) {
+      failure = new Failure(endFile + " cannot be written: " + unsynced.getMessage());
+    }
+    return true;
+  }
+
+  private void syncUntilClosed() throws IOException {
     for (; !closed; Waiting.millis(SYNC_MILLIS)) {
       Archive.End end =
           env.call(() -> new Archive.End(bytes, Arrays.stream(throughMillis).min().orElseThrow()))
@@ -113,7 +175,6 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
         synced = end;
       }
     }
-    return true;
   }
 
   private void writeEnd(Archive.End end) throws IOException {
@@ -136,8 +197,20 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
 
   /** After a failed write, the end stays where it was. */
   @Override
-  public void onEntries(int partition, Entries run) {
-    byte[] block = Archive.RUN.toBytes(new Archive.Run(partition, run));
+  public void onEntries(int partition, Entries run, byte[] enabledSchema) {
+    if (failure == null) {
+      lineages.get(partition).add(run);
+      compare(partition);
+    }
+    byte[] before = schema;
+    schema = Manifest.newerSchema(before, enabledSchema);
+    byte[] block =
+        Archive.block(
+            new Archive.Run(partition, run),
+            new Archive.Arrival(
+                throughMillis[partition],
+                env.wallMillis(),
+                Arrays.equals(before, schema) ? new byte[0] : schema));
     try {
       if (failure == null) {
         Blocks.append(out, block, block.length);
@@ -162,6 +235,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
           case TRIMMED -> " has dropped entries that were not yet archived";
           case FORKED -> " has lost entries that were archived";
         };
+    hasForked |= cause == LogTail.Break.FORKED;
     failure = new Failure("partition " + partition + why);
   }
 

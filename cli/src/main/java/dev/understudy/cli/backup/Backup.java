@@ -1,5 +1,6 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.cli.support.Failure;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.archive.Sequel;
 import dev.understudy.state.machine.Position;
@@ -10,14 +11,19 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The last finished backup in a directory, with its archive if it has one. */
-public final class Backup {
+/**
+ * The last finished backup in a directory, with its archive if it has one. No later backup replaces
+ * it until this is closed.
+ */
+public final class Backup implements AutoCloseable {
   final BackupDirectory directory;
   final Manifest manifest;
   private final @Nullable Archive archive;
+  private final DirectoryLock lock;
 
   public Backup(Path from) throws IOException {
     directory = new BackupDirectory(from);
@@ -28,8 +34,23 @@ public final class Backup {
               : "there is no complete backup in %s: %s is missing"
                   .formatted(from, directory.finished()));
     }
+    Object identity = identityOf(directory.finished());
     manifest = Manifest.read(directory.finished());
+    DirectoryLock taken = DirectoryLock.tryToRead(directory);
+    if (taken == null || !identity.equals(identityOf(directory.finished()))) {
+      throw new Failure("the backup in " + from + " is just being replaced: try again");
+    }
+    lock = taken;
     archive = manifest.archived() ? new Archive(directory, manifest) : null;
+  }
+
+  private static Object identityOf(Path file) throws IOException {
+    return Files.getAttribute(file, "fileKey");
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
   }
 
   static Path requirePresent(Path file) {
@@ -49,7 +70,7 @@ public final class Backup {
   /** Tells what a restore through that time loads from what any other does. It is never 0. */
   long id(@Nullable Instant at) {
     long cut =
-        archive == null ? 0 : 31 * archive.end.bytes() + (at == null ? 0 : at.toEpochMilli());
+        archive == null ? 0 : 31 * archive.end.bytes() + (at == null ? 0 : 37 * at.toEpochMilli());
     return manifest.id() + 2 * cut;
   }
 
@@ -87,8 +108,21 @@ public final class Backup {
   }
 
   public long lastIndex(int partition) {
+    boolean goesOn = archive != null && !isSpliced(partition);
     return Math.max(
-        position(partition).index(), archive == null ? 0 : archive.lastIndex(partition));
+        position(partition).index(),
+        goesOn ? Objects.requireNonNull(archive).lastIndex(partition) : 0);
+  }
+
+  /** Format 1 let a partition be saved from another history than its archive's. */
+  boolean isSpliced(int partition) {
+    return archive != null && archive.lineage(partition).contradicts(position(partition));
+  }
+
+  void forEachArchived(int partition, BiConsumer<Entry, Archive.Arrival> taker) throws IOException {
+    if (archive != null && !isSpliced(partition)) {
+      archive.forEach(partition, taker);
+    }
   }
 
   /** Some archived entries from an index on. */
@@ -96,38 +130,20 @@ public final class Backup {
     return Objects.requireNonNull(archive).readFrom(partition, index);
   }
 
-  /** The last entry to restore: the one before the first that was logged after that time. */
-  long cut(int partition, @Nullable Instant at) throws IOException {
+  /** Where a restore through that time stops. Without a time, it takes all. */
+  Cut cut(int partition, @Nullable Instant at) throws IOException {
     if (at == null) {
-      return lastIndex(partition);
+      return new Cut(this, partition, null);
     } else if (archive == null) {
       throw new IllegalArgumentException("--at needs a backup that was made with --archive");
     } else if (at.isAfter(through()) || at.isBefore(Instant.parse(manifest.began()))) {
       throw new IllegalArgumentException(
           "--at must be from %s to %s, where the archive ends"
               .formatted(manifest.began(), through()));
+    } else if (archive.lineage(partition).last().index() < position(partition).index()) {
+      throw Cut.savedTooLate(partition, at.toEpochMilli());
     }
-    long saved = position(partition).index();
-    long cut = lastLoggedBy(archive, partition, at.toEpochMilli());
-    if (cut < saved && !manifest.starts().get(partition).equals(position(partition))) {
-      throw new IllegalArgumentException(
-          "partition %d was saved after %s. Choose a time after the backup had finished"
-              .formatted(partition, at));
-    }
-    return Math.max(cut, saved);
-  }
-
-  private static long lastLoggedBy(Archive archive, int partition, long millis) throws IOException {
-    long index = 0;
-    while (index < archive.lastIndex(partition)) {
-      for (Entry entry : archive.readFrom(partition, index + 1)) {
-        if (entry.wallMillis() > millis) {
-          return entry.index() - 1;
-        }
-        index = entry.index();
-      }
-    }
-    return index;
+    return new Cut(this, partition, at);
   }
 
   /** Gives a partition's rows as of an entry, in a fixed order, and returns its request ids. */

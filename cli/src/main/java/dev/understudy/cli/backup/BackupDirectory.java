@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -34,13 +35,16 @@ record BackupDirectory(Path path) {
     return Path.of(archive(backup) + "-end");
   }
 
-  /** The files of every other backup's archive. */
-  List<Path> otherArchives(Manifest backup) throws IOException {
+  /** Deletes the other partitions' files and archives, and nothing that is not a backup's. */
+  void deleteAllBut(List<Path> kept) throws IOException {
+    Set<Path> wanted = Set.copyOf(kept);
     try (Stream<Path> all = Files.list(path)) {
-      return all.filter(
-              file -> file.getFileName().toString().matches("log-[0-9]+\\.archive(-end)?"))
-          .filter(file -> !file.equals(archive(backup)) && !file.equals(archiveEnd(backup)))
-          .toList();
+      for (Path file : all.filter(each -> !wanted.contains(each)).toList()) {
+        String name = file.getFileName().toString();
+        if (SNAPSHOT.matcher(name).matches() || name.matches("log-[0-9]+\\.archive(-end)?")) {
+          Files.delete(file);
+        }
+      }
     }
   }
 

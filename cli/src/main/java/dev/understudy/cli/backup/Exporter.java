@@ -31,7 +31,7 @@ public final class Exporter {
         sweep.run(
             "asking the primaries", Sweep.QUESTIONS_AT_ONCE, at -> partitions.end(at).index());
     try (Fetcher fetcher = new Fetcher(partitions, scratch, atOnce, sweep)) {
-      sweep.run("exporting", atOnce, at -> print(fetcher.fetch(at, ends.get(at))));
+      sweep.run("exporting", atOnce, at -> print(fetcher.fetch(at, ends.get(at), () -> {})));
     }
     out.flush();
     return rows;
@@ -43,6 +43,9 @@ public final class Exporter {
             (group, key, value) ->
                 print(new Line(file.partition(), GuardedStore.groupOf(group), key, value)));
     Files.delete(file.path());
+    if (contents.isHalfRestored()) {
+      throw Partitions.beingRestored(file.partition());
+    }
     return contents.part();
   }
 

@@ -56,8 +56,12 @@ final class Fetcher implements AutoCloseable {
     copies = env.call(() -> Copies.receiving(env, switchboard, new Imports(), unpaced)).join();
   }
 
-  /** A state at or after an index, in a file of the scratch directory that is not yet synced. */
-  SnapshotFile fetch(int partition, long minIndex) {
+  /**
+   * A state at or after an index, in a file of the scratch directory that is not yet synced.
+   *
+   * @param watchdog runs every second, and throws if waiting has become pointless
+   */
+  SnapshotFile fetch(int partition, long minIndex, Runnable watchdog) {
     Fetch fetch = new Fetch(scratch.resolve("draft-" + partition), sources(partition, false));
     fetches.put(partition, fetch);
     env.execute(
@@ -67,6 +71,7 @@ final class Fetcher implements AutoCloseable {
     long movedNanos = System.nanoTime();
     long seenBytes = 0;
     while (!fetch.done.copy().completeOnTimeout(false, 1, TimeUnit.SECONDS).join()) {
+      watchdog.run();
       long idleNanos = System.nanoTime() - movedNanos;
       if (fetch.bytes != seenBytes) {
         seenBytes = fetch.bytes;

@@ -2,10 +2,12 @@ package dev.understudy.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.understudy.process.support.Json;
+import dev.understudy.service.Schemas;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -21,7 +23,7 @@ import java.util.List;
 record Manifest(
     String cluster, String began, byte[] schema, List<Part> parts, List<Position> starts) {
   /** It also fixes how {@link Steps} cuts a file, on which a resumed restore relies. */
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /**
    * A partition's file. The size and the checksum are 0 and empty while the backup is under way.
@@ -34,10 +36,10 @@ record Manifest(
     JsonNode format = Json.read(file, JsonNode.class).path("format");
     if (format.asInt() > FORMAT) {
       throw new IllegalArgumentException(
-          file + " has format " + format + ", and this build reads format " + FORMAT);
+          file + " has format " + format + ", and this build reads formats up to " + FORMAT);
     }
     Sealed sealed = Json.read(file, Sealed.class);
-    if (sealed.format != FORMAT
+    if (sealed.format < 1
         || sealed.backup == null
         || !sealed.backup.checksum().equals(sealed.sha256)) {
       throw new IllegalArgumentException(file + " is damaged: it fails its checksum");
@@ -52,6 +54,11 @@ record Manifest(
   /** Tells this backup from others, and is never 0. */
   long id() {
     return HexFormat.fromHexDigitsToLong(checksum(), 0, 16) | 1;
+  }
+
+  /** The first, unless the second has something that it lacks. An empty one has nothing. */
+  static byte[] newerSchema(byte[] known, byte[] other) {
+    return Arrays.equals(known, other) || Schemas.objection(known, other) == null ? known : other;
   }
 
   boolean archived() {

@@ -116,11 +116,18 @@ public final class Partitions implements AutoCloseable {
 
   /** One attempt, whose answer is NotNow if there was none. */
   public LogMessage askAboutLogs(Address node, LongFunction<LogMessage> question) {
+    return askAboutLogs(node, question, 0);
+  }
+
+  private LogMessage askAboutLogs(Address node, LongFunction<LogMessage> question, int failures) {
     CompletableFuture<LogMessage> answer = new CompletableFuture<>();
     env.execute(
         () ->
             logLinks.ask(
-                node, question, TimeUnit.SECONDS.toNanos(ATTEMPT_SECONDS), answer::complete));
+                node,
+                question,
+                TimeUnit.SECONDS.toNanos(attemptSeconds(failures)),
+                answer::complete));
     return answer.join();
   }
 
@@ -138,9 +145,38 @@ public final class Partitions implements AutoCloseable {
   Position end(int partition) {
     Standing standing = standing(partition);
     if (standing.stage() == Restoration.Stage.LOADING) {
-      throw new Failure("partition " + partition + " is being restored: finish that first");
+      throw beingRestored(partition);
     }
     return standing.position();
+  }
+
+  static Failure beingRestored(int partition) {
+    return new Failure("partition " + partition + " is being restored: finish that first");
+  }
+
+  /** Asks the primary whether its history still passes through a position that was committed. */
+  LogMessage.Traced trace(int partition, Position position) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    for (int failures = 0; ; failures++) {
+      Address primary = route(partition, failures > 0).primary();
+      if (primary != null
+          && askAboutLogs(primary, tag -> new LogMessage.Trace(tag, partition, position), failures)
+              instanceof LogMessage.Traced traced) {
+        return traced;
+      } else if (System.nanoTime() > deadline) {
+        throw stalled(partition, "");
+      }
+      pauseAfter(failures);
+    }
+  }
+
+  private static void pauseAfter(int failures) {
+    Waiting.millis(Math.min(LONGEST_PAUSE_MILLIS, 10L * (failures + 1)));
+  }
+
+  /** Patience grows, or a slow link would never carry a whole step. */
+  private static long attemptSeconds(int failures) {
+    return ATTEMPT_SECONDS * Math.min(failures + 1, 10);
   }
 
   /** The step's number, and no request id, keeps it from taking effect twice. */
@@ -185,7 +221,7 @@ public final class Partitions implements AutoCloseable {
       } else if (System.nanoTime() > deadline) {
         throw stalled(partition, response.status() == Status.UNCERTAIN ? text : "");
       }
-      Waiting.millis(Math.min(LONGEST_PAUSE_MILLIS, 10L * (failures + 1)));
+      pauseAfter(failures);
     }
   }
 
@@ -199,8 +235,7 @@ public final class Partitions implements AutoCloseable {
     CompletableFuture<Response> response = new CompletableFuture<>();
     Link link =
         env.call(() -> links.computeIfAbsent(node, Link::new).send(request, response)).join();
-    // Patience grows, or a slow link would never carry a whole step.
-    long seconds = ATTEMPT_SECONDS * Math.min(failures + 1, 10);
+    long seconds = attemptSeconds(failures);
     if (response.completeOnTimeout(NO_ANSWER, seconds, TimeUnit.SECONDS).join().tag() == NO_TAG) {
       env.execute(() -> link.end("no answer from " + node));
     }

@@ -7,10 +7,9 @@ import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.RestoreStep.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,18 +31,22 @@ public final class Restorer {
   public record Report(String cluster, String began, String through, int partitions, long bytes) {}
 
   /** Without a time, it restores all that is archived. */
-  public Restorer(Partitions partitions, Path from, @Nullable Instant time, int atOnce)
-      throws IOException {
+  public Restorer(Partitions partitions, Backup source, @Nullable Instant time, int atOnce) {
     this.partitions = partitions;
     this.time = time;
     this.atOnce = atOnce;
-    source = new Backup(from);
+    this.source = source;
     backup = source.manifest;
     id = source.id(time);
     sweep = new Sweep(backup.parts().size());
   }
 
   public Report restore() {
+    return restore(check());
+  }
+
+  /** Changes nothing, and returns where each partition stops. */
+  List<Cut> check() {
     requireSameShape();
     if (Files.exists(source.directory.unfinished())) {
       System.err.println(
@@ -52,22 +55,57 @@ public final class Restorer {
     List<Standing> found =
         sweep.run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::standing);
     requireEmpty(found);
-    List<Long> cuts = sweep.run("checking the backup", atOnce, this::check);
+    return sweep.run("checking the backup", atOnce, this::check);
+  }
+
+  Report restore(List<Cut> cuts) {
     // No partition serves until all are loaded, so that no caller builds on a restore that fails.
-    List<Standing> closed =
-        sweep.run("closing the partitions", atOnce, at -> take(at, RestoreStep.bare(id, 0, false)));
+    List<Standing> closed = closeAll();
     List<Long> lastSteps =
-        sweep.run("loading", atOnce, at -> load(at, cuts.get(at), closed.get(at)));
+        sweep.run("loading", atOnce, at -> load(at, cuts.get(at).index(), closed.get(at)));
     sweep.run(
         "opening the partitions",
         atOnce,
         at -> take(at, RestoreStep.bare(id, lastSteps.get(at), true)));
+    requireUnspliced();
+    long throughMillis = cuts.stream().mapToLong(Cut::throughMillis).min().orElseThrow();
     return new Report(
         backup.cluster(),
         backup.began(),
-        Objects.requireNonNullElse(time, source.through()).toString(),
+        Instant.ofEpochMilli(throughMillis).toString(),
         partitions.count,
         backup.bytes());
+  }
+
+  /** If a caller or another restore has come first anywhere, it opens the others again. */
+  private List<Standing> closeAll() {
+    List<Standing> closed =
+        sweep.run(
+            "closing the partitions",
+            atOnce,
+            at -> partitions.write(at, RestoreStep.bare(id, 0, false)));
+    for (int partition = 0; partition < closed.size(); partition++) {
+      if (closed.get(partition).backup() != id) {
+        sweep.run(
+            "opening the partitions again",
+            atOnce,
+            at -> closed.get(at).backup() == id ? Reopener.reopen(partitions, at) : closed.get(at));
+        throw notEmpty(
+            partition, closed.get(partition), "That began during the restore, which is given up.");
+      }
+    }
+    return closed;
+  }
+
+  private void requireUnspliced() {
+    List<Integer> spliced =
+        IntStream.range(0, partitions.count).filter(source::isSpliced).boxed().toList();
+    if (!spliced.isEmpty()) {
+      throw new Failure(
+          ("the restore has ended, but partitions %s were saved after a `recover` had given up"
+                  + " their archived writes. They were restored as saved, without those writes.")
+              .formatted(spliced));
+    }
   }
 
   private void requireSameShape() {
@@ -77,7 +115,11 @@ public final class Restorer {
                   + " partitions, so create the cluster with --partitions %1$d")
               .formatted(backup.parts().size(), partitions.count));
     }
-    String objection = Schemas.objection(partitions.schema.encode(), backup.schema());
+    requireService(backup.schema());
+  }
+
+  private void requireService(byte[] savedSchema) {
+    String objection = Schemas.objection(partitions.schema.encode(), savedSchema);
     if (objection != null) {
       throw new IllegalArgumentException(
           "this cluster's nodes could not have joined the one that was saved: " + objection);
@@ -99,14 +141,20 @@ public final class Restorer {
   private static Failure notEmpty(int partition, Standing standing, String consequence) {
     String what = standing.stage() == Stage.USED ? "has taken writes" : "holds another backup";
     return new Failure(
-        "the cluster is not empty: partition %d %s. %s Restore into a new cluster."
+        ("the cluster is not empty: partition %d %s. %s Restore into a new cluster."
+                + " `restore --give-up` opens any partitions that are closed.")
             .formatted(partition, what, consequence));
   }
 
-  /** Returns the last entry to restore. */
-  private long check(int partition) throws IOException {
-    sweep.moved(source.read(partition, (group, key, value) -> {}).part().bytes());
-    return source.cut(partition, time);
+  private Cut check(int partition) throws IOException {
+    SnapshotFile.Contents saved = source.read(partition, (group, key, value) -> {});
+    sweep.moved(saved.part().bytes());
+    Cut cut = source.cut(partition, time);
+    if (saved.isHalfRestored() && !cut.keepsWrites()) {
+      throw Cut.withinRestore(partition);
+    }
+    requireService(cut.schema());
+    return cut;
   }
 
   /**

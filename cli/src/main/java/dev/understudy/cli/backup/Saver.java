@@ -1,6 +1,8 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.cli.support.Failure;
 import dev.understudy.runtime.DurableFiles;
+import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +14,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,8 @@ public final class Saver {
   private final int atOnce;
   private final Sweep sweep;
   private final AtomicInteger kept = new AtomicInteger();
+  private volatile byte[] schema;
+  private volatile @Nullable Supplier<Report> ending;
 
   /**
    * What was saved.
@@ -36,6 +41,7 @@ public final class Saver {
     this.partitions = partitions;
     this.directory = new BackupDirectory(directory);
     this.atOnce = atOnce;
+    schema = partitions.schema.encode();
     sweep = new Sweep(partitions.count);
   }
 
@@ -47,65 +53,94 @@ public final class Saver {
    */
   public Report save(boolean resume, @Nullable Duration archiving) throws IOException {
     try (Fetcher fetcher = new Fetcher(partitions, directory.incoming(), atOnce, sweep)) {
-      List<SnapshotFile> earlier = directory.files();
-      requireSameCluster(earlier);
+      Predecessor predecessor = new Predecessor(partitions, directory, sweep);
       boolean resumed = resume && Files.exists(directory.unfinished());
       Manifest plan = resumed ? Manifest.read(directory.unfinished()) : plan(archiving != null);
+      List<SnapshotFile> usable =
+          directory.files().stream().filter(file -> fits(file, plan, resumed)).toList();
+      predecessor.deleteLeftovers(usable);
       plan.write(directory.unfinished());
-      Map<Integer, List<SnapshotFile>> candidates =
-          earlier.stream()
-              .filter(file -> fits(file, plan, resumed))
-              .collect(Collectors.groupingBy(SnapshotFile::partition));
       try (Archiver archiver =
           archiving == null ? null : new Archiver(partitions, directory, plan)) {
-        List<Manifest.Part> parts =
-            sweep.run(
-                "saving",
-                atOnce,
-                at -> save(fetcher, at, plan, candidates.getOrDefault(at, List.of())));
-        Manifest backup =
-            new Manifest(
-                plan.cluster(),
-                plan.began(),
-                plan.schema(),
-                parts,
-                archiver == null ? List.of() : plan.starts());
-        DurableFiles.sync(directory.path());
-        backup.write(directory.finished());
-        deleteAllBut(backup);
-        String through = backup.began();
-        if (archiver != null && archiving != null) {
-          System.err.println(
-              "The partitions were saved by "
-                  + Instant.now().truncatedTo(ChronoUnit.MILLIS)
-                  + ". The archive goes on.");
-          through = archiver.follow(archiving).toString();
+        Manifest backup = saveAll(fetcher, plan, usable, archiver);
+        predecessor.replaceWith(backup);
+        if (archiver == null || archiving == null) {
+          return report(backup, backup.began());
+        } else if (!backup.archived()) {
+          throw new Failure(
+              ("the archive broke off before it had reached the saved partitions. They are kept"
+                      + " without it, with every write from before %s.")
+                  .formatted(backup.began()));
         }
-        return new Report(
-            backup.cluster(), backup.began(), through, parts.size(), kept.get(), backup.bytes());
+        ending = () -> report(backup, archiver.stop().toString());
+        System.err.println(
+            "The partitions were saved by "
+                + Instant.now().truncatedTo(ChronoUnit.MILLIS)
+                + ". The archive goes on.");
+        return report(backup, archiver.follow(archiving).toString());
+      } finally {
+        ending = null;
       }
     }
   }
 
-  /**
-   * A position names a state only within its cluster, and a new cluster must not replace a backup.
-   */
-  private void requireSameCluster(List<SnapshotFile> earlier) throws IOException {
-    List<Path> manifests =
-        List.of(directory.finished(), directory.unfinished()).stream()
-            .filter(Files::exists)
-            .toList();
-    if (manifests.isEmpty() && !earlier.isEmpty()) {
-      throw new IllegalArgumentException(
-          directory.path() + " holds parts of an unknown backup: choose another directory");
+  /** Ends an archive that goes on, and says what is saved. Otherwise null. It is for any thread. */
+  public @Nullable Report stopArchiving() {
+    Supplier<Report> end = ending;
+    return end == null ? null : end.get();
+  }
+
+  private Report report(Manifest backup, String through) {
+    return new Report(
+        backup.cluster(), backup.began(), through, partitions.count, kept.get(), backup.bytes());
+  }
+
+  private Manifest saveAll(
+      Fetcher fetcher, Manifest plan, List<SnapshotFile> usable, @Nullable Archiver archiver) {
+    Map<Integer, List<SnapshotFile>> candidates =
+        usable.stream().collect(Collectors.groupingBy(SnapshotFile::partition));
+    Runnable watchdog =
+        () -> {
+          if (archiver != null && archiver.hasForked()) {
+            throw forked("a partition");
+          }
+        };
+    List<Manifest.Part> parts =
+        sweep.run(
+            "saving",
+            atOnce,
+            at -> {
+              watchdog.run();
+              Manifest.Part part = keep(candidates.getOrDefault(at, List.of()));
+              if (part == null) {
+                part = fetch(fetcher, at, plan.parts().get(at).position(), watchdog);
+              }
+              if (archiver != null) {
+                archiver.onSaved(at, part.position());
+              }
+              return part;
+            });
+    boolean archived = archiver != null && archiver.joinsSaved();
+    watchdog.run();
+    return new Manifest(
+        plan.cluster(), plan.began(), schema, parts, archived ? plan.starts() : List.of());
+  }
+
+  private Failure forked(String partition) {
+    return new Failure(
+        ("%s has lost entries since this backup began, as after `recover`. Any earlier backup in"
+                + " %s stays as it was. Make a new one, in another directory.")
+            .formatted(partition, directory.path()));
+  }
+
+  /** It also learns of an upgrade, whose rows the position may have. */
+  private void requireHeld(int partition, Position position) {
+    LogMessage.Traced traced = partitions.trace(partition, position);
+    if (!traced.holds()) {
+      throw forked("partition " + partition);
     }
-    for (Path manifest : manifests) {
-      String cluster = Manifest.read(manifest).cluster();
-      if (!cluster.equals(partitions.clusterId())) {
-        throw new IllegalArgumentException(
-            "%s holds a backup of cluster %s, and this is cluster %s: choose another directory"
-                .formatted(directory.path(), cluster, partitions.clusterId()));
-      }
+    synchronized (this) {
+      schema = Manifest.newerSchema(schema, traced.schema());
     }
   }
 
@@ -119,7 +154,7 @@ public final class Saver {
     return new Manifest(
         partitions.clusterId(),
         began,
-        partitions.schema.encode(),
+        schema,
         ends,
         archived ? ends.stream().map(Manifest.Part::position).toList() : List.of());
   }
@@ -134,37 +169,39 @@ public final class Saver {
     return resumed ? has.term() >= end.term() && has.index() >= end.index() : has.equals(end);
   }
 
-  private Manifest.Part save(
-      Fetcher fetcher, int partition, Manifest plan, List<SnapshotFile> candidates)
-      throws IOException {
+  private Manifest.@Nullable Part keep(List<SnapshotFile> candidates) throws IOException {
     for (SnapshotFile candidate : candidates) {
       try {
-        Manifest.Part part = candidate.check();
-        kept.incrementAndGet();
-        sweep.moved(part.bytes());
-        return part;
+        SnapshotFile.Contents contents = candidate.check();
+        if (!contents.isHalfRestored()) {
+          kept.incrementAndGet();
+          sweep.moved(contents.part().bytes());
+          return contents.part();
+        }
       } catch (SnapshotFile.Damaged damaged) {
         System.err.println(damaged.getMessage() + ". The partition is fetched again.");
       }
     }
-    SnapshotFile draft = fetcher.fetch(partition, plan.parts().get(partition).position().index());
-    Manifest.Part part = draft.check();
+    return null;
+  }
+
+  private Manifest.Part fetch(Fetcher fetcher, int partition, Position end, Runnable watchdog)
+      throws IOException {
+    // A history that has lost that position might never get as far again.
+    requireHeld(partition, end);
+    SnapshotFile draft = fetcher.fetch(partition, end.index(), watchdog);
+    SnapshotFile.Contents contents = draft.check();
+    if (contents.isHalfRestored()) {
+      throw Partitions.beingRestored(partition);
+    }
+    // A copy from another term follows the planned position only if one history has both.
+    requireHeld(partition, draft.position());
+    if (draft.position().term() != end.term()) {
+      requireHeld(partition, end);
+    }
     DurableFiles.sync(draft.path());
     Path target = directory.file(partition, draft.position()).path();
     Files.move(draft.path(), target, StandardCopyOption.ATOMIC_MOVE);
-    return part;
-  }
-
-  private void deleteAllBut(Manifest backup) throws IOException {
-    Files.delete(directory.unfinished());
-    for (Path file : directory.otherArchives(backup)) {
-      Files.delete(file);
-    }
-    for (SnapshotFile file : directory.files()) {
-      if (file.partition() < backup.parts().size()
-          && !backup.parts().get(file.partition()).position().equals(file.position())) {
-        Files.delete(file.path());
-      }
-    }
+    return contents.part();
   }
 }

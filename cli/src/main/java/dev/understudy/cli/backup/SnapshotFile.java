@@ -2,6 +2,7 @@ package dev.understudy.cli.backup;
 
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.archive.Sequel;
+import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.snapshot.Frames;
 import dev.understudy.state.snapshot.Identity;
@@ -20,7 +21,12 @@ record SnapshotFile(Path path, int partition, Position position) {
   private static final int HEADER_BYTES = 8;
 
   /** What a whole reading has found. */
-  record Contents(Manifest.Part part, byte[] ids) {}
+  record Contents(Manifest.Part part, byte[] ids) {
+    /** Whether the rows are only a part of another backup. */
+    boolean isHalfRestored() {
+      return ids.length > 0 && RequestIds.decode(ids, 1).isRestoring();
+    }
+  }
 
   /** The file is not what its name or the manifest says. */
   static final class Damaged extends IllegalArgumentException {
@@ -31,9 +37,9 @@ record SnapshotFile(Path path, int partition, Position position) {
     }
   }
 
-  /** Reads it all, only to find any damage. */
-  Manifest.Part check() throws IOException {
-    return read((group, key, value) -> {}).part();
+  /** Reads it all, and passes over the rows. */
+  Contents check() throws IOException {
+    return read((group, key, value) -> {});
   }
 
   /** A block's rows are given only once it has passed its checksum. */

@@ -16,12 +16,16 @@ final class Steps implements Sequel.RowTaker {
   private final ObjIntConsumer<RestoreStep> taker;
   private List<RestoreStep.Run> runs = new ArrayList<>();
   private int bytes;
-
-  /** Step 0 has no data. */
-  private long number = 1;
+  private long number;
 
   /** The taker gets each step, and about its size. */
   Steps(long backup, ObjIntConsumer<RestoreStep> taker) {
+    // Step 0 has no data.
+    this(backup, 1, taker);
+  }
+
+  Steps(long backup, long firstNumber, ObjIntConsumer<RestoreStep> taker) {
+    number = firstNumber;
     this.backup = backup;
     this.taker = taker;
   }

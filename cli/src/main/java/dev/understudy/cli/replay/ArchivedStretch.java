@@ -77,7 +77,8 @@ public final class ArchivedStretch implements Stretch {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
+    backup.close();
     loop.close();
     BootFiles.ofThisMachine().forget(scratch);
     Linux.deleteTree(scratch);

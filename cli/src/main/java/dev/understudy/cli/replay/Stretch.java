@@ -23,5 +23,5 @@ public interface Stretch extends AutoCloseable {
   List<Entry> readFrom(long index) throws IOException;
 
   @Override
-  void close();
+  void close() throws IOException;
 }

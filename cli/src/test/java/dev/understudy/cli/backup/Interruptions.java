@@ -1,11 +1,18 @@
 package dev.understudy.cli.backup;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
 import dev.understudy.cli.options.ClusterOptions;
+import dev.understudy.cli.support.Failure;
+import dev.understudy.state.ids.Restoration.Stage;
 import dev.understudy.state.machine.RestoreStep;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import picocli.CommandLine;
 
 /** Leaves a cluster as a restore would that was killed at an exact point. */
@@ -14,15 +21,53 @@ public final class Interruptions {
 
   /** The time that an archive would reach if its command were killed now. */
   public static Instant reach(Path backup) throws IOException {
-    return new Backup(backup).through();
+    try (Backup open = new Backup(backup)) {
+      return open.through();
+    }
+  }
+
+  private static Partitions connect(String... clusterOptions) {
+    ClusterOptions options = CommandLine.populateCommand(new ClusterOptions(), clusterOptions);
+    return new Partitions(options, Duration.ofSeconds(60));
+  }
+
+  public static boolean isAnyClosed(String... clusterOptions) {
+    try (Partitions partitions = connect(clusterOptions)) {
+      return IntStream.range(0, partitions.count)
+          .anyMatch(partition -> partitions.standing(partition).stage() == Stage.LOADING);
+    }
+  }
+
+  /** Lets a caller in once a restore has checked all, and returns why the restore then fails. */
+  public static String restoreOvertaken(Path from, Callable<?> caller, String... clusterOptions)
+      throws Exception {
+    try (Partitions partitions = connect(clusterOptions);
+        Backup backup = new Backup(from)) {
+      Restorer restorer = new Restorer(partitions, backup, null, 1);
+      List<Cut> cuts = restorer.check();
+      caller.call();
+      return assertThrows(Failure.class, () -> restorer.restore(cuts)).getMessage();
+    }
+  }
+
+  /** Each partition has taken all steps but the last. */
+  public static void loadWithoutOpening(Path from, String... clusterOptions) throws IOException {
+    try (Partitions partitions = connect(clusterOptions);
+        Backup backup = new Backup(from)) {
+      for (SnapshotFile file : backup.directory.files()) {
+        partitions.write(file.partition(), RestoreStep.bare(backup.id(null), 0, false));
+        Steps steps =
+            new Steps(backup.id(null), (step, bytes) -> partitions.write(file.partition(), step));
+        steps.end(file.read(steps).ids());
+      }
+    }
   }
 
   /** Each partition has taken its first two steps. */
   public static void restoreHalfway(Path from, String... clusterOptions) throws IOException {
     BackupDirectory directory = new BackupDirectory(from);
     Manifest backup = Manifest.read(directory.finished());
-    ClusterOptions options = CommandLine.populateCommand(new ClusterOptions(), clusterOptions);
-    try (Partitions partitions = new Partitions(options, Duration.ofSeconds(60))) {
+    try (Partitions partitions = connect(clusterOptions)) {
       for (SnapshotFile file : directory.files()) {
         partitions.write(file.partition(), RestoreStep.bare(backup.id(), 0, false));
         file.read(

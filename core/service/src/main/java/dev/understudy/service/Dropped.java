@@ -2,6 +2,7 @@ package dev.understudy.service;
 
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Write;
+import java.util.Arrays;
 
 /** The results of calls that the framework ended. */
 public final class Dropped {
@@ -11,6 +12,8 @@ public final class Dropped {
           new IllegalStateException(
               "the result is too long: the limit is " + Write.MAX_COMMAND_BYTES + " bytes"));
 
+  private static final byte[] ANY = result("");
+
   private Dropped() {}
 
   /** The result of a call whose changes were not kept. */
@@ -18,14 +21,10 @@ public final class Dropped {
     return Results.threw(ServiceException.DROPPED, detail);
   }
 
-  /** Whether a result is one of those. */
+  /** Whether a result is one of those. Any bytes may be given, such as the framework's own. */
   public static boolean is(byte[] result) {
-    try {
-      Results.open(result);
-      return false;
-    } catch (ServiceException thrown) {
-      return thrown.wasDropped();
-    }
+    int length = Results.lengthWithoutMessage(ANY);
+    return result.length > length && Arrays.equals(result, 0, length, ANY, 0, length);
   }
 
   /** Whether what a {@link StateMachine} has just returned stands for too long a result. */

@@ -93,7 +93,7 @@ final class Backups implements LogTail.Listener, Snapshots {
   }
 
   @Override
-  public void onEntries(int partition, Entries run) {
+  public void onEntries(int partition, Entries run, byte[] schema) {
     machine.tell(() -> check.onArchived(partition, run));
   }
 

@@ -7,6 +7,7 @@ import dev.understudy.node.replica.Caller;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Channel;
@@ -15,6 +16,8 @@ import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** An operator's connection that reads committed entries, for an archive or an incident. */
 public final class LogCalls implements Channel.Handler<LogMessage> {
@@ -25,8 +28,15 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
   private final Replicas replicas;
   private final boolean usesStore;
   private final String description;
+  private final Supplier<byte[]> enabledSchema;
 
-  private LogCalls(NodeLog logs, Replicas replicas, boolean usesStore, String description) {
+  private LogCalls(
+      NodeLog logs,
+      Replicas replicas,
+      boolean usesStore,
+      String description,
+      Supplier<byte[]> enabledSchema) {
+    this.enabledSchema = enabledSchema;
     this.logs = logs;
     this.replicas = replicas;
     this.usesStore = usesStore;
@@ -34,8 +44,12 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
   }
 
   public static void accept(
-      NodeParts parts, Replicas replicas, boolean usesStore, String description) {
-    LogCalls calls = new LogCalls(parts.log(), replicas, usesStore, description);
+      NodeParts parts,
+      Replicas replicas,
+      boolean usesStore,
+      String description,
+      Supplier<byte[]> enabledSchema) {
+    LogCalls calls = new LogCalls(parts.log(), replicas, usesStore, description, enabledSchema);
     parts.switchboard().accept(Hello.Purpose.LOGS, LogMessage.CODEC, () -> calls);
   }
 
@@ -43,10 +57,12 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
   public void onMessage(Channel<LogMessage> from, LogMessage message) {
     if (message instanceof LogMessage.Describe) {
       from.send(new LogMessage.Description(message.tag(), description));
+    } else if (message instanceof LogMessage.Trace trace && usesStore) {
+      asPrimary(from, trace.tag(), trace.partition(), readIndex -> trace(from, trace, readIndex));
     } else if (!(message instanceof LogMessage.Ask ask) || (ask.ofPrimary() && !usesStore)) {
       from.close();
     } else if (ask.ofPrimary()) {
-      askPrimary(from, ask);
+      asPrimary(from, ask.tag(), ask.partition(), readIndex -> read(from, ask, readIndex));
     } else if (logs.partitions().contains(ask.partition())) {
       read(from, ask, 0);
     } else {
@@ -55,15 +71,15 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
   }
 
   /** A read sees all that was acknowledged before it, which may be more than is known committed. */
-  private void askPrimary(Channel<LogMessage> from, LogMessage.Ask ask) {
+  private void asPrimary(Channel<LogMessage> from, long askedTag, int asked, LongConsumer then) {
     Caller caller =
         new Caller() {
           @Override
           public void answer(long tag, Status status, byte[] body) {
             if (status == Status.OK) {
-              read(from, ask, RestoreStep.Standing.CODEC.fromBytes(body).position().index());
+              then.accept(RestoreStep.Standing.CODEC.fromBytes(body).position().index());
             } else {
-              redirect(tag, ask.partition(), status);
+              redirect(tag, asked, status);
             }
           }
 
@@ -72,10 +88,19 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
             from.send(new LogMessage.NotNow(tag));
           }
         };
-    if (!replicas.offer(
-        caller, new CallMessage.ReadRequest(ask.tag(), ask.partition(), false, EMPTY_READ))) {
-      from.send(new LogMessage.NotNow(ask.tag()));
+    if (!replicas.offer(caller, new CallMessage.ReadRequest(askedTag, asked, false, EMPTY_READ))) {
+      from.send(new LogMessage.NotNow(askedTag));
     }
+  }
+
+  private void trace(Channel<LogMessage> from, LogMessage.Trace trace, long readIndex) {
+    PartitionLog log = logs.partition(trace.partition());
+    Config config = replicas.configOf(trace.partition());
+    from.send(
+        config == null || readIndex > log.lastIndex()
+            ? new LogMessage.NotNow(trace.tag())
+            : new LogMessage.Traced(
+                trace.tag(), trace.position().precedesEndOf(log, config), enabledSchema.get()));
   }
 
   private void read(Channel<LogMessage> from, LogMessage.Ask ask, long readIndex) {
@@ -93,7 +118,7 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
     } else if (after >= committed) {
       from.send(
           ask.ofPrimary()
-              ? new LogMessage.Found(tag, committed, List.of())
+              ? new LogMessage.Found(tag, committed, List.of(), new byte[0])
               : new LogMessage.NotNow(tag));
     } else {
       Position end = new Position(committed, log.termAt(committed));
@@ -107,7 +132,7 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
             from.send(
                 kept.isEmpty()
                     ? new LogMessage.NotNow(tag)
-                    : new LogMessage.Found(tag, committed, Entries.of(kept)));
+                    : new LogMessage.Found(tag, committed, Entries.of(kept), enabledSchema.get()));
           });
     }
   }

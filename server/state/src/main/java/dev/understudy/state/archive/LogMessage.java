@@ -23,8 +23,13 @@ public sealed interface LogMessage {
   record Ask(long tag, int partition, Position after, boolean ofPrimary)
       implements LogMessage, AboutPartition {}
 
-  /** The next entries, which need not reach the commit point. */
-  record Found(long tag, long committedIndex, List<Entries> runs) implements LogMessage {
+  /**
+   * The next entries, which need not reach the commit point.
+   *
+   * @param schema the enabled one, which covers them. It is empty if there are none.
+   */
+  record Found(long tag, long committedIndex, List<Entries> runs, byte[] schema)
+      implements LogMessage {
     @Override
     public String toString() {
       return "Found[tag="
@@ -46,6 +51,22 @@ public sealed interface LogMessage {
   /** The partition's history does not pass through that position. */
   record Forked(long tag) implements LogMessage {}
 
+  /** Asks a primary that may read whether its history passes through a committed position. */
+  record Trace(long tag, int partition, Position position) implements LogMessage, AboutPartition {}
+
+  /**
+   * The answer to that.
+   *
+   * @param holds false also where writes were given up since, and the log no longer shows which
+   * @param schema the enabled one, which covers every entry so far
+   */
+  record Traced(long tag, boolean holds, byte[] schema) implements LogMessage {
+    @Override
+    public String toString() {
+      return "Traced[tag=" + tag + ", holds=" + holds + "]";
+    }
+  }
+
   /** Asks how the node was started. */
   record Describe(long tag) implements LogMessage {}
 
@@ -65,5 +86,7 @@ public sealed interface LogMessage {
           .with(Gone.class)
           .with(Forked.class)
           .with(Describe.class)
-          .with(Description.class);
+          .with(Description.class)
+          .with(Trace.class)
+          .with(Traced.class);
 }

@@ -27,7 +27,8 @@ public final class LogTail {
     /** Gives a partition's members as they are now, the primary first. There may be none. */
     void locate(int partition, Consumer<List<Address>> then);
 
-    void onEntries(int partition, Entries run);
+    /** The schema is that of a service that can read what the entries wrote. */
+    void onEntries(int partition, Entries run, byte[] schema);
 
     /** Every write that was acknowledged before that wall time has been given. */
     void onCaughtUp(int partition, long wallMillis);
@@ -126,7 +127,7 @@ public final class LogTail {
     private void onFound(LogMessage.Found found, boolean fromPrimary, long askedMillis) {
       for (Entries run : found.runs()) {
         at = new Position(run.lastIndex(), run.term());
-        listener.onEntries(partition, run);
+        listener.onEntries(partition, run, found.schema());
       }
       if (fromPrimary && (goalIndex == Long.MAX_VALUE || at.index() >= found.committedIndex())) {
         goalIndex = found.committedIndex();

@@ -18,6 +18,12 @@ import java.util.List;
  * @param ids the next bytes of those ids
  */
 public record RestoreStep(long backup, long number, boolean last, byte[] ids, List<Run> runs) {
+  /**
+   * Stands for the backup in steps that undo any restore under way. They delete the rows that they
+   * name, and the last leaves the partition as new. Backups' ids are odd.
+   */
+  public static final long GIVING_UP = 2;
+
   /** Stands where a call has its method's id, so clients' requests that begin so are refused. */
   private static final long MARK = 0x31545352_00000000L;
 
@@ -37,6 +43,10 @@ public record RestoreStep(long backup, long number, boolean last, byte[] ids, Li
   /** A step that carries no data. */
   public static RestoreStep bare(long backup, long number, boolean last) {
     return new RestoreStep(backup, number, last, new byte[0], List.of());
+  }
+
+  boolean givesUp() {
+    return backup == GIVING_UP;
   }
 
   public static boolean isIn(byte[] bytes, int offset, int length) {

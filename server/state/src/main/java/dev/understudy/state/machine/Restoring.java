@@ -28,8 +28,10 @@ public final class Restoring {
   public static Effect run(PartitionMachine machine, Write write) {
     RestoreStep step = RestoreStep.decode(write.command());
     Restoration before = machine.restoration();
-    boolean isOurs = before.stage() == Stage.LOADING && before.backup() == step.backup();
-    if (!(isOurs || before.stage() == Stage.EMPTY) || step.number() != before.steps()) {
+    boolean isOurs =
+        before.stage() == Stage.LOADING && (step.givesUp() || before.backup() == step.backup());
+    boolean mayBegin = before.stage() == Stage.EMPTY && !step.givesUp();
+    if (!(isOurs || mayBegin) || step.number() != before.steps()) {
       return report(machine);
     }
     try {
@@ -43,6 +45,9 @@ public final class Restoring {
 
   /** The request ids that a partition has after a step. */
   static RequestIds apply(RestoreStep step, Restoration before, int windowMillis) {
+    if (step.givesUp() && step.last()) {
+      return new RequestIds(windowMillis);
+    }
     RequestIds ids =
         step.last() ? RequestIds.decode(before.ids(), windowMillis) : new RequestIds(windowMillis);
     ids.setWindowMillis(windowMillis);
@@ -66,7 +71,11 @@ public final class Restoring {
             || bytes > Effect.MAX_CHANGE_BYTES / 2) {
           throw new MalformedException("the rows are over a limit");
         }
-        changes.put(run.group(), row.key(), value);
+        if (step.givesUp()) {
+          changes.delete(run.group(), row.key());
+        } else {
+          changes.put(run.group(), row.key(), value);
+        }
       }
     }
     return changes;

@@ -1,0 +1,140 @@
+package dev.understudy.cli.backup;
+
+import dev.understudy.cli.support.Failure;
+import dev.understudy.cli.support.ProgressLine;
+import dev.understudy.process.support.Waiting;
+import dev.understudy.runtime.DurableFiles;
+import dev.understudy.state.machine.Position;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What a directory holds when a backup into it begins, and the rules for replacing that. */
+final class Predecessor {
+  private final Partitions partitions;
+  private final BackupDirectory directory;
+  private final @Nullable Manifest finished;
+
+  /** Refuses a directory that this cluster's backup must not go into now. */
+  Predecessor(Partitions partitions, BackupDirectory directory, Sweep sweep) throws IOException {
+    this.partitions = partitions;
+    this.directory = directory;
+    requireSameCluster();
+    finished = Files.exists(directory.finished()) ? Manifest.read(directory.finished()) : null;
+    if (finished != null) {
+      try (DirectoryLock lock = DirectoryLock.tryToReplace(directory)) {
+        if (lock == null) {
+          throw inUse("Nothing was changed.");
+        }
+      }
+      List<Position> ends = endsOf(finished);
+      sweep.run(
+          "comparing with the last backup",
+          Sweep.QUESTIONS_AT_ONCE,
+          partition -> requireHeld(partition, ends.get(partition)));
+    }
+  }
+
+  /**
+   * A position names a state only within its cluster, and a new cluster must not replace a backup.
+   */
+  private void requireSameCluster() throws IOException {
+    List<Path> manifests =
+        List.of(directory.finished(), directory.unfinished()).stream()
+            .filter(Files::exists)
+            .toList();
+    if (manifests.isEmpty() && !directory.files().isEmpty()) {
+      throw new IllegalArgumentException(
+          directory.path() + " holds parts of an unknown backup: choose another directory");
+    }
+    for (Path manifest : manifests) {
+      String cluster = Manifest.read(manifest).cluster();
+      if (!cluster.equals(partitions.clusterId())) {
+        throw new IllegalArgumentException(
+            "%s holds a backup of cluster %s, and this is cluster %s: choose another directory"
+                .formatted(directory.path(), cluster, partitions.clusterId()));
+      }
+    }
+  }
+
+  /** The last entry that it has of each partition. */
+  private List<Position> endsOf(Manifest backup) throws IOException {
+    List<Position> saved = backup.parts().stream().map(Manifest.Part::position).toList();
+    if (!backup.archived()) {
+      return saved;
+    }
+    try {
+      Archive archive = new Archive(directory, backup);
+      return IntStream.range(0, saved.size())
+          .mapToObj(
+              at -> {
+                Position archived = archive.lineage(at).last();
+                return archived.index() > saved.get(at).index() ? archived : saved.get(at);
+              })
+          .toList();
+    } catch (IllegalArgumentException damaged) {
+      System.err.println(damaged.getMessage() + ". That archive is replaced.");
+      return saved;
+    }
+  }
+
+  private boolean requireHeld(int partition, Position end) {
+    if (!partitions.trace(partition, end).holds()) {
+      throw new Failure(
+          ("partition %d has lost entries, as after `recover`, and the backup in %s may be their"
+                  + " only copy. It was left as it is. Back up into another directory, or move this"
+                  + " one aside.")
+              .formatted(partition, directory.path()));
+    }
+    return true;
+  }
+
+  /** Without this, what failed runs have left would keep a full disk full. */
+  void deleteLeftovers(List<SnapshotFile> wanted) throws IOException {
+    deleteAllBut(finished, wanted);
+  }
+
+  /** Makes a backup the directory's own. It waits for a restore that has begun meanwhile. */
+  void replaceWith(Manifest backup) throws IOException {
+    DurableFiles.sync(directory.path());
+    try (DirectoryLock unused = finished == null ? null : awaitLock()) {
+      backup.write(directory.finished());
+    }
+    Files.delete(directory.unfinished());
+    deleteAllBut(backup, List.of());
+  }
+
+  private DirectoryLock awaitLock() throws IOException {
+    ProgressLine line = new ProgressLine();
+    long deadline = System.nanoTime() + partitions.patience.toNanos();
+    for (; System.nanoTime() < deadline; Waiting.millis(100)) {
+      DirectoryLock lock = DirectoryLock.tryToReplace(directory);
+      if (lock != null) {
+        return lock;
+      }
+      line.show("waiting until the last backup is no longer read");
+    }
+    throw inUse("It stays, and `backup --resume` finishes the new one later.");
+  }
+
+  private Failure inUse(String consequence) {
+    return new Failure(
+        "a restore or a replay is reading the backup in %s. %s"
+            .formatted(directory.path(), consequence));
+  }
+
+  private void deleteAllBut(@Nullable Manifest backup, List<SnapshotFile> more) throws IOException {
+    List<Path> kept = new ArrayList<>(more.stream().map(SnapshotFile::path).toList());
+    if (backup != null) {
+      kept.addAll(List.of(directory.archive(backup), directory.archiveEnd(backup)));
+      for (int partition = 0; partition < backup.parts().size(); partition++) {
+        kept.add(directory.file(partition, backup.parts().get(partition).position()).path());
+      }
+    }
+    directory.deleteAllBut(kept);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.understudy.cli;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The smallest real cluster: a manager, a node and two partitions. */
+final class OneNode {
+  final Path directory;
+  private final Path scratch;
+  private String address = "";
+
+  OneNode(Path scratch, String name) {
+    this.scratch = scratch;
+    directory = scratch.resolve(name);
+  }
+
+  OneNode up(Object... options) throws Exception {
+    address = starting(options).exits(0);
+    return this;
+  }
+
+  Run starting(Object... options) throws IOException {
+    List<Object> all = new ArrayList<>(List.of("cluster", "up", "--dir", directory, "--small"));
+    all.addAll(List.of("--nodes=1", "--managers=1", "--replicas=1", "--partitions=2"));
+    all.addAll(List.of(options));
+    return Run.start(scratch, all.toArray());
+  }
+
+  void down() throws Exception {
+    if (directory.resolve("cluster.json").toFile().exists()) {
+      Run.start(scratch, "cluster", "down", "--dir", directory).exits(0);
+    }
+  }
+
+  String option() {
+    return "--cluster=" + address;
+  }
+
+  Run run(String command, Object... arguments) throws IOException {
+    List<Object> all = new ArrayList<>(List.of(command, option()));
+    all.addAll(List.of(arguments));
+    return Run.start(scratch, all.toArray());
+  }
+
+  /** The bodies in a user's inbox, newest first. */
+  List<String> inbox(String user) throws Exception {
+    return new ObjectMapper()
+        .readTree(run("call", "list", user, 100).exits(0))
+        .findValuesAsText("body");
+  }
+}
