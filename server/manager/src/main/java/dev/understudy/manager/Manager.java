@@ -143,7 +143,7 @@ public final class Manager {
   public OperatorMessage.Status status() {
     StatusView view =
         leadership == null
-            ? new StatusView(state, raft, null, null)
+            ? new StatusView(state, raft, null, null, null)
             : leadership.operations().view();
     return view.status(messages);
   }

@@ -16,6 +16,7 @@ import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.operations.Event;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -106,6 +107,19 @@ class HungDiskTest {
       List<Machine> backups = story.backups().stream().map(story::node).toList();
       story.world.cut(List.of(story.node(story.primary())), backups.subList(0, 1));
       backups.forEach(backup -> backup.drive().stall(true));
+      assertEquals(2L, story.client.append("alone"));
+    }
+  }
+
+  /** The two that hang reach each other, so one of them leads and names the other its stand-in. */
+  @Test
+  void soDoTwoThatAreBothCutFromTheLast() {
+    try (Story story = new Story(1, "fleet.replicas", 2)) {
+      story.client.append("before");
+      Machine last = story.node(story.primary());
+      List<Machine> others = story.nodes().stream().filter(node -> !node.equals(last)).toList();
+      story.world.cut(List.of(last), others);
+      others.forEach(other -> other.drive().stall(true));
       assertEquals(2L, story.client.append("alone"));
     }
   }

@@ -107,6 +107,19 @@ final class Facts {
         cuts.untilNanos(draft.primary().node(), node));
   }
 
+  /** When the node was last seen to fail this partition's primary, or 0. */
+  long failedToFollowNanos(Draft draft, int node) {
+    return Math.max(
+        following.offendedNanos(Backoff.key(draft.partition, node)),
+        cuts.seenNanos(draft.primary().node(), node));
+  }
+
+  /** Ends whatever keeps the node from following this partition's primary. */
+  void letFollow(Draft draft, int node) {
+    following.lift(Backoff.key(draft.partition, node));
+    cuts.lift(draft.primary().node(), node);
+  }
+
   /** When the node may next be made a learner of this partition. */
   long mayLearnAtNanos(Draft draft, NodeView view) {
     return Math.max(mayFollowAtNanos(draft, view.node()), fleet.probationEndNanos(view));

@@ -3,6 +3,7 @@ package dev.understudy.manager.decide;
 import dev.understudy.env.Work;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.Policy;
+import dev.understudy.manager.health.Cuts;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.Judges;
 import dev.understudy.manager.health.NodeView;
@@ -142,6 +143,10 @@ public final class Planner {
 
   public CopySlots slots() {
     return slots;
+  }
+
+  public Cuts cuts() {
+    return facts.cuts;
   }
 
   /** Says how long a commit is likely to take, until one has shown it. */

@@ -19,6 +19,9 @@ final class StandIns {
   /** Shorter than a write waits, and longer than a machine that comes and goes stays away. */
   private static final long OUT_NANOS = 5_000_000_000L;
 
+  /** The most that any penalty keeps a node from a partition which has no better one. */
+  private static final long RETRY_NANOS = 2_000_000_000L;
+
   private final Facts facts;
   private final Suspicions suspicions;
   private final Fleet fleet;
@@ -49,10 +52,12 @@ final class StandIns {
     if (wanted) {
       draft.learners.removeIf(
           learner -> learner.node() != draft.primary().node() && !isUsable(learner, draft));
+      if (!isNamed(draft)) {
+        name(draft);
+      }
     }
-    boolean found = !wanted || isNamed(draft) || name(draft);
     if (draft.solo == Config.Solo.FORBIDDEN || draft.solo == Config.Solo.OFFERED) {
-      boolean offered = !found && facts.state.plan().minCopies() == 1 && isLastMachine(draft);
+      boolean offered = wanted && facts.state.plan().minCopies() == 1 && isLastMachine(draft);
       draft.solo = offered ? Config.Solo.OFFERED : Config.Solo.FORBIDDEN;
     }
   }
@@ -64,6 +69,7 @@ final class StandIns {
     }
   }
 
+  /** A machine that the primary cannot reach counts as absent. */
   private boolean isLastMachine(Draft draft) {
     long outSinceNanos = 0;
     for (NodeView view : fleet.views()) {
@@ -71,12 +77,16 @@ final class StandIns {
       if (!isElsewhere(view.node(), draft)
           || (report != null && report.diverged().contains(draft.partition))) {
         continue;
-      } else if (view.health().isAlive() && !leavesFirst(view, draft)) {
+      }
+      if (view.health().isAlive() && !leavesFirst(view, draft)) {
         // Its failure would bring no review, unless the partition names it.
         facts.agenda.reviewAt(draft.partition, facts.agenda.now() + OUT_NANOS / 2);
-        return false;
+        if (!facts.cuts.isLasting(draft.primary().node(), view.node())) {
+          return false;
+        }
+      } else {
+        outSinceNanos = Math.max(outSinceNanos, view.changedNanos());
       }
-      outSinceNanos = Math.max(outSinceNanos, view.changedNanos());
     }
     return outSinceNanos == 0 || facts.hasPassed(outSinceNanos + OUT_NANOS, draft);
   }
@@ -100,8 +110,11 @@ final class StandIns {
         && facts.view(draft.primary()).health() != Health.LEAVING;
   }
 
-  private boolean name(Draft draft) {
+  private void name(Draft draft) {
     NodeView chosen = choose(draft);
+    if (chosen == null || failedNanos(chosen, draft) != 0) {
+      chosen = retry(draft, chosen);
+    }
     if (chosen == null) {
       facts.agenda.reached("manager: no node can stand in");
       fleet.starve(draft.partition);
@@ -110,16 +123,46 @@ final class StandIns {
       draft.learners.add(
           new Config.Learner(chosen.node(), chosen.life().disk(), draft.primary().node()));
     }
-    return chosen != null;
+  }
+
+  /**
+   * A penalty can outlast its cause, and only a try shows that. So those that have failed the
+   * primary take turns, whatever their penalties.
+   */
+  private @Nullable NodeView retry(Draft draft, @Nullable NodeView unpenalized) {
+    NodeView chosen = unpenalized;
+    for (NodeView view : fleet.views()) {
+      if (!isCandidate(view, draft)
+          || facts.agenda.now() >= facts.mayFollowAtNanos(draft, view.node())
+          || !facts.hasPassed(failedNanos(view, draft) + RETRY_NANOS, draft)) {
+        continue;
+      }
+      if (draft.isHolder(view.node())) {
+        facts.letFollow(draft, view.node());
+        facts.agenda.review(draft.partition);
+      } else if (chosen == null || failedNanos(view, draft) < failedNanos(chosen, draft)) {
+        chosen = view;
+      }
+    }
+    if (chosen != null) {
+      facts.letFollow(draft, chosen.node());
+    }
+    return chosen;
+  }
+
+  private long failedNanos(NodeView view, Draft draft) {
+    return facts.failedToFollowNanos(draft, view.node());
+  }
+
+  private boolean isCandidate(NodeView view, Draft draft) {
+    return isElsewhere(view.node(), draft) && view.health().isAlive() && !leavesFirst(view, draft);
   }
 
   private @Nullable NodeView choose(Draft draft) {
     Predicate<NodeView> possible =
         view ->
-            isElsewhere(view.node(), draft)
+            isCandidate(view, draft)
                 && !draft.isHolder(view.node())
-                && view.health().isAlive()
-                && !leavesFirst(view, draft)
                 && facts.hasPassed(facts.mayFollowAtNanos(draft, view.node()), draft);
     Predicate<NodeView> sound =
         possible.and(

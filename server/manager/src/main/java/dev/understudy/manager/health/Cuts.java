@@ -2,12 +2,15 @@ package dev.understudy.manager.health;
 
 import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Pairs of live nodes that cannot work together, and are kept apart for longer each time. */
 public final class Cuts {
@@ -17,19 +20,31 @@ public final class Cuts {
   /** A primary is not moved onto a link that failed within this many lengths of its penalty. */
   private static final int DOUBTED_LENGTHS = 30;
 
+  /** A cut counts as lasting once it has been seen for this long, which no lost packets explain. */
+  private static final long LASTING_NANOS = 3_000_000_000L;
+
+  /** Longer than the gap between two tries of a link that a partition needs. */
+  private static final long SPELL_GAP_NANOS = 5_000_000_000L;
+
   private final Fleet fleet;
   private final Backoff penalties;
   private final Map<Integer, Set<Integer>> partners = new HashMap<>();
+  private final Map<Long, Spell> spells = new TreeMap<>();
+
+  /** A time through which two machines have failed each other again and again. */
+  private record Spell(NodeView one, NodeView other, long firstNanos, long lastNanos) {}
 
   public Cuts(Fleet fleet) {
     this.fleet = fleet;
     penalties = new Backoff(fleet.agenda, FIRST_NANOS, LONGEST_NANOS);
+    fleet.agenda.every(LONGEST_NANOS, () -> spells.values().removeIf(this::isOver));
   }
 
   void record(NodeView accuser, NodeView suspect) {
     int one = accuser.node();
     int other = suspect.node();
     penalties.strike(key(one, other));
+    onSeen(accuser, suspect);
     partners.computeIfAbsent(one, unused -> new TreeSet<>()).add(other);
     partners.computeIfAbsent(other, unused -> new TreeSet<>()).add(one);
     fleet.agenda.note(
@@ -39,6 +54,58 @@ public final class Cuts {
         accuser.name() + " gets nowhere with " + suspect.name() + ", which is alive");
     fleet.agenda.reviewAll(suspect.entry);
     fleet.agenda.after(untilNanos(one, other) - fleet.agenda.now(), fleet::reviewStarved);
+  }
+
+  /** One end of a recorded cut still complains of the other. */
+  void onSeen(NodeView accuser, NodeView suspect) {
+    penalties.noteOffence(key(accuser.node(), suspect.node()));
+    long key = machinesKey(accuser.node(), suspect.node());
+    long now = fleet.agenda.now();
+    Spell last = spells.get(key);
+    boolean wasLasting = last != null && isLasting(last);
+    Spell spell =
+        new Spell(accuser, suspect, last == null || isOver(last) ? now : last.firstNanos, now);
+    spells.put(key, spell);
+    if (!wasLasting && isLasting(spell)) {
+      fleet.reviewStarved();
+    }
+  }
+
+  /** Whether the machines of these nodes have kept failing each other, until a moment ago. */
+  public boolean isLasting(int one, int other) {
+    Spell spell = spells.get(machinesKey(one, other));
+    return spell != null && isLasting(spell);
+  }
+
+  /** Names the lasting cuts for an operator. */
+  public Stream<String> warnings() {
+    return spells.values().stream()
+        .filter(this::isLasting)
+        .filter(spell -> spell.one.health().isAlive() && spell.other.health().isAlive())
+        .map(
+            spell ->
+                "%s and %s are up, but cannot reach each other"
+                    .formatted(
+                        NodeIds.processName(Math.min(spell.one.node(), spell.other.node())),
+                        NodeIds.processName(Math.max(spell.one.node(), spell.other.node()))));
+  }
+
+  private boolean isLasting(Spell spell) {
+    return spell.lastNanos - spell.firstNanos >= LASTING_NANOS && !isOver(spell);
+  }
+
+  private boolean isOver(Spell spell) {
+    return fleet.agenda.now() - spell.lastNanos > SPELL_GAP_NANOS;
+  }
+
+  /** When the cut was last seen, or 0. */
+  public long seenNanos(int one, int other) {
+    return penalties.offendedNanos(key(one, other));
+  }
+
+  /** Lets the two try again now. */
+  public void lift(int one, int other) {
+    penalties.lift(key(one, other));
   }
 
   public boolean isCut(int one, int other) {
@@ -64,6 +131,10 @@ public final class Cuts {
     }
     others.removeIf(other -> !isCut(node, other));
     return others.size();
+  }
+
+  private static long machinesKey(int one, int other) {
+    return key(NodeIds.machine(one), NodeIds.machine(other));
   }
 
   private static long key(int one, int other) {

@@ -157,8 +157,14 @@ public final class Suspicions {
   private boolean weigh(NodeView suspect) {
     List<Complaint> all = standing(suspect);
     List<Complaint> standing = all.stream().filter(each -> !each.isEarly()).toList();
-    List<Complaint> open =
-        standing.stream().filter(each -> !cuts.isCut(each.accuser.node(), suspect.node())).toList();
+    List<Complaint> open = new ArrayList<>();
+    for (Complaint complaint : standing) {
+      if (cuts.isCut(complaint.accuser.node(), suspect.node())) {
+        cuts.onSeen(complaint.accuser, suspect);
+      } else {
+        open.add(complaint);
+      }
+    }
     if (open.isEmpty()) {
       return true;
     }

@@ -39,7 +39,7 @@ public final class Operations {
     this.fleet = fleet;
     this.planner = planner;
     this.raft = raft;
-    view = new StatusView(state, raft, fleet, planner.slots());
+    view = new StatusView(state, raft, fleet, planner.slots(), planner.cuts());
     recoveries = new Recoveries(state, agenda, fleet, planner, view);
     writeOffs = new WriteOffs(state, agenda, fleet, planner, view);
     turns = new RestartTurns(agenda.now());

@@ -2,6 +2,7 @@ package dev.understudy.manager.serve;
 
 import dev.understudy.manager.decide.Awaited;
 import dev.understudy.manager.decide.CopySlots;
+import dev.understudy.manager.health.Cuts;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
@@ -46,14 +47,20 @@ public final class StatusView {
   private final Raft raft;
   private final @Nullable Fleet fleet;
   private final @Nullable CopySlots slots;
+  private final @Nullable Cuts cuts;
 
-  /** A follower has no fleet and no slots, and so knows of nothing that serves or is copied. */
+  /** A follower has none of the last three, and so knows of nothing that serves or is copied. */
   public StatusView(
-      ClusterState state, Raft raft, @Nullable Fleet fleet, @Nullable CopySlots slots) {
+      ClusterState state,
+      Raft raft,
+      @Nullable Fleet fleet,
+      @Nullable CopySlots slots,
+      @Nullable Cuts cuts) {
     this.state = state;
     this.raft = raft;
     this.fleet = fleet;
     this.slots = slots;
+    this.cuts = cuts;
   }
 
   /** The count is of the messages that this manager has handled. */
@@ -318,6 +325,9 @@ public final class StatusView {
     warnings.addAll(Rollout.warnings(state));
     if (alone > 0) {
       warnings.add(alone + " partitions save writes on ONE disk");
+    }
+    if (cuts != null) {
+      cuts.warnings().limit(SAMPLE / 5).forEach(warnings::add);
     }
     for (NodeEntry entry : state.entries()) {
       ReportMessage.Report report = reportOf(entry.record().node());

@@ -13,7 +13,7 @@ public final class Backoff {
   private final long longestNanos;
   private final Map<Long, Penalty> penalties = new HashMap<>();
 
-  private record Penalty(long lengthNanos, long untilNanos) {}
+  private record Penalty(long lengthNanos, long untilNanos, long offendedNanos) {}
 
   public Backoff(Agenda agenda, long firstNanos, long longestNanos) {
     this.agenda = agenda;
@@ -32,7 +32,28 @@ public final class Backoff {
   public void strike(long key) {
     Penalty last = penalties.get(key);
     long length = last == null ? firstNanos : Math.min(longestNanos, 2 * last.lengthNanos());
-    penalties.put(key, new Penalty(length, agenda.now() + length));
+    penalties.put(key, new Penalty(length, agenda.now() + length, agenda.now()));
+  }
+
+  /** Notes that the offence goes on, which does not lengthen its penalty. */
+  public void noteOffence(long key) {
+    penalties.computeIfPresent(
+        key, (unused, last) -> new Penalty(last.lengthNanos, last.untilNanos, agenda.now()));
+  }
+
+  /** Ends a penalty early. The next one is doubled all the same. */
+  public void lift(long key) {
+    penalties.computeIfPresent(
+        key,
+        (unused, last) ->
+            new Penalty(
+                last.lengthNanos, Math.min(last.untilNanos, agenda.now()), last.offendedNanos));
+  }
+
+  /** When the offence was last seen; 0 if none is remembered. */
+  public long offendedNanos(long key) {
+    Penalty penalty = find(key);
+    return penalty == null ? 0 : penalty.offendedNanos();
   }
 
   /** When the last penalty ends or ended; 0 if none is remembered. */

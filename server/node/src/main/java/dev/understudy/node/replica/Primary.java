@@ -14,6 +14,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal.Kind;
 import dev.understudy.protocol.Standing;
+import dev.understudy.state.heap.HeapCalls;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,7 @@ final class Primary implements Role {
   private boolean allowedToCommit;
   private boolean nothingToPropose;
 
-  /** Since when requests have come and nothing has committed, or 0. */
+  /** Since when a caller has waited for a commit and none has come, or 0. */
   private long askedNanos;
 
   private long firstIndex = Long.MAX_VALUE;
@@ -142,11 +143,30 @@ final class Primary implements Role {
   /** For how long some caller has waited for a write to commit. */
   long writeWaitNanos() {
     long sinceNanos = replica.writeWaitsSinceNanos == 0 ? askedNanos : replica.writeWaitsSinceNanos;
-    return askedNanos != 0 && hasOpenWrite() ? parts.env().nanos() - sinceNanos : 0;
+    return askedNanos != 0 && isCommitAwaited() ? parts.env().nanos() - sinceNanos : 0;
   }
 
-  private boolean hasOpenWrite() {
-    return !writes.isEmpty() || !knowsEveryOutcome();
+  /** A read waits for one only behind an earlier term's write, or for a heap service's digest. */
+  private boolean isCommitAwaited() {
+    return !writes.isEmpty()
+        || (isLeading()
+            && (!isServing() || replica.state.rerun() instanceof HeapCalls)
+            && !knowsEveryOutcome());
+  }
+
+  private void noteCaller() {
+    if (askedNanos == 0 && isCommitAwaited()) {
+      askedNanos = parts.clock().turnNanos();
+    }
+  }
+
+  private void endWaitIfOver() {
+    if ((askedNanos != 0 || replica.writeWaitsSinceNanos != 0)
+        && isLeading()
+        && !isCommitAwaited()) {
+      askedNanos = 0;
+      replica.writeWaitsSinceNanos = 0;
+    }
   }
 
   boolean canTakeWrites() {
@@ -157,9 +177,7 @@ final class Primary implements Role {
     if (attester.turnsAway(caller, request)) {
       return;
     }
-    if (askedNanos == 0 || !watched) {
-      askedNanos = parts.clock().turnNanos();
-    }
+    endWaitIfOver();
     if (request instanceof CallMessage.WriteRequest write) {
       writes.take(caller, write);
       replica.node.watch(this);
@@ -169,6 +187,7 @@ final class Primary implements Role {
         replica.node.watch(this);
       }
     }
+    noteCaller();
   }
 
   /** Logs entries here and sends them to the followers, without waiting for earlier ones. */
@@ -292,6 +311,9 @@ final class Primary implements Role {
     }
     followers.forEach(Follower::align);
     writes.onLeading();
+    if (!reads.isEmpty()) {
+      noteCaller();
+    }
   }
 
   /** Commits what this node and every required follower has synced (P1). */
@@ -360,9 +382,7 @@ final class Primary implements Role {
       proposer.considerDrops();
     }
     reads.expire(nowNanos);
-    if (reads.isEmpty() && !hasOpenWrite()) {
-      askedNanos = 0;
-    }
+    endWaitIfOver();
     if (replica.state.appliedIndex() < replica.commitIndex()) {
       replica.node.probeDisk(nowNanos);
     }

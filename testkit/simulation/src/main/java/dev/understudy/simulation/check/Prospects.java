@@ -104,7 +104,7 @@ public final class Prospects {
         if (reached.test(node)) {
           return Prospect.ON_TWO_MACHINES;
         }
-        isLast &= conditions.isOut(node);
+        isLast &= conditions.isOut(node) || !conditions.areLinked(leader.node(), node);
       }
     }
     if (!isLast || rules.minCopies() > 1) {

@@ -1,0 +1,13 @@
+# The last two nodes served nothing while they were cut apart
+
+**Found by** a tester of replication, on real processes. With the link between the only two live nodes cut for 45 s, writes waited for the whole cut, and `status` gave no reason. Killing one of them, the worse fault, cost 9 s.
+
+**Cause.** A partition was offered to go on alone only if no other machine was alive. The P4 check had the same rule, so no seed showed it.
+
+**Fix.** A machine counts as absent once its cut from the primary has been seen for 3 s, with no gap over 5 s. The write still waits 8 s, in which the other end has its turn as primary and may find a stand-in. `min_copies = 2` still waits. `status` names the two machines. Cuts are summed up by machine, or each loop of a node would need a try of its own.
+
+No rule of the model changes: it already lets any primary propose itself alone, and the managers' compare-and-set lets only one end do so. The P4 check now owes service in this case.
+
+**Cost.** During such a cut writes rest on one disk, where they used to wait.
+
+**Tests.** `CutNodesTest.theLastTwoGoOnWithOneCopyAfterTheWaitAndWithTwoAfterTheCut` and `soDoesAPrimaryWhoseOnlyBackupDiesDuringItsCutFromTheThird`.

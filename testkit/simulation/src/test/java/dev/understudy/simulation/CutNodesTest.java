@@ -1,0 +1,115 @@
+package dev.understudy.simulation;
+
+import static dev.understudy.simulation.Seen.event;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.Config;
+import dev.understudy.simulation.trace.Step;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Live nodes that reach the managers, but not each other. */
+class CutNodesTest {
+  private static final Seen WENT_ALONE =
+      event(Step.Configured.class, step -> step.config().solo() == Config.Solo.TAKEN);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aLongCutThatHasHealedKeepsNobodyFromStandingIn(long seed) {
+    try (Story story = new Story(seed)) {
+      story.client.append("before");
+      int third = story.backups().get(1);
+      Runnable heal = cut(story, story.primary(), story.backups().get(0));
+      story.run(ofSeconds(80));
+      heal.run();
+      story.run(ofSeconds(3));
+      story.stop(third, Machine::kill);
+      assertEquals(2L, story.client.append("after"));
+      assertEquals(0, story.count(WENT_ALONE));
+    }
+  }
+
+  @Test
+  void withTwoCopiesRequiredWritesWaitForTheCutAndNoLonger() {
+    try (Story story = ofTwoNodes(1, 2)) {
+      story.client.append("before");
+      Runnable heal = cut(story, 0, 1);
+      StoryClient.Pending write = story.client.sendAppend("waits");
+      story.run(ofSeconds(70));
+      assertNull(write.outcome);
+      assertNamesTheCut(story);
+      heal.run();
+      assertEquals(2L, write.result());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "3, false", "4, false"})
+  void theLastTwoGoOnWithOneCopyAfterTheWaitAndWithTwoAfterTheCut(long seed, boolean bothWays) {
+    try (Story story = ofTwoNodes(seed, 1)) {
+      story.client.append("before");
+      if (bothWays) {
+        cut(story, 0, 1);
+      } else {
+        story.world.cutOneWay(List.of(story.node(0)), List.of(story.node(1)));
+      }
+      StoryClient.Pending write = story.client.sendAppend("alone");
+      story.run(ofMillis(7500));
+      assertNull(write.outcome, "saved on one disk too soon");
+      story.run(ofMillis(7500));
+      assertEquals(Config.Solo.TAKEN, story.config().solo());
+      assertEquals(2L, write.result());
+      story.run(ofSeconds(60));
+      assertNamesTheCut(story);
+
+      story.world.heal();
+      story.awaitWhole(2);
+      story.stop(story.primary(), Machine::kill);
+      assertEquals(List.of("before", "alone"), story.client.bodies());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void soDoesAPrimaryWhoseOnlyBackupDiesDuringItsCutFromTheThird(long seed) {
+    try (Story story = new Story(seed)) {
+      story.client.append("before");
+      cut(story, story.primary(), story.backups().get(0));
+      story.run(ofSeconds(40));
+      story.stop(story.backups().get(0), Machine::kill);
+      assertEquals(2L, story.client.append("alone"));
+    }
+  }
+
+  private static void assertNamesTheCut(Story story) {
+    List<String> warnings = new StoryOperator(story).status().warnings();
+    assertTrue(
+        warnings.contains("node:0 and node:1 are up, but cannot reach each other"),
+        warnings.toString());
+  }
+
+  private static Story ofTwoNodes(long seed, int minCopies) {
+    return new Story(
+        seed,
+        "fleet.replicas",
+        2,
+        "fleet.racks",
+        2,
+        "fleet.nodes",
+        2,
+        "settings.min_copies",
+        minCopies);
+  }
+
+  private static Runnable cut(Story story, int one, int other) {
+    return story.world.cut(List.of(story.node(one)), List.of(story.node(other)));
+  }
+}
