@@ -58,12 +58,14 @@ final class HeapNotes {
 
   /**
    * The entry as the state is to get it. It keeps a change of version, which makes a new instance,
-   * and the digests of the whole state if they are to be compared.
+   * the mark of the rules that a write ran under, and the digests of the whole state if they are to
+   * be compared.
    */
   Entry toApply(Entry entry, boolean comparing) {
     Note note = Note.of(entry);
     boolean kept =
         note instanceof Note.Use
+            || note instanceof Note.Held
             || (note instanceof Note.Check && comparing && entry.index() > outdatedIndex);
     return kept ? entry : entry.withNote(new byte[0]);
   }

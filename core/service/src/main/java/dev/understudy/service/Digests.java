@@ -37,7 +37,7 @@ public final class Digests {
       }
       default -> {
         int start = in.position();
-        shape.check(in);
+        Scalars.skip(shape.kind(), in);
         digest = checksum(in.array(), start, in.position() - start);
       }
     }

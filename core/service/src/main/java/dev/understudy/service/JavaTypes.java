@@ -1,14 +1,17 @@
 package dev.understudy.service;
 
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Shape.Kind;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -32,14 +35,30 @@ final class JavaTypes {
   private static final List<Class<?>> MAPS =
       List.of(Map.class, SortedMap.class, NavigableMap.class, TreeMap.class);
 
-  private JavaTypes() {}
+  private static final JavaTypes COMPUTED = new JavaTypes(Scalars::write);
+  private static final JavaTypes ARGUMENTS = new JavaTypes(Scalars::writeArgument);
+
+  private final ScalarWriter scalars;
+
+  private interface ScalarWriter {
+    void write(Kind kind, Object value, Encoder out);
+  }
+
+  private JavaTypes(ScalarWriter scalars) {
+    this.scalars = scalars;
+  }
 
   /** Throws {@link IllegalArgumentException}, saying what to use instead. */
   static JavaType of(AnnotatedType type) {
-    return of(type, 0);
+    return COMPUTED.of(type, 0);
   }
 
-  private static JavaType of(AnnotatedType type, int depth) {
+  /** The same for what callers send, which has limits. */
+  static JavaType ofArgument(AnnotatedType type) {
+    return ARGUMENTS.of(type, 0);
+  }
+
+  private JavaType of(AnnotatedType type, int depth) {
     if (depth > Shape.MAX_DEPTH) {
       throw new IllegalArgumentException(
           type.getType().getTypeName()
@@ -52,13 +71,13 @@ final class JavaTypes {
     return nullable && !bare.shape().isOptional() ? nullable(bare) : bare;
   }
 
-  private static JavaType withoutNull(AnnotatedType annotated, int depth) {
+  private JavaType withoutNull(AnnotatedType annotated, int depth) {
     if (annotated.getType() instanceof Class<?> type) {
       Kind kind = Scalars.kindOf(type);
       if (kind != null) {
         return JavaType.of(
             Shape.of(kind),
-            (value, out) -> Scalars.write(kind, value, out),
+            (value, out) -> scalars.write(kind, value, out),
             in -> Scalars.read(kind, in));
       } else if (type.isEnum()) {
         return enumeration(type);
@@ -84,7 +103,7 @@ final class JavaTypes {
             + " enum, a record without type parameters, or a List, Set, Map or Optional of these");
   }
 
-  private static JavaType sortable(AnnotatedType annotated, int depth) {
+  private JavaType sortable(AnnotatedType annotated, int depth) {
     JavaType key = of(annotated, depth);
     return switch (key.shape().kind()) {
       case BYTES, RECORD, OPTIONAL, LIST, SET, MAP ->
@@ -138,30 +157,52 @@ final class JavaTypes {
   }
 
   private static JavaType collection(Kind kind, JavaType item) {
+    Comparator<Object> order = exactOrder(item);
     return JavaType.of(
         Shape.of(kind, item.shape()),
         (value, out) -> {
           Collection<?> items = (Collection<?>) value;
+          if (kind == Kind.SET) {
+            List<Object> sorted = new ArrayList<>(items);
+            sorted.sort(order);
+            items = sorted;
+          }
           out.putVar(items.size());
-          for (Object each : kind == Kind.SET ? items.stream().sorted().toList() : items) {
+          for (Object each : items) {
             item.writer().write(each, out);
           }
         },
         in -> {
           Collection<@Nullable Object> items =
-              kind == Kind.SET ? new TreeSet<>() : new ArrayList<>();
+              kind == Kind.SET ? new TreeSet<>(order) : new ArrayList<>();
           for (int left = in.getCount(); left > 0; left--) {
             items.add(item.reader().read(in));
+          }
+          if (kind == Kind.SET && order != null) {
+            Set<@Nullable Object> natural = new TreeSet<>(items);
+            return natural.size() == items.size() ? natural : items;
           }
           return items;
         });
   }
 
+  /**
+   * The order that keeps all unequal keys apart, or null if the natural one does. A service gets it
+   * only in a set or map that needs it.
+   */
+  private static @Nullable Comparator<Object> exactOrder(JavaType key) {
+    return key.shape().kind() == Kind.DECIMAL
+        ? Comparator.comparing(BigDecimal.class::cast, Decimals.EXACT_ORDER)
+        : null;
+  }
+
   private static JavaType map(JavaType key, JavaType item) {
+    Comparator<Object> order = exactOrder(key);
     return JavaType.of(
         Shape.of(Kind.MAP, key.shape(), item.shape()),
         (value, out) -> {
-          Map<Object, Object> sorted = new TreeMap<>((Map<?, ?>) value);
+          Map<Object, Object> sorted = new TreeMap<>(order);
+          sorted.putAll((Map<?, ?>) value);
           out.putVar(sorted.size());
           sorted.forEach(
               (name, each) -> {
@@ -170,15 +211,19 @@ final class JavaTypes {
               });
         },
         in -> {
-          Map<@Nullable Object, @Nullable Object> entries = new TreeMap<>();
+          Map<@Nullable Object, @Nullable Object> entries = new TreeMap<>(order);
           for (int left = in.getCount(); left > 0; left--) {
             entries.put(key.reader().read(in), item.reader().read(in));
+          }
+          if (order != null) {
+            Map<@Nullable Object, @Nullable Object> natural = new TreeMap<>(entries);
+            return natural.size() == entries.size() ? natural : entries;
           }
           return entries;
         });
   }
 
-  private static JavaType record(Class<?> type, int depth) {
+  private JavaType record(Class<?> type, int depth) {
     RecordComponent[] components = type.getRecordComponents();
     JavaType[] types = new JavaType[components.length];
     Invoker[] accessors = new Invoker[components.length];

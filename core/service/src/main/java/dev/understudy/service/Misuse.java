@@ -11,6 +11,10 @@ public final class Misuse extends IllegalStateException {
     super(rule);
   }
 
+  static Misuse inResult(IllegalArgumentException bad) {
+    return new Misuse("the result cannot be sent: " + bad.getMessage());
+  }
+
   /** Whether the text of a call's error names this exception, if only as the cause of another. */
   public static boolean isIn(String error) {
     return error.contains(Misuse.class.getName());

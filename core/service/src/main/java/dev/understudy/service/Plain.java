@@ -1,11 +1,17 @@
 package dev.understudy.service;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.module.SimpleDeserializers;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Shape.Kind;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -42,7 +48,7 @@ final class Plain {
       throw new IllegalArgumentException("a value of type " + shape + " is missing");
     }
     switch (shape.kind()) {
-      case STRING -> Scalars.write(Kind.STRING, as(String.class, shape, value), out);
+      case STRING -> Scalars.writeArgument(Kind.STRING, as(String.class, shape, value), out);
       case ENUM -> {
         if (!shape.hasPart(value.toString())) {
           throw mismatch(shape, value);
@@ -157,7 +163,29 @@ final class Plain {
     private static final ObjectMapper MAPPER =
         new ObjectMapper()
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+            .registerModule(numerals());
+
+    /** A number as it was written, since no one Java type holds both -0.0 and 1.50. */
+    private record Numeral(String text) {
+      @Override
+      public String toString() {
+        return text;
+      }
+    }
+
+    private static final class Numerals extends JsonDeserializer<Object> {
+      @Override
+      public Object deserialize(JsonParser parser, DeserializationContext context)
+          throws IOException {
+        return new Numeral(parser.getText());
+      }
+    }
+
+    private static SimpleModule numerals() {
+      SimpleModule module = new SimpleModule();
+      module.setDeserializers(new SimpleDeserializers(Map.of(Number.class, new Numerals())));
+      return module;
+    }
 
     static @Nullable Object parse(String text) {
       try {

@@ -54,6 +54,26 @@ final class Results {
     return in.position();
   }
 
+  /** The same result, as releases that could not send half a surrogate pair gave it. */
+  static byte[] asEarlierReleases(Shape shape, byte[] result) {
+    try {
+      if (result[0] == RETURNED) {
+        shape.walk(open(result), Results::requireWhole);
+      }
+      return result;
+    } catch (IllegalArgumentException bad) {
+      return threw(Misuse.inResult(bad));
+    }
+  }
+
+  private static void requireWhole(Shape.Kind kind, Decoder in) {
+    if (kind == Shape.Kind.STRING) {
+      Strings.requireWhole(Strings.read(in));
+    } else {
+      Scalars.skip(kind, in);
+    }
+  }
+
   /** The returned value's bytes. Throws {@link ServiceException} if the method threw. */
   static Decoder open(byte[] result) {
     Decoder in = new Decoder(result);

@@ -46,7 +46,7 @@ final class Scalars {
       case CHAR -> out.putVar((char) value);
       case FLOAT -> out.putInt(Float.floatToIntBits((float) value));
       case DOUBLE -> out.putLong(Double.doubleToLongBits((double) value));
-      case STRING -> out.putString(whole((String) value));
+      case STRING -> Strings.write((String) value, out);
       case BYTES -> out.putBytes((byte[]) value);
       case DECIMAL, UUID, INSTANT -> out.putString(value.toString());
       default -> {}
@@ -63,24 +63,36 @@ final class Scalars {
       case CHAR -> (char) in.getVar();
       case FLOAT -> Float.intBitsToFloat(in.getInt());
       case DOUBLE -> Double.longBitsToDouble(in.getLong());
-      case STRING -> in.getString();
+      case STRING -> Strings.read(in);
       case BYTES -> in.getBytes();
-      case DECIMAL, UUID, INSTANT -> parse(kind, in.getString());
+      case DECIMAL -> Decimals.read(in.getString());
+      case UUID, INSTANT -> parse(kind, in.getString());
       default -> kind;
     };
   }
 
-  /** UTF-8 would turn half a surrogate pair into '?', and so two keys into one. */
-  private static String whole(String text) {
-    for (int i = 0; i < text.length(); i++) {
-      if (Character.isSurrogate(text.charAt(i))) {
-        if (!Character.isSupplementaryCodePoint(text.codePointAt(i))) {
-          throw new IllegalArgumentException("the text has half a surrogate pair at index " + i);
-        }
-        i++;
-      }
+  static void writeArgument(Kind kind, Object value, Encoder out) {
+    if (kind == Kind.STRING) {
+      out.putString(Strings.requireWhole((String) value));
+    } else {
+      write(kind, value, out);
     }
-    return text;
+  }
+
+  /** Passes over a caller's value, and throws if it is bad or past a limit. */
+  static void checkArgument(Kind kind, Decoder in) {
+    if (kind == Kind.DECIMAL) {
+      parse(kind, in.getString());
+    } else {
+      skip(kind, in);
+    }
+  }
+
+  static void skip(Kind kind, Decoder in) {
+    switch (kind) {
+      case STRING, BYTES, DECIMAL, ENUM -> in.skip(in.getCount());
+      default -> read(kind, in);
+    }
   }
 
   /** The Java value that a text stands for. Bytes are written in Base64. */
@@ -96,7 +108,7 @@ final class Scalars {
         case DOUBLE -> Double.valueOf(text);
         case CHAR -> parseChar(text);
         case BYTES -> Base64.getDecoder().decode(text);
-        case DECIMAL -> parseDecimal(text);
+        case DECIMAL -> Decimals.ofCaller(text);
         case UUID -> UUID.fromString(text);
         case INSTANT -> Instant.parse(text);
         default -> text;
@@ -124,14 +136,6 @@ final class Scalars {
       throw new IllegalArgumentException();
     }
     return text.charAt(0);
-  }
-
-  /** Adding 1 to 1e999999999 would hold up every replica for minutes. */
-  private static BigDecimal parseDecimal(String text) {
-    if (text.length() > 1000 || Math.abs((long) new BigDecimal(text).scale()) > 1000) {
-      throw new IllegalArgumentException();
-    }
-    return new BigDecimal(text);
   }
 
   /** A Java value as JSON would hold it. */

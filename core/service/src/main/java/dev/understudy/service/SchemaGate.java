@@ -37,6 +37,12 @@ record SchemaGate(Schema enabled, int partitions) implements Service.Gate {
     return enabled.state().kind() == Shape.Kind.VOID;
   }
 
+  /** Throws {@link MalformedException} if a command has anything that the schema lacks. */
+  void requireKnown(byte[] bytes, int offset, int length) {
+    Decoder in = new Decoder(bytes, offset, length);
+    checkArguments(enabled.methods().get(enabled.positionOf(in.getInt())), in, bytes);
+  }
+
   /** Returns the partition of the key. */
   private int checkArguments(Signature method, Decoder in, byte[] bytes) {
     int end = in.position() + in.remaining();

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -123,10 +124,18 @@ public record Shape(Kind kind, List<Field> parts) {
     return count;
   }
 
-  /** Passes over a value. Throws {@link MalformedException} if this shape cannot hold all of it. */
+  /** Passes over a caller's value, and throws if it does not fit or is past a limit. */
   void check(Decoder in) {
+    walk(in, Scalars::checkArgument);
+  }
+
+  /**
+   * Passes over a value. Throws {@link MalformedException} if this shape cannot hold all of it.
+   *
+   * @param scalars passes over each value that has no parts
+   */
+  void walk(Decoder in, BiConsumer<Kind, Decoder> scalars) {
     switch (kind) {
-      case STRING, BYTES -> in.skip(in.getCount());
       case ENUM -> {
         String name = in.getString();
         if (!hasPart(name)) {
@@ -136,21 +145,21 @@ public record Shape(Kind kind, List<Field> parts) {
       case RECORD -> {
         int end = Tuples.readEnd(in);
         for (int i = 0; i < parts.size() && Tuples.has(parts.get(i).shape(), in, end); i++) {
-          part(i).check(in);
+          part(i).walk(in, scalars);
         }
         Tuples.checkEnd(in, end);
       }
       case OPTIONAL -> {
         if (in.getBoolean()) {
-          part(0).check(in);
+          part(0).walk(in, scalars);
         }
       }
       case LIST, SET, MAP -> {
         for (int left = in.getCount(); left > 0; left--) {
-          parts.forEach(part -> part.shape().check(in));
+          parts.forEach(part -> part.shape().walk(in, scalars));
         }
       }
-      default -> Scalars.read(kind, in);
+      default -> scalars.accept(kind, in);
     }
   }
 

@@ -38,7 +38,7 @@ public final class TypedMethod {
     parameters = new JavaType[declared.length];
     List<Field> fields = new ArrayList<>();
     for (int i = 0; i < declared.length; i++) {
-      parameters[i] = JavaTypes.of(declared[i].getAnnotatedType());
+      parameters[i] = JavaTypes.ofArgument(declared[i].getAnnotatedType());
       fields.add(new Field(declared[i].getName(), parameters[i].shape()));
     }
     result =
@@ -165,7 +165,7 @@ public final class TypedMethod {
     } catch (BufferOverflowException overlong) {
       return Dropped.OVERLONG;
     } catch (IllegalArgumentException bad) {
-      throw new Misuse("the result cannot be sent: " + bad.getMessage());
+      throw Misuse.inResult(bad);
     }
     if (out.length() > resultRoomBytes || out.length() < resultRoomBytes / 8) {
       resultRoomBytes = Math.min(MOST_RESULT_ROOM_BYTES, out.length() / 4 * 5 + 16);

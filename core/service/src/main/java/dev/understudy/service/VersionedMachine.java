@@ -2,6 +2,7 @@ package dev.understudy.service;
 
 import dev.understudy.api.Store;
 import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.MalformedException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a heap service, in the version of the code that its log has reached. */
@@ -25,6 +27,7 @@ public final class VersionedMachine implements StateMachine {
   private @Nullable StateMachine instance;
   private byte[] memo = {};
   private byte @Nullable [] imposedResult;
+  private boolean repeatsEarlierRelease;
 
   /** A digest of the state, and how many bytes it took to save. */
   public record Sample(int digest, int bytes) {}
@@ -55,7 +58,7 @@ public final class VersionedMachine implements StateMachine {
 
   public Sample sample() throws IOException {
     byte[] saved = saved();
-    Shape shape = Schema.decode(code(version).schema()).state();
+    Shape shape = schema().state();
     Decoder state = new Decoder(saved, Integer.BYTES, saved.length - Integer.BYTES);
     return new Sample(Long.hashCode(Digests.ofState(shape, state)), saved.length);
   }
@@ -74,6 +77,14 @@ public final class VersionedMachine implements StateMachine {
     imposedResult = result;
   }
 
+  /**
+   * Says whether the next writes were logged by an earlier release. Their callers have the results
+   * that it gave, so they must come out the same.
+   */
+  public void repeatEarlierRelease(boolean repeats) {
+    repeatsEarlierRelease = repeats;
+  }
+
   @Override
   public byte[] write(byte[] command, long wallMillis, long seed) {
     return write(command, 0, command.length, wallMillis, seed);
@@ -81,14 +92,37 @@ public final class VersionedMachine implements StateMachine {
 
   @Override
   public byte[] write(byte[] bytes, int offset, int length, long wallMillis, long seed) {
-    return imposedResult != null
-        ? imposedResult
-        : instance().write(bytes, offset, length, wallMillis, seed);
+    if (imposedResult != null) {
+      return imposedResult;
+    } else if (repeatsEarlierRelease) {
+      byte[] result = instance().write(bytes, offset, length, wallMillis, seed);
+      Signature method = schema().methodOf(Arrays.copyOfRange(bytes, offset, offset + length));
+      return Results.asEarlierReleases(method.result(), result);
+    }
+    byte[] refusal = refusalOf(bytes, offset, length);
+    return refusal != null ? refusal : instance().write(bytes, offset, length, wallMillis, seed);
   }
 
   @Override
   public byte[] read(byte[] command) {
-    return instance().read(command);
+    byte[] refusal = refusalOf(command, 0, command.length);
+    return refusal != null ? refusal : instance().read(command);
+  }
+
+  /** The cluster admits the calls of a new version even if this partition could not pass to it. */
+  private byte @Nullable [] refusalOf(byte[] bytes, int offset, int length) {
+    try {
+      new SchemaGate(schema(), 1).requireKnown(bytes, offset, length);
+      return null;
+    } catch (MalformedException unknown) {
+      return Dropped.result(
+          "this partition runs version %s of the service, which cannot take the call: %s; it changed nothing"
+              .formatted(Versions.name(version), unknown.getMessage()));
+    }
+  }
+
+  private Schema schema() {
+    return versions.schemaOf(version, this::code);
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replicas of a heap service whose code misbehaves, or is not the same everywhere. */
+@SuppressWarnings("SameNameButDifferent") // Versions of one service share their names.
 public class HeapReplicasTest {
   private static final int POISON = 666;
 
@@ -126,6 +128,51 @@ public class HeapReplicasTest {
     }
   }
 
+  /** The next version's interface, with a parameter and a method more. */
+  public static final class Next {
+    public interface Purse {
+      @Write
+      long deposit(@Key String key, int cents, Optional<Integer> tip);
+
+      @Write
+      void give(@Key String key, int cents);
+
+      @Read
+      long balance(@Key String key, Optional<Integer> since);
+
+      @Write
+      void empty(@Key String key);
+    }
+
+    public static class Unloadable implements Purse, HeapState<List<Integer>> {
+      @Override
+      public long deposit(String key, int cents, Optional<Integer> tip) {
+        return -1;
+      }
+
+      @Override
+      public void give(String key, int cents) {}
+
+      @Override
+      public long balance(String key, Optional<Integer> since) {
+        return -1;
+      }
+
+      @Override
+      public void empty(String key) {}
+
+      @Override
+      public List<Integer> save() {
+        return List.of();
+      }
+
+      @Override
+      public void load(List<Integer> state) {
+        throw new IllegalStateException("a bad migration");
+      }
+    }
+  }
+
   private static final BoundService PLAIN = Services.bind(Plain.class);
   private static final BoundService WITH_FEE = Services.bind(WithFee.class);
   private static final BoundService OVERFLOWING = Services.bind(Overflowing.class);
@@ -188,6 +235,31 @@ public class HeapReplicasTest {
 
     assertEquals(200L, rig.call("deposit", "k", 100));
     assertSays("a bad migration", rig.alarms);
+  }
+
+  @Test
+  void aPartitionThatStaysOnItsVersionDropsCallsThatUseTheNext() {
+    BoundService next = Services.bind(Next.Unloadable.class);
+    rig = new HeapRig(next, keeping(PLAIN));
+    rig.call("give", "k", 100);
+    for (int node = 0; node < 3; node++) {
+      rig.restart(node, keeping(PLAIN, next));
+    }
+
+    assertSays("cannot take the call", rig.call("deposit", "k", 1, Optional.of(5)));
+    assertSays("cannot take the call", rig.call("balance", "k", Optional.of(5)));
+    assertSays("cannot take the call", rig.call("empty", "k"));
+    assertEquals(101L, rig.call("deposit", "k", 1, Optional.empty()));
+    rig.restartAll(keeping(PLAIN, next));
+    assertEquals(101L, rig.call("balance", "k", Optional.empty()));
+  }
+
+  @Test
+  void aWriteThatTheLastReleaseAcknowledgedWithoutItsNewArgumentStays() {
+    BoundService next = Services.bind(Next.Unloadable.class);
+    rig = HeapRig.onImage("left-behind", next, keeping(PLAIN, next));
+
+    assertEquals(101L, rig.call("balance", "k", Optional.empty()));
   }
 
   @Test

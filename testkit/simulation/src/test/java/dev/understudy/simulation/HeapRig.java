@@ -26,6 +26,8 @@ import dev.understudy.service.TypedMethod;
 import dev.understudy.settings.Tuning;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Settings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +36,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 
 /**
  * Three nodes with one partition, each of which may run other code. A {@link Story} cannot show
@@ -42,7 +47,7 @@ import java.util.function.BooleanSupplier;
 final class HeapRig implements AutoCloseable {
   private static final Settings SETTINGS = Scenario.parse("").settings();
 
-  final World world = new World(1);
+  final World world;
   final List<Machine> nodes = new ArrayList<>();
 
   /** Each with the name of its process in front. */
@@ -55,7 +60,31 @@ final class HeapRig implements AutoCloseable {
   private final Operator operator;
 
   HeapRig(BoundService contract, Service first) {
+    this(contract, first, new World(1), machine -> {});
+  }
+
+  /** Starts on the disks of a release. Seed 1 made them, and would draw their ids again. */
+  static HeapRig onImage(String image, BoundService contract, Service first) {
+    return new HeapRig(contract, first, new World(2), machine -> unpack(image, machine));
+  }
+
+  private static void unpack(String image, Machine machine) {
+    String folder = machine.name().replace(':', '-') + "/";
+    String resource = "/heap-left-by-6434e623/" + image + ".zip";
+    try (var zip = new ZipInputStream(HeapRig.class.getResourceAsStream(resource))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        if (entry.getName().startsWith(folder)) {
+          machine.drive().write(entry.getName().substring(folder.length()), zip.readAllBytes());
+        }
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private HeapRig(BoundService contract, Service first, World world, Consumer<Machine> prepare) {
     this.contract = contract;
+    this.world = world;
     world.monitor(
         new Monitor() {
           @Override
@@ -66,6 +95,7 @@ final class HeapRig implements AutoCloseable {
           }
         });
     Machine manager = world.add("manager:0");
+    prepare.accept(manager);
     managers = List.of(manager.address());
     Manager.start(
         manager.start(),
@@ -78,6 +108,7 @@ final class HeapRig implements AutoCloseable {
         Observer.NONE);
     for (int node = 0; node < 3; node++) {
       nodes.add(world.add("node:" + node, node));
+      prepare.accept(nodes.get(node));
       start(node, first);
     }
     operator = new Operator(world.add("operator").start(), managers);

@@ -399,6 +399,9 @@ public final class HeapCalls implements Rerun {
       if (skipReason == null) {
         slowWrites.forget(partition, index, index);
       }
+      if (ran.alarm() != null) {
+        host.env().log(Environment.Level.ALARM, "partition " + partition + " " + ran.alarm());
+      }
       keepDigest(ran);
       host.observer()
           .onApplied(

@@ -17,6 +17,9 @@ final class Ledger {
   /** Only a log that holds no checks, as the first release wrote them, gets this far ahead. */
   static final int MOST_LINES = 1 << 16;
 
+  /** An earlier release's digest of a state that it could not save, and that this one may. */
+  private static final int EARLIER_UNSAVED = 0;
+
   private static final Codec<Saved> CODEC = Records.codec(Saved.class);
 
   private final ArrayDeque<Line> lines = new ArrayDeque<>(0);
@@ -43,6 +46,14 @@ final class Ledger {
   /** Some writes in a row, by their number and the first of them. */
   record Span(long writes, long firstIndex, Call first) {
     static final Span EMPTY = new Span(0, 0, new Call("", 0, 0, 0));
+
+    String firstWrite() {
+      return first + " at entry " + firstIndex;
+    }
+
+    String anyWrite() {
+      return firstWrite() + (writes == 1 ? "" : ", or one of the next " + (writes - 1) + " writes");
+    }
   }
 
   enum Kind {
@@ -58,14 +69,15 @@ final class Ledger {
    * @param method of a read
    */
   record Line(long index, int digest, Kind kind, Span span, String method) {
+    boolean agreesWith(int stated) {
+      return digest == stated
+          || (kind == Kind.SAMPLE && (digest == EARLIER_UNSAVED || stated == EARLIER_UNSAVED));
+    }
+
     String difference() {
-      String first = span.first + " at entry " + span.firstIndex;
-      String writes =
-          span.writes == 1
-              ? first
-              : first + ", or one of the next " + (span.writes - 1) + " writes,";
+      String writes = span.anyWrite() + (span.writes == 1 ? "" : ",");
       return switch (kind) {
-        case WRITE -> first + " gave another result than on the primary";
+        case WRITE -> span.firstWrite() + " gave another result than on the primary";
         case READ ->
             "the read %s at entry %d gave another result than on the primary%s"
                 .formatted(
@@ -111,6 +123,10 @@ final class Ledger {
     add(new Line(index, digest, Kind.READ, sinceSample, method));
   }
 
+  String writesSinceSample() {
+    return sinceSample.writes == 0 ? "it was loaded" : sinceSample.anyWrite();
+  }
+
   void onSample(long index, int digest) {
     add(new Line(index, digest, Kind.SAMPLE, sinceSample, ""));
     sinceSample = Span.EMPTY;
@@ -131,7 +147,7 @@ final class Ledger {
       if (difference != null || line.index < check.firstIndex()) {
         continue;
       }
-      boolean agrees = line.digest == check.digestAt(line.index);
+      boolean agrees = line.agreesWith(check.digestAt(line.index));
       if (agrees && line.kind == Kind.SAMPLE) {
         erraticReads.clear();
         doubts.forEach(read -> erraticReads.add(read.method));

@@ -60,6 +60,12 @@ public sealed interface Note {
   /** This write is answered only after its check. The first release's writes have no note. */
   record Held() implements Note {}
 
+  /**
+   * The same, from a release that ran a write without the arguments that its version lacked, and
+   * that returned no half of a surrogate pair.
+   */
+  record EarlierHeld() implements Note {}
+
   /** A read that every replica runs, so that its result can be checked. */
   record Ask(byte[] command) implements Note {}
 
@@ -77,9 +83,10 @@ public sealed interface Note {
           .with(Check.class)
           .with(Skip.class)
           .with(Accept.class)
-          .with(Held.class)
+          .with(EarlierHeld.class)
           .with(Ask.class)
-          .with(Trust.class);
+          .with(Trust.class)
+          .with(Held.class);
 
   static @Nullable Note of(Entry entry) {
     return entry.note().length == 0 ? null : CODEC.decode(new Decoder(entry.note()));

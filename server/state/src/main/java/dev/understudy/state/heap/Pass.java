@@ -17,13 +17,14 @@ import org.jspecify.annotations.Nullable;
  * have left anything in the service's fields, so it ends the pass.
  */
 final class Pass {
-  /** Stands for a state that cannot be saved, which the next checkpoint reports. */
-  private static final VersionedMachine.Sample UNSAVED = new VersionedMachine.Sample(0, 0);
+  /** Stands for a state that cannot be saved. */
+  private static final VersionedMachine.Sample UNSAVED = new VersionedMachine.Sample(1, 0);
 
   private final PartitionMachine machine;
   private final Service service;
   private final VersionedMachine instance;
   private final Ledger ledger;
+  private boolean isUnsavable;
 
   /** Once set, by any thread, no more work begins. */
   volatile boolean ended;
@@ -32,6 +33,7 @@ final class Pass {
    * What came of an entry.
    *
    * @param stateBytes -1 unless the digest is that of the state
+   * @param alarm what an operator must hear, if anything
    * @param stop how this replica differs from the primary, in which case nothing was applied
    */
   record Outcome(
@@ -40,6 +42,7 @@ final class Pass {
       int digest,
       int stateBytes,
       boolean hasSwitched,
+      @Nullable String alarm,
       @Nullable Stop stop) {}
 
   Pass(PartitionMachine machine, Service service) {
@@ -70,31 +73,30 @@ final class Pass {
       return stopAt(new Stop.Doubted(doubt));
     }
     instance.impose(skipReason == null ? null : Dropped.result(skipReason));
+    instance.repeatEarlierRelease(!(note instanceof Note.Held));
     byte[] result = machine.apply(entry);
     Status status = machine.status();
     Write write = entry.write();
     if (write != null) {
       int digest = Note.Check.digestOf(status, result);
       ledger.onWrite(entry.index(), callOf(service, write), digest);
-      return new Outcome(status, result, digest, -1, false, null);
+      return new Outcome(status, result, digest, -1, false, null, null);
     } else if (note instanceof Note.Ask ask) {
       byte[] found = skipReason == null ? read(ask.command()) : Dropped.result(skipReason);
       int digest = Digests.ofResult(found);
       ledger.onRead(entry.index(), methodOf(service, ask.command()), digest);
-      return new Outcome(status, found, digest, -1, false, null);
+      return new Outcome(status, found, digest, -1, false, null, null);
     } else if (note instanceof Note.Check check && check.samples()) {
-      VersionedMachine.Sample sample = skipReason == null ? sample() : UNSAVED;
-      ledger.onSample(entry.index(), sample.digest());
-      return new Outcome(status, result, sample.digest(), sample.bytes(), false, null);
+      return sample(entry.index(), skipReason != null);
     }
     boolean switched =
         note instanceof Note.Use use && skipReason == null && use(use, entry.index());
-    return new Outcome(status, result, 0, -1, switched, null);
+    return new Outcome(status, result, 0, -1, switched, null, null);
   }
 
   private Outcome stopAt(Stop stop) {
     ended = true;
-    return new Outcome(Status.UNCERTAIN, new byte[0], 0, -1, false, stop);
+    return new Outcome(Status.UNCERTAIN, new byte[0], 0, -1, false, null, stop);
   }
 
   static String methodOf(Service service, byte[] command) {
@@ -105,12 +107,24 @@ final class Pass {
     return Ledger.Call.of(service.methodOf(write.bytes(), write.offset(), write.length()), write);
   }
 
-  private VersionedMachine.Sample sample() {
+  private Outcome sample(long index, boolean isSkipped) {
+    VersionedMachine.Sample sample = UNSAVED;
+    String alarm = null;
     try {
-      return instance.sample();
+      if (!isSkipped) {
+        sample = instance.sample();
+        isUnsavable = false;
+      }
     } catch (IOException | RuntimeException unsaved) {
-      return UNSAVED;
+      if (!isUnsavable) {
+        alarm =
+            "cannot be saved, and so neither copied nor upgraded, since %s: %s"
+                .formatted(ledger.writesSinceSample(), unsaved);
+      }
+      isUnsavable = true;
     }
+    ledger.onSample(index, sample.digest());
+    return new Outcome(Status.OK, new byte[0], sample.digest(), sample.bytes(), false, alarm, null);
   }
 
   /** Returns whether the state has passed from one version to another. */

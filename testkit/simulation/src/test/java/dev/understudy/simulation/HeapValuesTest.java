@@ -1,0 +1,147 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.api.HeapState;
+import dev.understudy.api.Key;
+import dev.understudy.api.Read;
+import dev.understudy.api.Write;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Services;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A heap state holds values that no caller could have sent. */
+public class HeapValuesTest {
+  public interface Desk {
+    @Write
+    String cut(@Key String key, String text, int length);
+
+    @Write
+    void compound(@Key String key, int times);
+
+    @Write
+    void blank(@Key String key);
+
+    @Read
+    String preview(@Key String key);
+
+    @Read
+    int scale(@Key String key);
+  }
+
+  public record Saved(Map<String, String> previews, BigDecimal balance) {}
+
+  public static class Papers implements Desk, HeapState<Saved> {
+    private Map<String, String> previews = new TreeMap<>();
+    private BigDecimal balance = BigDecimal.ONE;
+
+    @Override
+    public String cut(String key, String text, int length) {
+      previews.put(key, text.substring(0, length));
+      return preview(key);
+    }
+
+    @Override
+    public void compound(String key, int times) {
+      balance = balance.multiply(new BigDecimal("1.0001").pow(times));
+    }
+
+    @Override
+    public void blank(String key) {
+      previews.put(key, null);
+    }
+
+    @Override
+    public String preview(String key) {
+      return previews.getOrDefault(key, "");
+    }
+
+    @Override
+    public int scale(String key) {
+      return balance.scale();
+    }
+
+    @Override
+    public Saved save() {
+      return new Saved(previews, balance);
+    }
+
+    @Override
+    public void load(Saved state) {
+      previews = state.previews();
+      balance = state.balance();
+    }
+  }
+
+  private static final BoundService PAPERS = Services.bind(Papers.class);
+
+  private HeapRig rig;
+
+  @AfterEach
+  void close() {
+    rig.close();
+  }
+
+  private void replaceEveryDisk() {
+    for (int node = 0; node < 3; node++) {
+      rig.nodes.get(node).wipe();
+      rig.start(node, PAPERS);
+      rig.run(4);
+      rig.awaitWhole();
+    }
+  }
+
+  @Test
+  void aLongDecimalIsCopied() {
+    rig = new HeapRig(PAPERS, PAPERS);
+    rig.call("compound", "k", 260);
+
+    replaceEveryDisk();
+
+    assertEquals(1040, rig.call("scale", "k"));
+  }
+
+  @Test
+  void halfASurrogatePairIsReturnedAndCopied() {
+    rig = new HeapRig(PAPERS, PAPERS);
+    assertEquals("a\ud83d", rig.call("cut", "k", "a\ud83d\ude00", 2));
+
+    replaceEveryDisk();
+
+    assertEquals("a\ud83d", rig.call("preview", "k"));
+  }
+
+  @Test
+  void aStateThatCannotBeSavedRaisesOneAlarmOnEachNodeAndCanBeMended() {
+    rig = new HeapRig(PAPERS, PAPERS);
+    rig.call("blank", "k");
+    rig.run(3);
+    rig.call("compound", "k", 1);
+    rig.run(3);
+
+    assertEquals(3, rig.alarms.size(), rig.alarms.toString());
+    assertTrue(rig.alarms.get(0).contains("null is not a valid string"), rig.alarms.get(0));
+    assertTrue(rig.alarms.get(0).contains("blank (request "), rig.alarms.get(0));
+    rig.call("cut", "k", "a", 1);
+    replaceEveryDisk();
+    assertEquals(List.of("a", 4), List.of(rig.call("preview", "k"), rig.call("scale", "k")));
+  }
+
+  @Test
+  void whatTheLastReleaseCouldNotSaveOpensAndIsCopied() {
+    rig = HeapRig.onImage("unsavable", PAPERS, PAPERS);
+    rig.run(5);
+    assertEquals(List.of(), rig.alarms);
+
+    replaceEveryDisk();
+
+    assertEquals("a\ud83d", rig.call("preview", "k"));
+    assertEquals(1040, rig.call("scale", "k"));
+  }
+}
