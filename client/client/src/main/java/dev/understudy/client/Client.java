@@ -30,6 +30,7 @@ public final class Client {
   private final Directory directory;
   private final Dispatcher dispatcher;
   private final List<Runnable> refusals = new ArrayList<>();
+  private final List<Runnable> awaitingSchema = new ArrayList<>();
   private final long identity;
 
   /** Ids that are handed out have an identity of their own, which never confirms anything. */
@@ -86,6 +87,12 @@ public final class Client {
   /** Asks for the schema again, which grows when a new version has reached every node. */
   public void refreshSchema() {
     directory.wantOverview();
+  }
+
+  /** As {@link #refreshSchema()}, and runs the task once a manager has answered, if one does. */
+  public void refreshSchema(Runnable answered) {
+    awaitingSchema.add(answered);
+    refreshSchema();
   }
 
   /** Sets who hears, of each attempt that an overloaded node refuses, how many ns that took. */
@@ -204,8 +211,12 @@ public final class Client {
   }
 
   private void deliverRefusals() {
-    List<Runnable> due = List.copyOf(refusals);
-    refusals.clear();
+    runAndClear(refusals);
+  }
+
+  private static void runAndClear(List<Runnable> tasks) {
+    List<Runnable> due = List.copyOf(tasks);
+    tasks.clear();
     due.forEach(Runnable::run);
   }
 
@@ -219,7 +230,7 @@ public final class Client {
     @Override
     public void onOverview(RouteMessage.Overview overview) {
       clock.onManagerTime(overview.wallMillis(), env.nanos());
-      if (!Arrays.equals(schema, overview.schema())) {
+      if (overview.schema().length > 0 && !Arrays.equals(schema, overview.schema())) {
         schema = overview.schema();
       }
       if (routes.partitions() == 0) {
@@ -232,6 +243,7 @@ public final class Client {
           onPagesLoaded();
         }
       }
+      runAndClear(awaitingSchema);
     }
 
     @Override

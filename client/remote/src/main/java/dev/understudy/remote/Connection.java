@@ -18,11 +18,9 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +42,9 @@ public final class Connection implements AutoCloseable {
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private final CompletableFuture<String> stopped = new CompletableFuture<>();
   private final Queue<Submission<?>> submitted = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger waiting = new AtomicInteger();
+  private final AtomicBoolean startDue = new AtomicBoolean();
+  private final Runnable startSubmitted = this::startSubmitted;
   private final AtomicBoolean callerSpins = new AtomicBoolean();
-  private final AtomicInteger blockedCallers = new AtomicInteger();
   private volatile long spinNanos;
   private boolean stopping;
   private byte[] schemaBytes = new byte[0];
@@ -91,16 +89,12 @@ public final class Connection implements AutoCloseable {
     env.setSpin(time.toNanos());
   }
 
-  /** Makes a call and waits for it. Callers in company leave the sending to the loop, to batch. */
+  /** Makes a call and waits for it. */
   <R> R await(Submission<R> call) throws InterruptedException, ExecutionException {
     checkMayBlock();
-    try {
-      submit(call, blockedCallers.incrementAndGet() == 1);
-      spinUntilDone(call.future());
-      return call.future().get();
-    } finally {
-      blockedCallers.decrementAndGet();
-    }
+    CompletableFuture<R> result = submit(call);
+    spinUntilDone(result);
+    return result.get();
   }
 
   /** Waits briefly for a call without sleeping, if that is wanted and no other caller does so. */
@@ -127,9 +121,9 @@ public final class Connection implements AutoCloseable {
     return schema;
   }
 
-  /** Asks for the schema again, without waiting for it. */
-  public void refreshSchema() {
-    env.execute(client::refreshSchema);
+  /** Asks for the schema again. The task runs on the loop once a manager has answered. */
+  public void refreshSchema(Runnable answered) {
+    env.execute(() -> client.refreshSchema(answered));
   }
 
   public RequestId newId() {
@@ -173,39 +167,48 @@ public final class Connection implements AutoCloseable {
     return stopped.copy();
   }
 
+  /** The caller's thread runs none of the client's code, which an error of its own could break. */
   <R> CompletableFuture<R> submit(Submission<R> call) {
-    submit(call, false);
-    return call.future();
-  }
-
-  private void submit(Submission<?> call, boolean fromThisThread) {
     if (!call.admit(allowance, env.nanos())) {
-      return;
+      return call.future();
     }
     if (env.inLoop() && !stopping) {
       call.startOn(client);
     } else {
       submitted.add(call);
-      if (waiting.getAndIncrement() == 0) {
-        Executor toLoop = fromThisThread ? env::runSoonest : env;
-        toLoop.execute(this::startSubmitted);
+      if (!startDue.get()) {
+        wakeLoop();
       }
       if (stopped.isDone()) {
         refuseSubmitted();
       }
     }
+    return call.future();
+  }
+
+  private void wakeLoop() {
+    StackRoom.require();
+    if (startDue.compareAndSet(false, true)) {
+      try {
+        env.execute(startSubmitted);
+      } catch (OutOfMemoryError failed) {
+        startDue.set(false);
+        throw failed;
+      }
+    }
   }
 
   private void startSubmitted() {
-    int count = Math.min(waiting.get(), CALLS_PER_TURN);
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < CALLS_PER_TURN; i++) {
       Submission<?> call = submitted.poll();
-      if (call != null) {
-        call.startOn(client);
+      if (call == null) {
+        break;
       }
+      call.startOn(client);
     }
-    if (waiting.addAndGet(-count) > 0) {
-      env.schedule(0, this::startSubmitted);
+    startDue.set(false);
+    if (!submitted.isEmpty() && startDue.compareAndSet(false, true)) {
+      env.schedule(0, startSubmitted);
     }
   }
 
@@ -227,6 +230,7 @@ public final class Connection implements AutoCloseable {
     if (env.inLoop()) {
       return task.get();
     }
+    StackRoom.require();
     CompletableFuture<T> result = env.call(task);
     CompletableFuture.anyOf(result, stopped).join();
     if (!result.isDone()) {

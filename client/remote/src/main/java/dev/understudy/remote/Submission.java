@@ -79,7 +79,8 @@ final class Submission<R> implements Callback {
     }
     try {
       future.complete(decoder.apply(body));
-    } catch (RuntimeException thrown) {
+    } catch (RuntimeException | Error thrown) {
+      // A record's constructor is the caller's code, and must fail only the caller.
       future.completeExceptionally(thrown);
     }
   }
