@@ -108,7 +108,8 @@ final class GatewayCommand implements Callable<Integer> {
 
   private static void drain(Gateway gateway) {
     boolean whole = gateway.drain(DRAIN_LIMIT);
-    System.err.println("The gateway has stopped" + (whole ? "" : " with commands unanswered"));
+    System.err.println(
+        "The gateway has stopped" + (whole ? "" : " before every client had its replies"));
     Halt.withCode(0);
   }
 }

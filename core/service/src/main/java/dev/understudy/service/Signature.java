@@ -1,8 +1,10 @@
 package dev.understudy.service;
 
+import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,6 +107,21 @@ public record Signature(
   /** A result as a plain value. Throws {@link ServiceException} if the method threw. */
   public @Nullable Object plainResult(byte[] encoded) {
     return Plain.read(result, Results.open(encoded));
+  }
+
+  /** Whether a result has nothing that this version of the method lacks, such as a later field. */
+  public boolean knowsAllOf(byte[] encoded) {
+    try {
+      Decoder in = Results.open(encoded);
+      if (result.kind() != Shape.Kind.VOID) {
+        result.check(in);
+      }
+      return in.remaining() == 0;
+    } catch (ServiceException thrown) {
+      return true;
+    } catch (MalformedException | IllegalArgumentException unknown) {
+      return false;
+    }
   }
 
   private static Decoder arguments(byte[] command) {

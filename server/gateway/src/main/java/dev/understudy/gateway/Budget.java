@@ -2,8 +2,11 @@ package dev.understudy.gateway;
 
 import dev.understudy.runtime.SendBudget;
 import dev.understudy.service.Signature;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** The memory that one thread's connections together may hold. */
 final class Budget {
@@ -17,11 +20,39 @@ final class Budget {
   /** Replies that the socket has not taken yet. */
   final SendBudget unsent = new SendBudget();
 
+  /** The connections that have taken from {@link #results}. */
+  final Set<ResultHolder> resultHolders = new LinkedHashSet<>();
+
+  /** The connections that are in the middle of a command, those that began first in front. */
+  final Set<CommandAssembler> halfSent = new LinkedHashSet<>();
+
   private final Map<Integer, Integer> recentResultBytes = new HashMap<>();
+
+  interface ResultHolder {
+    long heldResultBytes();
+
+    /** Gives back at least that much, or all that it holds. */
+    void dropResults(long bytes);
+  }
 
   Budget(long bytesEach) {
     commands = new Pool(bytesEach);
     results = new Pool(bytesEach);
+  }
+
+  /** Takes room for a result that cannot be had again, from those who hold more if need be. */
+  boolean takeForResult(ResultHolder taker, int bytes) {
+    while (!results.take(bytes)) {
+      ResultHolder greediest =
+          resultHolders.stream()
+              .max(Comparator.comparingLong(ResultHolder::heldResultBytes))
+              .orElse(taker);
+      if (greediest.heldResultBytes() <= taker.heldResultBytes() + bytes) {
+        return false;
+      }
+      greediest.dropResults(bytes);
+    }
+    return true;
   }
 
   /** About the largest that the method has returned lately. */
@@ -43,6 +74,10 @@ final class Budget {
 
     private Pool(long limit) {
       this.limit = limit;
+    }
+
+    long limit() {
+      return limit;
     }
 
     boolean take(long bytes) {

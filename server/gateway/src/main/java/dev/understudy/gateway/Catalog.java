@@ -14,34 +14,48 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns commands such as {@code INBOX.APPEND alice hi} into calls to the hosted service. */
 final class Catalog {
-  private static final long REFRESH_EVERY_NANOS = 1_000_000_000;
   private static final long MOST_AHEAD_MILLIS = 300_000;
 
-  /** A call that is ready to be made. */
+  /**
+   * A call that is ready to be made.
+   *
+   * @param id null for a read, and for a write that came without one
+   */
   record Invocation(Signature method, String key, byte[] command, @Nullable RequestId id) {}
+
+  final SchemaNews news;
 
   private final Connection cluster;
   private final Map<String, Signature> methods = new LinkedHashMap<>();
-  private long nextRefreshNanos;
-  private boolean takesChains;
+  private Schema schema;
 
   Catalog(Connection cluster) {
     this.cluster = cluster;
+    schema = cluster.schema();
     load();
+    news = new SchemaNews(cluster, this::load);
   }
 
   /** Takes the schema as the client last heard it. */
-  void load() {
-    Schema schema = cluster.schema();
-    // Only a service on a store saves no state of its own.
-    takesChains = schema.state().kind() == Shape.Kind.VOID;
+  private void load() {
+    schema = cluster.schema();
     for (Signature method : schema.methods()) {
-      methods.put((schema.name() + "." + method.name()).toUpperCase(Locale.ROOT), method);
+      methods.put(commandName(method.name()), method);
     }
   }
 
+  private String commandName(String method) {
+    return (schema.name() + "." + method).toUpperCase(Locale.ROOT);
+  }
+
+  /** The latest version of that method. */
+  Signature latest(Signature method) {
+    return methods.getOrDefault(commandName(method.name()), method);
+  }
+
   boolean takesChains() {
-    return takesChains;
+    // Only a service on a store saves no state of its own.
+    return schema.state().kind() == Shape.Kind.VOID;
   }
 
   /** A line for each method. */
@@ -51,40 +65,74 @@ final class Catalog {
     return lines;
   }
 
-  /** Asks for the schema, unless that was done a moment ago. Returns whether it did. */
-  boolean askForNews() {
-    long now = cluster.environment().nanos();
-    if (now < nextRefreshNanos) {
-      return false;
-    }
-    nextRefreshNanos = now + REFRESH_EVERY_NANOS;
-    cluster.refreshSchema();
-    return true;
+  /** Whether a later version of the service could take a command that this one does not. */
+  boolean mayBeNew(Command command) {
+    return command.keyword(startsWithId(command) ? 2 : 0).startsWith(commandName(""));
+  }
+
+  /** Whether a command that cannot be parsed may have an id. */
+  static boolean mayHaveId(Command command) {
+    return startsWithId(command) || endsWithId(command);
+  }
+
+  private static boolean startsWithId(Command command) {
+    return command.size() > 2 && command.isKeyword(0, "ID");
+  }
+
+  private static boolean endsWithId(Command command) {
+    return command.size() > 2 && command.isKeyword(command.size() - 2, "ID");
   }
 
   /** Throws {@link IllegalArgumentException} if the command is not a valid call. */
-  Invocation parse(String name, Command command) {
+  Invocation parse(String firstWord, Command command) {
+    if (startsWithId(command)) {
+      RequestId id = command.isKeyword(1, "NONE") ? null : parseId(command.text(1));
+      return invocation(method(command.keyword(2)), command, 3, command.size() - 3, id);
+    }
+    Signature method = method(firstWord);
+    int count = command.size() - 1;
+    if (count - 2 < method.requiredArguments() || !endsWithId(command)) {
+      return invocation(method, command, 1, count, null);
+    } else if (count <= method.parameters().size() && takesText(method, count - 2)) {
+      throw new IllegalArgumentException(
+          ("the last two words could be a request id or arguments of %s, so put the id first:"
+                  + " ID id %s ARG..., or ID NONE %s ARG...")
+              .formatted(method.name(), firstWord, firstWord));
+    }
+    return invocation(method, command, 1, count - 2, parseId(command.text(count)));
+  }
+
+  /** Whether the word ID, in some case, could be that argument. */
+  private static boolean takesText(Signature method, int position) {
+    Shape shape = method.parameters().get(position).shape().required();
+    return switch (shape.kind()) {
+      case STRING, BYTES -> true;
+      case ENUM -> shape.parts().stream().anyMatch(each -> each.name().equalsIgnoreCase("ID"));
+      default -> false;
+    };
+  }
+
+  private Signature method(String name) {
     Signature method = methods.get(name);
     if (method == null) {
       throw new IllegalArgumentException(
           "unknown command '%.60s'; the service has %s"
               .formatted(name, String.join(", ", methods.keySet())));
     }
-    int count = command.size() - 1;
-    RequestId id = null;
-    if (count - 2 >= method.requiredArguments() && command.keyword(count - 1).equals("ID")) {
-      id = parseId(command.text(count));
-      count -= 2;
-    }
+    return method;
+  }
+
+  private static Invocation invocation(
+      Signature method, Command command, int first, int count, @Nullable RequestId id) {
     method.checkCount(count);
     List<@Nullable Object> arguments = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       boolean raw = method.parameters().get(i).shape().required().kind() == Shape.Kind.BYTES;
       arguments.add(
-          raw ? command.words().get(i + 1) : method.plainArgument(i, command.text(i + 1)));
+          raw ? command.words().get(first + i) : method.plainArgument(i, command.text(first + i)));
     }
     byte[] encoded = method.encodePlain(arguments);
-    return new Invocation(method, method.key(encoded), encoded, id);
+    return new Invocation(method, method.key(encoded), encoded, method.write() ? id : null);
   }
 
   /** A partition keeps an id until its time has passed, so a wrong clock would fill its table. */

@@ -20,6 +20,10 @@ record Command(List<byte[]> words, int bytes) {
     return new String(words.get(position), StandardCharsets.UTF_8).toUpperCase(Locale.ROOT);
   }
 
+  boolean isKeyword(int position, String keyword) {
+    return words.get(position).length == keyword.length() && keyword(position).equals(keyword);
+  }
+
   /** A word as text. Bytes that are not UTF-8 are refused, since replacing them would lose them. */
   String text(int position) {
     byte[] word = words.get(position);

@@ -1,6 +1,7 @@
 package dev.understudy.gateway;
 
 import dev.understudy.protocol.Write;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
@@ -24,14 +25,30 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
 
   private static final int OVERHEAD_BYTES = 64;
 
-  private final Budget.Pool budget;
+  /** A command that has been arriving for longer gives way to others when room is short. */
+  private static final long SLOW_NANOS = 1_000_000_000;
+
+  /** The command may be valid, but the gateway cannot hold it. */
+  static final class NoRoomException extends DecoderException {
+    private static final long serialVersionUID = 1;
+
+    NoRoomException() {
+      super("the gateway holds too many bytes of commands");
+    }
+  }
+
+  private final Budget budget;
+  private final Channel channel;
+  private boolean halfSent;
+  private long halfSentNanos;
   private List<byte[]> words = new ArrayList<>();
   private int wordsLeft;
   private int filled;
   private int bytes;
   private boolean broken;
 
-  CommandAssembler(Budget.Pool budget) {
+  CommandAssembler(Budget budget, Channel channel) {
+    this.channel = channel;
     this.budget = budget;
   }
 
@@ -100,8 +117,8 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
     } else if ((long) bytes + length > Write.MAX_COMMAND_BYTES) {
       throw new DecoderException(
           "a command may take at most " + Write.MAX_COMMAND_BYTES + " bytes");
-    } else if (!budget.take(length + OVERHEAD_BYTES)) {
-      throw new DecoderException("the gateway holds too many bytes of commands");
+    } else if (!takeRoom(length + OVERHEAD_BYTES)) {
+      throw new NoRoomException();
     }
     bytes += length + OVERHEAD_BYTES;
     filled = 0;
@@ -110,17 +127,52 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
     return word;
   }
 
-  private void emit(ChannelHandlerContext context) {
-    Command command = new Command(words, bytes);
+  private boolean takeRoom(int more) {
+    while (!budget.commands.take(more)) {
+      CommandAssembler slowest = budget.halfSent.stream().findFirst().orElse(this);
+      if (slowest.equals(this) || System.nanoTime() - slowest.halfSentNanos < SLOW_NANOS) {
+        return false;
+      }
+      slowest.abandon();
+      slowest.channel.pipeline().fireExceptionCaught(new NoRoomException());
+    }
+    return true;
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (bytes > 0 && !halfSent) {
+      halfSent = true;
+      halfSentNanos = System.nanoTime();
+      budget.halfSent.add(this);
+    }
+    context.fireChannelReadComplete();
+  }
+
+  private void forgetCommand() {
     words = new ArrayList<>();
     bytes = 0;
+    if (halfSent) {
+      halfSent = false;
+      budget.halfSent.remove(this);
+    }
+  }
+
+  private void abandon() {
+    broken = true;
+    budget.commands.giveBack(bytes);
+    forgetCommand();
+  }
+
+  private void emit(ChannelHandlerContext context) {
+    Command command = new Command(words, bytes);
+    forgetCommand();
     context.fireChannelRead(command);
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    budget.giveBack(bytes);
-    bytes = 0;
+    abandon();
     context.fireChannelInactive();
   }
 }

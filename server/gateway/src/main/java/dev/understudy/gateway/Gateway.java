@@ -14,14 +14,16 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.redis.RedisDecoder;
+import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Serves a cluster's service over the Redis protocol. Each connection lives on the thread of one of
@@ -89,20 +91,28 @@ public final class Gateway implements AutoCloseable {
 
   /**
    * Stops listening, answers the commands that have begun, and closes the connections. Returns
-   * whether all that took no longer than the limit.
+   * whether all that took no longer than the limit. A connection that is then still owed a reply is
+   * reset, so that its client cannot take the end for an orderly one.
    */
   public boolean drain(Duration limit) {
     listener.close().awaitUninterruptibly();
-    for (Channel channel : connections) {
-      channel.eventLoop().execute(() -> drain(channel));
-    }
-    return connections.newCloseFuture().awaitUninterruptibly(limit.toMillis());
+    inEachSession(Session::stop);
+    boolean whole = connections.newCloseFuture().awaitUninterruptibly(limit.toMillis());
+    inEachSession(Session::cutOff);
+    return whole;
   }
 
-  private static void drain(Channel channel) {
+  private void inEachSession(Consumer<Session> task) {
+    connections.stream()
+        .map(channel -> channel.eventLoop().submit(() -> inSession(channel, task)))
+        .toList()
+        .forEach(Future::awaitUninterruptibly);
+  }
+
+  private static void inSession(Channel channel, Consumer<Session> task) {
     Session session = channel.pipeline().get(Session.class);
     if (session != null) {
-      session.drain();
+      task.accept(session);
     }
   }
 
@@ -111,6 +121,7 @@ public final class Gateway implements AutoCloseable {
   public void close() {
     listener.close().awaitUninterruptibly();
     connections.close().awaitUninterruptibly();
+    loops.forEach(loop -> loop.catalog().news.close());
   }
 
   /** Deals accepted connections to the loops in turn. */
@@ -119,7 +130,7 @@ public final class Gateway implements AutoCloseable {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
-      DuplexChannel channel = (DuplexChannel) accepted;
+      EpollSocketChannel channel = (EpollSocketChannel) accepted;
       Loop loop = loops.get(next);
       next = (next + 1) % loops.size();
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
@@ -131,7 +142,7 @@ public final class Gateway implements AutoCloseable {
       boolean admitted = connections.size() < limits.connections();
       if (admitted) {
         connections.add(channel);
-        CommandAssembler assembler = new CommandAssembler(loop.budget().commands);
+        CommandAssembler assembler = new CommandAssembler(loop.budget(), channel);
         channel
             .pipeline()
             .addLast(
@@ -139,7 +150,12 @@ public final class Gateway implements AutoCloseable {
                 new RedisDecoder(true),
                 assembler,
                 new Session(
-                    channel, loop.cluster(), loop.catalog(), loop.budget(), limits.resending()));
+                    channel,
+                    assembler,
+                    loop.cluster(),
+                    loop.catalog(),
+                    loop.budget(),
+                    limits.resending()));
       }
       loop.cluster()
           .environment()

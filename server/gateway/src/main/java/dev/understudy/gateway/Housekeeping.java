@@ -17,6 +17,9 @@ final class Housekeeping {
   private Replies.@Nullable Failure objectionWithoutId;
   private boolean resp3;
 
+  /** Whether the client has given its name, or has shown what it is by its first commands. */
+  private boolean recognized;
+
   /** A client sends a whole transaction before it reads that MULTI was refused. */
   private boolean inTransaction;
 
@@ -32,6 +35,7 @@ final class Housekeeping {
 
   /** Why this connection may not make that call, or null if it may. */
   Replies.@Nullable Failure objectionTo(Catalog.Invocation call) {
+    recognized = true;
     return call.method().write() && call.id() == null ? objectionWithoutId : null;
   }
 
@@ -41,6 +45,7 @@ final class Housekeeping {
       return answerInTransaction(name);
     }
     String first = command.size() > 1 && name.indexOf('.') < 0 ? command.keyword(1) : "";
+    recognize(name, first);
     return switch (name) {
       case "HELLO" -> hello(first.isEmpty() ? (resp3 ? "3" : "2") : first);
       case "MULTI" -> {
@@ -63,6 +68,19 @@ final class Housekeeping {
     };
   }
 
+  /**
+   * Older libraries give no name, but open with INFO, as ioredis does, or with HELLO, as Lettuce
+   * does. The prompt of redis-cli opens with COMMAND DOCS.
+   */
+  private void recognize(String name, String first) {
+    if (!recognized && (name.equals("INFO") || name.equals("HELLO"))) {
+      objectionWithoutId = resending.objectionTo("");
+    } else if (!recognized && name.equals("COMMAND") && first.equals("DOCS")) {
+      recognized = true;
+      objectionWithoutId = null;
+    }
+  }
+
   private static Replies.Failure wrongUse(String name) {
     return Replies.Failure.usage("the gateway does not support that use of " + name);
   }
@@ -79,6 +97,7 @@ final class Housekeeping {
 
   private Object onClientInfo(Command command) {
     if (command.size() == 4 && command.keyword(2).equals("LIB-NAME")) {
+      recognized = true;
       objectionWithoutId = resending.objectionTo(command.keyword(3));
     }
     return Replies.OK;

@@ -23,6 +23,8 @@ final class KeyQueue<T extends KeyQueue.Member> {
     boolean writes();
 
     boolean fitsInChain();
+
+    boolean mayStart();
   }
 
   void add(T command) {
@@ -30,19 +32,23 @@ final class KeyQueue<T extends KeyQueue.Member> {
     writes += command.writes() ? 1 : 0;
   }
 
-  /** Starts all that may go now. */
-  void start(Supplier<Chain> newChain, BiConsumer<T, @Nullable Chain> call) {
+  /** Starts all that may go now. Returns false if it stopped at one that may not start. */
+  boolean start(Supplier<Chain> newChain, BiConsumer<T, @Nullable Chain> call) {
     for (T next = waiting.peek(); next != null; next = waiting.peek()) {
+      if (!next.mayStart()) {
+        return false;
+      }
       // A chain logs its reads, which is not worth it where none has to wait for a sync.
       boolean fits = writes > 0 && next.fitsInChain();
       if (open == 0) {
         chain = fits && waiting.size() > 1 ? newChain.get() : null;
       } else if (chain == null || !fits) {
-        return;
+        return true;
       }
       open++;
       call.accept(waiting.remove(), chain);
     }
+    return true;
   }
 
   void onDone(T command) {
@@ -50,8 +56,8 @@ final class KeyQueue<T extends KeyQueue.Member> {
     writes -= command.writes() ? 1 : 0;
   }
 
-  /** Gives up those that wait, which were sent on the assumption that it would come first. */
-  void onFailed(Consumer<T> refuse) {
+  /** Gives up those that wait. */
+  void refuseWaiting(Consumer<T> refuse) {
     chain = null;
     for (T next = waiting.poll(); next != null; next = waiting.poll()) {
       writes -= next.writes() ? 1 : 0;

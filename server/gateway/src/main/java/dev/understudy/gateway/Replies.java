@@ -24,6 +24,13 @@ final class Replies {
     static Failure usage(@Nullable String text) {
       return new Failure("ERR", String.valueOf(text));
     }
+
+    /** For a command that did not run. One with an id may be a copy of a write that did. */
+    static Failure notRun(boolean mayHaveId, @Nullable String reason) {
+      return mayHaveId
+          ? new Failure("UNKNOWN", reason + "; only an earlier copy with its id can have run")
+          : new Failure("REFUSED", String.valueOf(reason));
+    }
   }
 
   /** A service's result. It stays encoded until it is written, as values take far more memory. */

@@ -1,6 +1,7 @@
 package dev.understudy.gateway;
 
 import dev.understudy.client.Chain;
+import dev.understudy.client.Outcome;
 import dev.understudy.env.Environment;
 import dev.understudy.remote.CallFailedException;
 import dev.understudy.remote.Connection;
@@ -10,16 +11,19 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +32,16 @@ import org.jspecify.annotations.Nullable;
  * together, and those on one key go through a {@link KeyQueue}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-final class Session extends ChannelInboundHandlerAdapter implements SendBudget.Client {
+final class Session extends ChannelInboundHandlerAdapter
+    implements SendBudget.Client, FailedKeys.Pipeline, Budget.ResultHolder {
   /** Enough that the commands which gather during a failover all start at its end. */
   static final int MAX_PIPELINED_COMMANDS = 8192;
 
   private static final int MAX_PIPELINED_BYTES = 8 << 20;
-  private static final long NEWS_NANOS = 100_000_000;
-  private static final long LINGER_NANOS = 1_000_000_000;
+
+  /** At a stop, a call that starts later might not end within the 35 s. */
+  private static final long LAST_START_NANOS = 3_000_000_000L;
+
   private static final int BATCH_BYTES = 64 << 10;
 
   /** What a command has taken from the budget covers a result of about this size too. */
@@ -43,39 +50,56 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
   /** A chain logs a read's result, so one that is likely to be larger waits for its turn. */
   private static final int CHAINED_RESULT_BYTES = 64 << 10;
 
-  private static final Replies.Failure BEHIND_FAILURE =
-      new Replies.Failure("REFUSED", "an earlier command on this key failed");
+  private static final String BEHIND_FAILURE =
+      "an earlier command on this key failed, and this one may have been pipelined behind it";
+  private static final String STOPPING = "the gateway is stopping";
+  private static final String NO_NEWS = "no manager answers that could tell of a new version";
 
   private static final Replies.Failure RESULT_DROPPED =
       new Replies.Failure("UNKNOWN", "the command ran, but the gateway had no room for its result");
 
-  private final DuplexChannel channel;
+  private final EpollSocketChannel channel;
+  private final CommandAssembler assembler;
   private final Connection cluster;
   private final Catalog catalog;
   private final Housekeeping housekeeping;
   private final Budget budget;
+  private final FailedKeys failedKeys;
 
   /** What was read beyond the limit before reading stopped. */
   private final ArrayDeque<Command> unstarted = new ArrayDeque<>();
 
   private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
   private final Map<String, KeyQueue<Exchange>> queues = new HashMap<>();
-  private long pipelinedBytes;
-  private boolean flushDue;
-  private boolean awaitingNews;
-  private Phase phase = Phase.SERVING;
-  private @Nullable Object lastWords;
 
-  private enum Phase {
-    SERVING,
-    /** It takes no more commands, and answers those that it has. */
-    ENDING,
-    /** All is answered, and it waits for the client to close. */
-    LINGERING
-  }
+  /** The keys whose next command waits until the client has read some results. */
+  private final Set<String> heldBack = new LinkedHashSet<>();
+
+  private long answered;
+  private long pipelinedBytes;
+  private long heldResultBytes;
+  private boolean flushDue;
+
+  /** Whether the client has ever sent a command while a call was unanswered. */
+  private boolean pipelines;
+
+  private boolean awaitingNews;
+
+  /** How many of the unstarted commands had come before the schema was last asked for. */
+  private int coveredByNews;
+
+  private boolean newsCame;
+  private boolean startsNoMore;
+
+  /** Null while the connection takes commands. */
+  private @Nullable Farewell farewell;
+
+  private boolean finished;
+  private @Nullable Object lastWords;
 
   /** A command, and in time its reply. */
   private final class Exchange implements KeyQueue.Member {
+    final long position = started();
     final int bytes;
     int expectedResultBytes;
     int resultBytes;
@@ -84,6 +108,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
     /** A read whose result found no room. It runs again once its reply can go straight out. */
     boolean postponed;
 
+    boolean awaitsNews;
     Catalog.@Nullable Invocation invocation;
     @Nullable Object reply;
 
@@ -102,27 +127,51 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
       return catalog.takesChains()
           && (method.write() || budget.expectedResultBytes(method) <= CHAINED_RESULT_BYTES);
     }
+
+    @Override
+    public boolean mayStart() {
+      return holdsFewResults() || position == answered;
+    }
+
+    void refuse(String reason) {
+      reply = Replies.Failure.notRun(Objects.requireNonNull(invocation).id() != null, reason);
+      invocation = null;
+    }
   }
 
   Session(
-      DuplexChannel channel,
+      EpollSocketChannel channel,
+      CommandAssembler assembler,
       Connection cluster,
       Catalog catalog,
       Budget budget,
       Resending resending) {
     this.channel = channel;
+    this.assembler = assembler;
     this.cluster = cluster;
     this.catalog = catalog;
     this.budget = budget;
     housekeeping = new Housekeeping(cluster, catalog, resending);
+    failedKeys = new FailedKeys(cluster.environment(), this);
+  }
+
+  @Override
+  public long started() {
+    return answered + exchanges.size();
+  }
+
+  @Override
+  public long answered() {
+    return answered;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     Command command = (Command) message;
-    if (phase != Phase.SERVING) {
+    if (farewell != null) {
       budget.commands.giveBack(command.bytes());
     } else {
+      pipelines |= !queues.isEmpty() || !unstarted.isEmpty();
       unstarted.add(command);
       startCommands();
     }
@@ -132,7 +181,10 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
     while (!unstarted.isEmpty() && hasRoom()) {
       start(unstarted.remove());
     }
-    channel.config().setAutoRead(hasRoom() && phase != Phase.ENDING);
+    if (!hasRoom()) {
+      failedKeys.onBacklog();
+    }
+    channel.config().setAutoRead(hasRoom() || farewell != null);
   }
 
   private boolean hasRoom() {
@@ -149,6 +201,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
   private void start(Command command) {
     Exchange exchange = new Exchange(command.bytes());
     String name = command.keyword(0);
+    boolean covered = coveredByNews > 0;
+    coveredByNews -= covered ? 1 : 0;
     try {
       exchange.reply = name.equals("QUIT") ? quit() : housekeeping.answer(name, command);
       if (exchange.reply == null) {
@@ -157,15 +211,22 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
         exchange.invocation = exchange.reply == null ? call : null;
       }
     } catch (IllegalArgumentException bad) {
-      if (catalog.askForNews()) {
+      boolean mayBeNew = catalog.mayBeNew(command);
+      if (mayBeNew && !covered) {
         retryAfterNews(command);
         return;
       }
-      exchange.reply = Replies.Failure.usage(bad.getMessage());
+      exchange.reply =
+          mayBeNew && !newsCame && Catalog.mayHaveId(command)
+              ? Replies.Failure.notRun(true, bad.getMessage() + ", and " + NO_NEWS)
+              : Replies.Failure.usage(bad.getMessage());
     }
     exchanges.add(exchange);
     pipelinedBytes += command.bytes();
     exchange.resp3 = housekeeping.speaksResp3();
+    if (exchange.invocation != null && !failedKeys.admit(exchange.invocation)) {
+      exchange.refuse(BEHIND_FAILURE);
+    }
     if (exchange.invocation == null) {
       flushSoon();
       return;
@@ -173,23 +234,32 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
     // Results that would find no room are best not asked for.
     exchange.expectedResultBytes = budget.expectedResultBytes(exchange.invocation.method());
     pipelinedBytes += exchange.expectedResultBytes;
-    KeyQueue<Exchange> queue =
-        queues.computeIfAbsent(exchange.invocation.key(), key -> new KeyQueue<>());
-    queue.add(exchange);
-    queue.start(cluster::newChain, this::call);
+    String key = exchange.invocation.key();
+    queues.computeIfAbsent(key, absent -> new KeyQueue<>()).add(exchange);
+    advance(key);
   }
 
   /** The command may belong to a version of the service that has just been rolled out. */
   private void retryAfterNews(Command command) {
     unstarted.addFirst(command);
     awaitingNews = true;
-    Runnable resume =
-        () -> {
+    coveredByNews = unstarted.size();
+    catalog.news.await(
+        fresh -> {
           awaitingNews = false;
-          catalog.load();
+          newsCame = fresh;
           flushSoon();
-        };
-    cluster.environment().schedule(NEWS_NANOS, resume);
+        });
+  }
+
+  /** Starts what may go of the commands that wait on that key. */
+  private void advance(String key) {
+    KeyQueue<Exchange> queue = queues.get(key);
+    if (queue != null && !queue.start(cluster::newChain, this::call)) {
+      heldBack.add(key);
+    } else if (queue != null && queue.isEmpty()) {
+      queues.remove(key);
+    }
   }
 
   private Object quit() {
@@ -197,14 +267,32 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
     return Replies.OK;
   }
 
-  /**
-   * Answers the commands that have begun, and closes. No other has had an effect, so the client may
-   * send all that is unanswered again.
-   */
-  void drain() {
+  /** No command that it leaves unanswered has had an effect, so the client may send those again. */
+  @Override
+  public void drain() {
     unstarted.forEach(dropped -> budget.commands.giveBack(dropped.bytes()));
     unstarted.clear();
     end(null);
+  }
+
+  /** As {@link #drain}, in a time that no queue on a key can lengthen. */
+  void stop() {
+    drain();
+    Runnable refuseTheRest =
+        () -> {
+          startsNoMore = true;
+          queues.values().forEach(queue -> queue.refuseWaiting(each -> each.refuse(STOPPING)));
+          flushSoon();
+        };
+    cluster.environment().schedule(LAST_START_NANOS, refuseTheRest);
+  }
+
+  /** Resets the connection if it is still owed a reply. */
+  void cutOff() {
+    if (channel.isOpen() && (farewell == null || !farewell.isAllWritten())) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      reject("its replies could not be sent in time");
+    }
   }
 
   private void call(Exchange exchange, @Nullable Chain chain) {
@@ -215,50 +303,125 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
         chain == null
             ? cluster.call(call.method(), call.command(), call.id())
             : cluster.callIn(chain, call.method(), call.command(), call.id());
-    answer.whenComplete((result, failure) -> onDone(exchange, repeatable, result, failure));
+    answer.whenComplete(
+        (result, failure) -> {
+          try {
+            onDone(exchange, repeatable, result, failure);
+          } catch (RuntimeException bug) {
+            // The future would keep it, and the client would wait for ever.
+            channel.pipeline().fireExceptionCaught(bug);
+          }
+        });
   }
 
   private void onDone(
       Exchange exchange, boolean repeatable, byte[] result, @Nullable Throwable failure) {
     Catalog.Invocation call = Objects.requireNonNull(exchange.invocation);
-    if (failure == null) {
-      budget.onResult(call.method(), result.length);
+    if (failure != null) {
+      CallFailedException failed = (CallFailedException) failure;
+      onFailure(exchange, failed.outcome(), failed.reason());
+      return;
     }
-    boolean large = failure == null && result.length > SMALL_RESULT_BYTES;
-    boolean goesStraightOut = large && exchanges.peek() == exchange && takesReplies();
+    budget.onResult(call.method(), result.length);
+    boolean known = call.method().knowsAllOf(result);
+    boolean large = result.length > SMALL_RESULT_BYTES;
+    boolean goesStraightOut = large && exchange.position == answered && takesReplies();
     boolean hasRoom = !large || goesStraightOut || hold(exchange, repeatable, result.length);
     if (!hasRoom && repeatable) {
       exchange.postponed = true;
       flushSoon();
       return;
     }
-    KeyQueue<Exchange> queue = Objects.requireNonNull(queues.get(call.key()));
-    queue.onDone(exchange);
+    Objects.requireNonNull(queues.get(call.key())).onDone(exchange);
     exchange.invocation = null;
-    if (failure instanceof CallFailedException failed) {
-      exchange.reply = new Replies.Failure(failed.outcome().name(), failed.reason());
-      queue.onFailed(behind -> behind.reply = BEHIND_FAILURE);
-    } else {
-      exchange.reply = hasRoom ? new Replies.Result(call.method(), result) : RESULT_DROPPED;
+    exchange.reply = hasRoom ? new Replies.Result(call.method(), result) : RESULT_DROPPED;
+    if (hasRoom && !known) {
+      readAfterNews(exchange, call.method());
     }
-    if (queue.isEmpty()) {
-      queues.remove(call.key());
-    } else {
-      queue.start(cluster::newChain, this::call);
-    }
-    if (goesStraightOut) {
+    advance(call.key());
+    if (goesStraightOut && known) {
       writeBatch();
     }
     flushSoon();
   }
 
+  /** The result may have parts that a new version of the service has added. */
+  private void readAfterNews(Exchange exchange, Signature method) {
+    exchange.awaitsNews = true;
+    catalog.news.await(
+        fresh -> {
+          exchange.awaitsNews = false;
+          if (exchange.reply instanceof Replies.Result result) {
+            exchange.reply =
+                fresh
+                    ? new Replies.Result(catalog.latest(method), result.encoded())
+                    : new Replies.Failure(
+                        "UNKNOWN", "the command ran, but its result has new parts, and " + NO_NEWS);
+          }
+          flushSoon();
+        });
+  }
+
+  private void onFailure(Exchange exchange, Outcome outcome, String reason) {
+    Catalog.Invocation call = Objects.requireNonNull(exchange.invocation);
+    KeyQueue<Exchange> queue = Objects.requireNonNull(queues.get(call.key()));
+    queue.onDone(exchange);
+    queue.refuseWaiting(behind -> behind.refuse(BEHIND_FAILURE));
+    exchange.invocation = null;
+    exchange.reply =
+        outcome == Outcome.REFUSED
+            ? Replies.Failure.notRun(call.id() != null, reason)
+            : new Replies.Failure(outcome.name(), reason);
+    if (pipelines || !assembler.isBetweenCommands() || !hasRoom()) {
+      failedKeys.onFailure(call, exchange.position);
+    }
+    advance(call.key());
+    flushSoon();
+  }
+
   private boolean hold(Exchange exchange, boolean repeatable, int bytes) {
-    Budget.Pool pool = budget.results;
-    if (!(repeatable ? pool.takeFromFirstHalf(bytes) : pool.take(bytes))) {
+    if (!(repeatable
+        ? budget.results.takeFromFirstHalf(bytes)
+        : budget.takeForResult(this, bytes))) {
       return false;
     }
     exchange.resultBytes = bytes;
+    heldResultBytes += bytes;
+    budget.resultHolders.add(this);
     return true;
+  }
+
+  private void release(Exchange exchange) {
+    if (exchange.resultBytes > 0) {
+      budget.results.giveBack(exchange.resultBytes);
+      heldResultBytes -= exchange.resultBytes;
+      exchange.resultBytes = 0;
+      if (heldResultBytes == 0) {
+        budget.resultHolders.remove(this);
+      }
+    }
+  }
+
+  private boolean holdsFewResults() {
+    return heldResultBytes <= Math.min(MAX_PIPELINED_BYTES, budget.results.limit() / 4);
+  }
+
+  @Override
+  public long heldResultBytes() {
+    return heldResultBytes;
+  }
+
+  @Override
+  public void dropResults(long bytes) {
+    long kept = heldResultBytes - bytes;
+    Iterator<Exchange> latestFirst = exchanges.descendingIterator();
+    while (latestFirst.hasNext() && heldResultBytes > kept) {
+      Exchange exchange = latestFirst.next();
+      if (exchange.resultBytes > 0) {
+        release(exchange);
+        exchange.reply = RESULT_DROPPED;
+      }
+    }
   }
 
   private void flushSoon() {
@@ -274,28 +437,48 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
       writeBatch();
     }
     Exchange first = exchanges.peek();
-    if (first != null && first.postponed && takesReplies()) {
+    if (first != null && first.postponed && startsNoMore) {
+      first.postponed = false;
+      onFailure(first, Outcome.REFUSED, STOPPING);
+    } else if (first != null && first.postponed && takesReplies()) {
       first.postponed = false;
       call(first, null);
     }
-    if (phase == Phase.ENDING && exchanges.isEmpty() && unstarted.isEmpty()) {
-      finish();
+    resumeHeldBack();
+    if (farewell != null && !finished && exchanges.isEmpty() && unstarted.isEmpty()) {
+      finish(farewell);
     }
     startCommands();
   }
 
+  private void resumeHeldBack() {
+    if (heldBack.isEmpty()) {
+      return;
+    }
+    Exchange first = exchanges.peek();
+    if (holdsFewResults()) {
+      List<String> keys = List.copyOf(heldBack);
+      heldBack.clear();
+      keys.forEach(this::advance);
+    } else if (first != null && first.invocation != null) {
+      advance(first.invocation.key());
+    }
+  }
+
   private boolean hasReplyDue() {
-    return !exchanges.isEmpty() && exchanges.element().reply != null;
+    Exchange first = exchanges.peek();
+    return first != null && first.reply != null && !first.awaitsNews;
   }
 
   private void writeBatch() {
     ByteBuf out = channel.alloc().buffer();
     while (hasReplyDue() && out.readableBytes() < BATCH_BYTES) {
       Exchange done = exchanges.remove();
+      answered++;
       Replies.write(done.reply, done.resp3, out);
       pipelinedBytes -= done.bytes + done.expectedResultBytes;
       budget.commands.giveBack(done.bytes);
-      budget.results.giveBack(done.resultBytes);
+      release(done);
     }
     int bytes = out.readableBytes();
     channel.writeAndFlush(out).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
@@ -304,37 +487,13 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
     }
   }
 
-  private void finish() {
-    phase = Phase.LINGERING;
+  private void finish(Farewell ending) {
+    finished = true;
     ByteBuf out = channel.alloc().buffer();
     if (lastWords != null) {
       Replies.write(lastWords, housekeeping.speaksResp3(), out);
     }
-    channel.writeAndFlush(out).addListener(written -> linger());
-  }
-
-  /** Closing with commands unread would reset the connection, and lose replies on their way. */
-  private void linger() {
-    SslHandler tls = channel.pipeline().get(SslHandler.class);
-    if (tls != null) {
-      tls.closeOutbound();
-    }
-    channel.shutdownOutput();
-    // Ahead of the decoder, which would gather what still comes.
-    channel.pipeline().addFirst(new Discarder());
-    cluster.environment().schedule(channel.isInputShutdown() ? 0 : LINGER_NANOS, channel::close);
-  }
-
-  private static final class Discarder extends SimpleChannelInboundHandler<Object> {
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, Object message) {}
-
-    @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-      if (event instanceof ChannelInputShutdownEvent) {
-        context.close();
-      }
-    }
+    channel.writeAndFlush(out).addListener(written -> ending.onAllWritten());
   }
 
   @Override
@@ -351,8 +510,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
 
   /** Takes no more commands, and closes once those that came have been answered. */
   private void end(@Nullable Object words) {
-    if (phase == Phase.SERVING) {
-      phase = Phase.ENDING;
+    if (farewell == null) {
+      farewell = new Farewell(channel, cluster.environment(), words != null);
       lastWords = words;
     }
     flushSoon();
@@ -377,7 +536,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SendBudget.C
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof DecoderException) {
+    if (cause instanceof CommandAssembler.NoRoomException) {
+      end(Replies.Failure.notRun(true, cause.getMessage()));
+    } else if (cause instanceof DecoderException) {
       String reason = Objects.requireNonNullElse(cause.getCause(), cause).getMessage();
       end(Replies.Failure.usage("Protocol error: " + reason));
     } else {

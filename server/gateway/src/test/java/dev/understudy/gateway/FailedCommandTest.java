@@ -1,0 +1,83 @@
+package dev.understudy.gateway;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FailedCommandTest extends GatewayFixture {
+  FailedCommandTest() throws IOException {
+    super(new StubCluster(Docs.class, StubCluster.ON_THE_HEAP));
+  }
+
+  @Test
+  void aWriteWithAnIdIsNeverSaidToHaveHadNoEffect() throws Exception {
+    RespClient client = connect();
+    client.send(
+        "DOCS.PUT d 1 ID " + RespClient.newId(),
+        "DOCS.PUT d 2 ID " + RespClient.newId(),
+        "DOCS.PUT d 3",
+        "DOCS.GET d ID " + RespClient.newId());
+    cluster.nextCall().refuse();
+    assertStarts("-UNKNOWN", client.read());
+    assertStarts("-UNKNOWN", client.read());
+    assertStarts("-REFUSED", client.read());
+    assertStarts("-REFUSED", client.read());
+  }
+
+  @Test
+  void nothingTakesEffectBehindAFailureHoweverLongThePipelineIs() throws Exception {
+    RespClient client = connect();
+    client.send(IntStream.range(0, 500).mapToObj(i -> "DOCS.PUT d " + i).toArray(String[]::new));
+    StubCluster.Call first = cluster.nextCall();
+    echo();
+    first.refuse();
+    client.read(500).forEach(reply -> assertStarts("-REFUSED", reply));
+  }
+
+  @Test
+  void aPipelinesLaterPartIsRefusedOnThatKeyUntilTheConnectionIsReplaced() throws Exception {
+    RespClient client = connect();
+    client.send("DOCS.PUT d 1", "DOCS.PUT d 2");
+    StubCluster.Call first = cluster.nextCall();
+    echo();
+    first.refuse();
+    client.read(2);
+    client.send("DOCS.PUT d 3", "DOCS.PUT other 1");
+    assertStarts("-REFUSED", client.read());
+    assertEquals(List.of("[other, 1]"), client.readAll());
+    assertEquals("[d, 1]", connect().ask("DOCS.PUT d 1"));
+  }
+
+  @Test
+  void repeatingTheFailedWriteUnderItsIdOpensTheKeyAgain() throws Exception {
+    RespClient client = connect();
+    String[] pipeline = {"DOCS.PUT d 1 ID " + RespClient.newId(), "DOCS.PUT d 2"};
+    client.send(pipeline);
+    StubCluster.Call first = cluster.nextCall();
+    echo();
+    first.refuse();
+    client.read(2);
+    client.send(pipeline);
+    assertEquals(List.of("[d, 1]", "[d, 2]"), client.read(2));
+  }
+
+  @Test
+  void aClientThatWaitsForEachReplyMayTryAgainAtOnce() throws Exception {
+    RespClient client = connect();
+    cluster.script = StubCluster.Call::refuse;
+    assertStarts("-REFUSED", client.ask("DOCS.PUT d 1"));
+    echo();
+    assertEquals("[d, 1]", client.ask("DOCS.PUT d 1"));
+  }
+
+  @Test
+  void anotherMethodsResultUnderAReusedIdFailsOnlyThatCommand() throws Exception {
+    RespClient client = connect();
+    echo();
+    assertStarts("-UNKNOWN", client.ask("DOCS.OPEN d ID " + RespClient.newId()));
+    assertEquals("[d, 1]", client.ask("DOCS.PUT d 1"));
+  }
+}

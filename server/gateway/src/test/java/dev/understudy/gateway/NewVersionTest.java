@@ -1,0 +1,69 @@
+package dev.understudy.gateway;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.understudy.api.Key;
+import dev.understudy.api.Read;
+import dev.understudy.api.Write;
+import java.io.IOException;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class NewVersionTest extends GatewayFixture {
+  static final class Later {
+    public interface Docs {
+      record Page(String title, Optional<String> author) {}
+
+      @Read
+      Page get(@Key String doc);
+
+      @Write
+      String tag(@Key String doc);
+    }
+  }
+
+  NewVersionTest() throws IOException {
+    super(new StubCluster(Docs.class, StubCluster.ON_A_STORE));
+  }
+
+  private static void returnLaterPage(StubCluster.Call call) {
+    call.returns(out -> out.putInt(5).putString("t").putBoolean(true).putString("a"));
+  }
+
+  @Test
+  void aFieldThatWasAddedWhileTheCallWasOpenIsInItsReply() throws Exception {
+    RespClient client = connect();
+    client.send("DOCS.GET d");
+    StubCluster.Call call = cluster.nextCall();
+    cluster.upgradeTo(Later.Docs.class);
+    returnLaterPage(call);
+    assertEquals("[title, t, author, a]", client.read());
+  }
+
+  @Test
+  void aFieldOfAVersionThatIsNotYetEnabledFailsNoCall() throws Exception {
+    cluster.script = NewVersionTest::returnLaterPage;
+    assertEquals("[title, t]", connect().ask("DOCS.GET d"));
+  }
+
+  @Test
+  void aNewMethodIsFoundRightAfterATypo() throws Exception {
+    RespClient client = connect();
+    echo();
+    assertStarts("-ERR unknown command", client.ask("DOCS.TYPO d"));
+    cluster.upgradeTo(Later.Docs.class);
+    assertEquals("[d]", client.ask("DOCS.TAG d"));
+  }
+
+  @Test
+  void withoutAManagerNothingIsLeftOutOrDenied() throws Exception {
+    RespClient client = connect();
+    cluster.managerAnswers = false;
+    cluster.script = NewVersionTest::returnLaterPage;
+    assertStarts("-UNKNOWN", client.ask("DOCS.GET d"));
+    assertStarts("-UNKNOWN", client.ask("DOCS.TAG d ID " + RespClient.newId()));
+    assertStarts("-ERR", client.ask("DOCS.TAG d"));
+    echo();
+    assertEquals("[d, x]", client.ask("DOCS.PUT d x"));
+  }
+}

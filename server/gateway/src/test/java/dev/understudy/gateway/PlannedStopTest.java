@@ -1,0 +1,74 @@
+package dev.understudy.gateway;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class PlannedStopTest extends GatewayFixture {
+  PlannedStopTest() throws IOException {
+    super(new StubCluster(Docs.class, StubCluster.ON_THE_HEAP));
+  }
+
+  @Test
+  void aClientThatReadsOnlyAfterWritingGetsEveryReply() throws Exception {
+    RespClient loader = connect();
+    String reply = "r".repeat(100);
+    for (int i = 0; i < 200; i++) {
+      loader.send("DOCS.PUT d" + i + " x");
+      cluster.nextCall().returns(reply);
+    }
+    CompletableFuture<Boolean> stop = stop(Duration.ofMinutes(1));
+    // The pauses are longer than the silence after which a connection is closed.
+    for (int i = 0; i < 2; i++) {
+      Thread.sleep(1500);
+      loader.send("PING");
+    }
+    List<String> replies = loader.readAll();
+    assertEquals(200, Collections.frequency(replies, reply));
+    assertFalse(replies.contains("reset"));
+    assertTrue(stop.join());
+  }
+
+  @Test
+  void anIdleClientDoesNotHoldUpTheStop() throws Exception {
+    assertEquals("+PONG", connect().ask("PING"));
+    assertTrue(gateway.drain(Duration.ofSeconds(30)));
+  }
+
+  @Test
+  void aLongQueueOnOneKeyIsRefusedInsteadOfOutlastingTheStop() throws Exception {
+    RespClient client = connect();
+    client.send("DOCS.PUT first x", "DOCS.PUT d 1", "DOCS.PUT d 2");
+    StubCluster.Call first = cluster.nextCall();
+    StubCluster.Call open = cluster.nextCall();
+    CompletableFuture<Boolean> stop = stop(Duration.ofMinutes(1));
+    Thread.sleep(5000);
+    echo();
+    first.returns("first");
+    open.returns("one");
+    assertEquals(List.of("first", "one", "-REFUSED the gateway is stopping"), client.readAll());
+    assertTrue(stop.join());
+  }
+
+  @Test
+  void aConnectionThatIsStillOwedAReplyDoesNotEndInOrder() throws Exception {
+    RespClient client = connect();
+    client.send("DOCS.PUT d x");
+    cluster.nextCall();
+    assertFalse(gateway.drain(Duration.ZERO));
+    gateway.close();
+    assertEquals(List.of("reset"), client.readAll());
+  }
+
+  private CompletableFuture<Boolean> stop(Duration limit) {
+    return CompletableFuture.supplyAsync(
+        () -> gateway.drain(limit), task -> new Thread(task).start());
+  }
+}

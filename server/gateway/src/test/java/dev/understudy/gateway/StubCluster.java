@@ -1,0 +1,196 @@
+package dev.understudy.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.understudy.client.ClientSettings;
+import dev.understudy.env.Address;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Route;
+import dev.understudy.protocol.routes.RouteMessage;
+import dev.understudy.protocol.routes.RoutePage;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.remote.Connection;
+import dev.understudy.runtime.RealEnvironment;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.runtime.Security;
+import dev.understudy.service.Contract;
+import dev.understudy.service.Schema;
+import dev.understudy.service.Shape;
+import dev.understudy.service.TypedMethod;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One server that is both the manager and the only node, and whose answers a test gives. */
+final class StubCluster implements AutoCloseable {
+  static final Shape ON_A_STORE = new Shape(Shape.Kind.VOID, List.of());
+  static final Shape ON_THE_HEAP = new Shape(Shape.Kind.LONG, List.of());
+
+  /** The calls that have come, unless {@link #script} is replaced. */
+  final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
+
+  volatile Consumer<Call> script = calls::add;
+  volatile boolean managerAnswers = true;
+
+  private final Address address;
+  private final RealEnvironment env;
+  private final List<Connection> clients = new ArrayList<>();
+  private final List<Gateway> gateways = new ArrayList<>();
+  private volatile Schema schema;
+
+  /** A call as the node got it. */
+  final class Call {
+    final List<@Nullable Object> arguments;
+
+    /** The client part of its request id, or 0 for a read. */
+    final long idClient;
+
+    private final Channel<CallMessage> channel;
+    private final long tag;
+
+    private Call(Channel<CallMessage> channel, long tag, byte[] command, long idClient) {
+      this.channel = channel;
+      this.tag = tag;
+      this.idClient = idClient;
+      arguments = schema.methodOf(command).plainArguments(command);
+    }
+
+    void returns(Consumer<Encoder> value) {
+      Encoder result = new Encoder(16).putByte(0);
+      value.accept(result);
+      answer(Status.OK, result.toBytes());
+    }
+
+    void returns(String text) {
+      returns(out -> out.putString(text));
+    }
+
+    /** Ends as REFUSED in the client, as it would after 30 s without a primary. */
+    void refuse() {
+      answer(Status.INVALID, "no".getBytes(UTF_8));
+    }
+
+    private void answer(Status status, byte[] body) {
+      env.execute(() -> channel.send(new CallMessage.Response(tag, status, body)));
+    }
+  }
+
+  StubCluster(Class<?> service, Shape state) throws IOException {
+    schema = schemaOf(service, state);
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address("127.0.0.1", free.getLocalPort());
+    }
+    env =
+        RealEnvironment.start(
+            new RuntimeOptions(
+                "stub", address, null, Security.LOOPBACK, 100, Throwable::printStackTrace));
+    env.call(this::listen).join();
+  }
+
+  private static Schema schemaOf(Class<?> service, Shape state) {
+    return new Schema(
+        service.getSimpleName(),
+        Contract.of(service).methods().stream().map(TypedMethod::signature).toList(),
+        state,
+        List.of());
+  }
+
+  void upgradeTo(Class<?> service) {
+    schema = schemaOf(service, schema.state());
+  }
+
+  Call nextCall() throws InterruptedException {
+    return Objects.requireNonNull(calls.take());
+  }
+
+  Connection connect() {
+    ClientSettings patient =
+        ClientSettings.DEFAULTS.withTimeoutNanos(Duration.ofHours(1).toNanos());
+    clients.add(Connection.connect(List.of(address), Security.LOOPBACK, patient));
+    return clients.get(clients.size() - 1);
+  }
+
+  Gateway startGateway(long budgetBytes) {
+    gateways.add(
+        new Gateway(
+            List.of(connect()),
+            new Address("127.0.0.1", 0),
+            Security.LOOPBACK,
+            new Gateway.Limits(100, budgetBytes, Resending.NEEDS_IDS)));
+    return gateways.get(gateways.size() - 1);
+  }
+
+  private boolean listen() {
+    Switchboard switchboard = new Switchboard(env, 7, new Member(0, 1, 1));
+    switchboard.accept(Hello.Purpose.ROUTES, RouteMessage.CODEC, Manager::new);
+    switchboard.accept(Hello.Purpose.CALLS, CallMessage.CODEC, Node::new);
+    return true;
+  }
+
+  private final class Manager implements Channel.Handler<RouteMessage> {
+    @Override
+    public void onMessage(Channel<RouteMessage> channel, RouteMessage message) {
+      if (message instanceof RouteMessage.AskManagers) {
+        channel.send(new RouteMessage.Managers(List.of(address)));
+      } else if (message instanceof RouteMessage.AskPage) {
+        byte[] page =
+            RoutePage.encode(0, 1, partition -> new Route(1, 0, List.of()), node -> address);
+        channel.send(new RouteMessage.Page(0, page));
+      } else if (message instanceof RouteMessage.Lookup) {
+        channel.send(new RouteMessage.Found(List.of()));
+      } else if (managerAnswers) {
+        channel.send(new RouteMessage.Overview(1, env.wallMillis(), schema.encode()));
+      }
+    }
+
+    @Override
+    public void onClosed(Channel<RouteMessage> channel, Channel.Ending ending, String reason) {}
+  }
+
+  private final class Node implements Channel.Handler<CallMessage> {
+    private long lastSerial;
+
+    @Override
+    public void onMessage(Channel<CallMessage> channel, CallMessage message) {
+      if (message instanceof CallMessage.Ping) {
+        channel.send(new CallMessage.Pong(env.wallMillis()));
+      } else if (message instanceof CallMessage.WriteRequest write && isNew(write)) {
+        script.accept(
+            new Call(channel, write.tag(), write.write().command(), write.write().client()));
+      } else if (message instanceof CallMessage.ReadRequest read && isNew(read)) {
+        script.accept(new Call(channel, read.tag(), read.command(), 0));
+      }
+    }
+
+    /** The client repeats a call that waits for long, and a tag's last byte counts its attempts. */
+    private boolean isNew(CallMessage.Request request) {
+      long serial = request.tag() >>> Byte.SIZE;
+      boolean isNew = serial > lastSerial;
+      lastSerial = Math.max(lastSerial, serial);
+      return isNew;
+    }
+
+    @Override
+    public void onClosed(Channel<CallMessage> channel, Channel.Ending ending, String reason) {}
+  }
+
+  @Override
+  public void close() {
+    gateways.forEach(Gateway::close);
+    clients.forEach(Connection::close);
+    env.close();
+  }
+}
