@@ -112,7 +112,7 @@ final class ClusterUpCommand implements Callable<Integer> {
                   cluster.await(
                       operations,
                       started,
-                      Operations::isServing,
+                      Operations::isUp,
                       Duration.ofSeconds(timeoutSeconds))));
         }
       } catch (Failure failure) {

@@ -104,6 +104,7 @@ final class StatusCommand implements Callable<Integer> {
     fields.put("cluster", "%016x".formatted(status.cluster()));
     fields.put("unavailable", status.unavailable());
     fields.put("awaited", status.awaitedMachines().stream().map(id -> "node:" + id).toList());
+    fields.put("restoring", status.restoring());
     fields.put("alone", status.alone());
     fields.put("nodes", status.nodes());
     fields.put("nodes_up", status.nodesUp());

@@ -156,7 +156,12 @@ class BackupHistoryTest {
       awaitArchived(archiving);
     }
 
+    target.down();
+    target.up();
+    assertEquals(0, awaitClosed(target, 2).get("serving").asInt());
+
     assertEquals(2, target.run("restore", "--give-up", "--json").json().get("emptied").asInt());
+    assertEquals(2, awaitClosed(target, 0).get("serving").asInt());
     assertEquals("", target.run("export").exits(0));
     target.run("restore", "--from", backup).refuses(2, "was itself being restored");
     target.run("restore", "--from", whole).exits(0);
@@ -176,6 +181,14 @@ class BackupHistoryTest {
     assertTrue(failure.contains("has taken writes"), failure);
     assertFalse(Interruptions.isAnyClosed(target.option()));
     assertEquals(List.of("early"), target.inbox("ann"));
+  }
+
+  private static JsonNode awaitClosed(OneNode cluster, int partitions) throws Exception {
+    JsonNode status = cluster.run("status", "--json").json();
+    while (status.get("restoring").asInt() != partitions) {
+      status = cluster.run("status", "--json").json();
+    }
+    return status;
   }
 
   private Run archive() throws Exception {

@@ -118,8 +118,13 @@ public final class Operations implements AutoCloseable {
     return status.partitions() > 0 && status.serving() == status.partitions();
   }
 
+  /** Whether the processes have done their part: what does not serve waits for a restore. */
+  public static boolean isUp(Status status) {
+    return status.partitions() > 0 && status.serving() + status.restoring() == status.partitions();
+  }
+
   public static boolean isWhole(Status status) {
-    return isServing(status) && status.underReplicated() == 0;
+    return isUp(status) && status.underReplicated() == 0;
   }
 
   public static String summary(Status status) {

@@ -49,6 +49,9 @@ public interface NodeState {
   /** The copies that are being received. */
   List<CopyProgress> copies();
 
+  /** The partitions that refuse calls until a restore has ended. */
+  List<Integer> restoring();
+
   /** How many full copies this boot has completed. */
   long copiesReceived();
 

@@ -40,6 +40,7 @@ public final class NodeStates implements NodeState {
   private final long mostIdBytes;
   private final AtomicLong idBytes = new AtomicLong();
   private final Map<Integer, PartitionHandle> partitions = new HashMap<>();
+  private final TreeSet<Integer> restoring = new TreeSet<>();
   private final List<Listener> listeners = new ArrayList<>(1);
 
   /** The version of a store service that runs the calls in the first release's logs. */
@@ -180,6 +181,11 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
+  public List<Integer> restoring() {
+    return List.copyOf(restoring);
+  }
+
+  @Override
   public long copiesReceived() {
     return copies.copiesReceived();
   }
@@ -199,6 +205,15 @@ public final class NodeStates implements NodeState {
   }
 
   private final class EngineEvents implements Host.Events {
+    @Override
+    public void onRestoring(int partition, boolean isClosed) {
+      if (isClosed) {
+        restoring.add(partition);
+      } else {
+        restoring.remove(partition);
+      }
+    }
+
     @Override
     public void onIdsChanged(long bytes) {
       idBytes.addAndGet(bytes);

@@ -119,6 +119,8 @@ public sealed interface OperatorMessage {
    * @param underReplicated partitions with fewer members than they should have
    * @param unavailable partitions with no live primary, or one that waits for absent nodes
    * @param alone partitions that take writes on one disk although they should have more
+   * @param restoring partitions that would serve, but that a restore has closed
+   * @param minCopies as the cluster was created, like {@code copysets}
    * @param leader the leading manager's id
    * @param reconfigurations changes to partitions since the cluster was laid out
    * @param fullCopies finished copies as nodes report them; a new leader counts afresh
@@ -135,6 +137,9 @@ public sealed interface OperatorMessage {
       int underReplicated,
       int unavailable,
       int alone,
+      int restoring,
+      int minCopies,
+      int copysets,
       int nodes,
       int nodesUp,
       int expectedNodes,

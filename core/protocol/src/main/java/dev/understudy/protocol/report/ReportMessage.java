@@ -110,6 +110,7 @@ public sealed interface ReportMessage {
   /**
    * The periodic status report.
    *
+   * @param restoring partitions that a restore has closed, whoever leads them
    * @param damaged partitions found damaged while running, repeated until the report is answered
    */
   record Report(
@@ -125,6 +126,7 @@ public sealed interface ReportMessage {
       List<PartitionLoad> busiest,
       List<Integer> diverged,
       List<StoppedReplica> stopped,
+      List<Integer> restoring,
       List<CopyProgress> copies,
       long copiesReceived,
       long bytesReceived,

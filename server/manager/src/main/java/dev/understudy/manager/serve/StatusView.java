@@ -77,14 +77,18 @@ public final class StatusView {
     List<CopyStatus> copies = slots == null ? List.of() : progress.running(slots);
     int waiting = slots == null ? 0 : slots.waitingCount();
     Seat leader = raft.leader();
+    int restoring = restoring();
     return new OperatorMessage.Status(
         raft.cluster(),
         state.isLaidOut() ? state.plan().partitions() : 0,
         replicas,
-        state.entries().stream().mapToInt(entry -> serving(entry, inDoubt)).sum(),
+        state.entries().stream().mapToInt(entry -> serving(entry, inDoubt)).sum() - restoring,
         state.underReplicated(),
         unavailable.size() + impasses(),
         alone,
+        restoring,
+        state.hasPlan() ? state.plan().minCopies() : 0,
+        state.hasPlan() ? state.plan().copysetsPerNode() : 0,
         nodes.size(),
         (int) state.entries().stream().filter(e -> e.record().health().isAlive()).count(),
         state.hasPlan() ? state.plan().expectedNodes() : 0,
@@ -177,7 +181,7 @@ public final class StatusView {
     return new PartitionStatus(
         config.partition(),
         config.version(),
-        isServing(config),
+        isServing(config) && !isClosed(config),
         primary,
         config.members().stream().map(Member::node).filter(node -> node != primary).toList(),
         config.filling().stream()
@@ -202,6 +206,8 @@ public final class StatusView {
     int missing = state.plan().replicas() - config.completeMembers();
     if (isUnavailable(config)) {
       return Wait.of(config, state).describe();
+    } else if (isClosed(config)) {
+      return "a restore has closed it";
     } else if (missing <= 0) {
       return "";
     }
@@ -220,6 +226,24 @@ public final class StatusView {
         && isLed(config)
         && report.syncedVersion() >= config.term()
         && !report.notServing().contains(config.partition());
+  }
+
+  private boolean isClosed(Config config) {
+    ReportMessage.Report report = reportOf(config.primary().node());
+    return report != null && Collections.binarySearch(report.restoring(), config.partition()) >= 0;
+  }
+
+  private int restoring() {
+    return (int)
+        state.entries().stream()
+            .map(entry -> reportOf(entry.record().node()))
+            .filter(Objects::nonNull)
+            .flatMap(report -> report.restoring().stream())
+            .distinct()
+            .filter(state::hasPartition)
+            .map(state::config)
+            .filter(config -> isServing(config) && isClosed(config))
+            .count();
   }
 
   /** The nodes in doubt are the primaries of unavailable partitions. */
@@ -321,6 +345,13 @@ public final class StatusView {
       warnings.add(
           lackingMachine
               + " partitions take no writes until a second machine is up, as min_copies is 2");
+    }
+    int restoring = restoring();
+    if (restoring > 0) {
+      warnings.add(
+          restoring
+              + " partitions are closed by a restore. If it has stopped, run `restore` again, or"
+              + " `restore --give-up`");
     }
     warnings.addAll(Rollout.warnings(state));
     if (alone > 0) {

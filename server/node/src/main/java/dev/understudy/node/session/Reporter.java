@@ -42,6 +42,7 @@ final class Reporter {
   private int unsettledReports;
   private long keptAliveNanos;
   private boolean leaving;
+  private int reportedRestoring;
   private Strain.Level reportedLevel = Strain.Level.CALM;
 
   /** For each level of strain, when reaching it may next bring a report forward. */
@@ -73,6 +74,9 @@ final class Reporter {
   /** The leader must know at once when the strain grows, and then asks for further reports. */
   void measureStrain(boolean holdsUp) {
     gauge.sample(state.isBehind(), holdsUp);
+    if (state.restoring().size() != reportedRestoring) {
+      reportChange(0);
+    }
     Strain.Level level = gauge.strain().level();
     if (syncedVersion.getAsLong() != 0
         && level.compareTo(reportedLevel) > 0
@@ -153,6 +157,7 @@ final class Reporter {
             vitals.busiest(),
             vitals.diverged(),
             vitals.stopped(),
+            state.restoring(),
             state.copies(),
             state.copiesReceived(),
             state.bytesReceived(),
@@ -161,6 +166,7 @@ final class Reporter {
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;
     reportedLevel = report.strain().level();
+    reportedRestoring = report.restoring().size();
     reportedNanos = env.nanos();
     lastSequenceWithDamage = damaged.isEmpty() ? lastSequenceWithDamage : sequence;
     // The first retry finds a new leader. Later ones must not add up to a herd while there is none.

@@ -35,6 +35,7 @@ public final class StoreCalls {
   private long runnerTerm;
 
   private long appliedIndex;
+  private boolean isRestoring;
   private volatile boolean closed;
 
   /** Where the rows are. All but {@link #onDamaged} is called on the worker. */
@@ -131,8 +132,16 @@ public final class StoreCalls {
 
   /** Work that has not begun is left undone. */
   public void close() {
+    setRestoring(false);
     closed = true;
     endTerm();
+  }
+
+  private void setRestoring(boolean now) {
+    if (now != isRestoring && !closed) {
+      isRestoring = now;
+      shared.host.events().onRestoring(partition, now);
+    }
   }
 
   /** Any thread may ask. */
@@ -170,6 +179,7 @@ public final class StoreCalls {
     private final @Nullable Runner ranBy = runner;
     private @Nullable Status status;
     private byte[] result = NOTHING;
+    private boolean leftRestoring;
 
     Apply(Entry entry, @Nullable Answer answer) {
       super(StoreCalls.this);
@@ -196,11 +206,13 @@ public final class StoreCalls {
       }
       afterApplying(entry, ranBy);
       status = machine.status();
+      leftRestoring = machine.isRestoring();
       return null;
     }
 
     @Override
     void report() {
+      setRestoring(leftRestoring);
       Status outcome = closed ? null : status;
       if (outcome != null && entry.write() != null && entry.effect() == null) {
         shared.host.observer().onApplied(partition, entry, outcome, result);
@@ -223,6 +235,7 @@ public final class StoreCalls {
     private final int weightBytes;
     private final @Nullable Runner ranBy = runner;
     private Entry @Nullable [] decoded;
+    private boolean leftRestoring;
 
     ApplyRun(Entries run) {
       super(StoreCalls.this);
@@ -262,11 +275,14 @@ public final class StoreCalls {
         machine.apply(entry);
         afterApplying(entry, ranBy);
       }
+      leftRestoring = machine.isRestoring();
       return null;
     }
 
     @Override
-    void report() {}
+    void report() {
+      setRestoring(leftRestoring);
+    }
 
     @Override
     public int cost() {

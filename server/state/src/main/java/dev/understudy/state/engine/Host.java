@@ -33,6 +33,9 @@ public record Host(
 
     void onDamaged(int partition, String reason);
 
+    /** A restore has closed the partition, or it is no longer closed here. */
+    default void onRestoring(int partition, boolean isClosed) {}
+
     /** Request ids take so much more, or less. It is called on any thread. */
     default void onIdsChanged(long bytes) {}
   }
