@@ -66,6 +66,9 @@ public final class LogTail {
     private List<Address> members = List.of();
     private long patienceNanos = PATIENCE_NANOS;
 
+    /** Counts the questions that are settled or withdrawn. Only the next one's answer is used. */
+    private long settled;
+
     /** A primary's commit point, and a time before it was asked for that. */
     private long goalIndex = Long.MAX_VALUE;
 
@@ -79,17 +82,43 @@ public final class LogTail {
     void locate() {
       listener.locate(
           partition,
-          found -> {
-            if (!found.equals(members)) {
-              patienceNanos = PATIENCE_NANOS;
-            }
-            members = found;
-            if (found.isEmpty()) {
-              retry();
-            } else {
-              ask(0, true);
+          this::onLocated);
+    }
+
+    private void onLocated(List<Address> found) {
+      if (!found.equals(members)) {
+        patienceNanos = PATIENCE_NANOS;
+      }
+      members = found;
+      if (found.isEmpty()) {
+        retry();
+      } else {
+        ask(0, true);
+      }
+    }
+
+    /** Patience that has grown for a slow link must not be spent on a node that is replaced. */
+    private void watchRoute(long question, int member) {
+      env.schedule(
+          2 * PATIENCE_NANOS,
+          () -> {
+            if (settled == question) {
+              listener.locate(partition, found -> onRouteWhileWaiting(question, member, found));
             }
           });
+    }
+
+    private void onRouteWhileWaiting(long question, int member, List<Address> found) {
+      if (settled != question) {
+        return;
+      }
+      int place = found.indexOf(members.get(member));
+      if (found.isEmpty() || (member == 0 ? place == 0 : place >= 0)) {
+        watchRoute(question, member);
+      } else {
+        settled++;
+        onLocated(found);
+      }
     }
 
     private void retry() {
@@ -100,11 +129,17 @@ public final class LogTail {
     private void ask(int member, boolean goneSoFar) {
       long askedMillis = env.wallMillis();
       long askedNanos = env.nanos();
+      long question = settled;
+      watchRoute(question, member);
       links.ask(
           members.get(member),
           tag -> new LogMessage.Ask(tag, partition, at, member == 0),
           patienceNanos,
           answer -> {
+            if (settled != question) {
+              return;
+            }
+            settled++;
             // Without this, a slow link would never carry a large entry.
             long wanted = Math.max(patienceNanos / 2, 2 * (env.nanos() - askedNanos));
             patienceNanos = Math.max(PATIENCE_NANOS, Math.min(MOST_PATIENCE_NANOS, wanted));
