@@ -10,10 +10,13 @@ import dev.understudy.cli.options.LaunchOptions;
 import dev.understudy.cli.options.OutputOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
+import dev.understudy.process.FixedSettings;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.support.Hosts;
 import dev.understudy.process.support.Json;
+import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.settings.Tuning;
+import dev.understudy.workload.scenario.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -97,7 +100,8 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     // A mistake should show before any process starts.
-    Tuning.timing(launch.tuning.settings());
+    Settings given = launch.tuning.settings();
+    Tuning.timing(given);
     boolean existed = ClusterFile.existsIn(directory);
     try (LocalCluster cluster = new LocalCluster(directory, false, this::plan);
         Operations operations = cluster.operations()) {
@@ -105,26 +109,34 @@ final class ClusterUpCommand implements Callable<Integer> {
       System.err.printf(
           "Started %d of %d processes; their logs are in %s%n",
           started.size(), cluster.processes().size(), cluster.root().resolve("logs"));
-      try {
-        if (timeoutSeconds > 0) {
-          System.err.println(
-              Operations.summary(
-                  cluster.await(
-                      operations,
-                      started,
-                      Operations::isUp,
-                      Duration.ofSeconds(timeoutSeconds))));
+      if (timeoutSeconds > 0) {
+        Status status;
+        try {
+          status =
+              cluster.await(
+                  operations, started, Operations::isUp, Duration.ofSeconds(timeoutSeconds));
+        } catch (Failure failure) {
+          if (!existed && hosts == null) {
+            cluster.stopAll();
+          }
+          throw failure;
         }
-      } catch (Failure failure) {
-        if (!existed && hosts == null) {
-          cluster.stopAll();
-        }
-        throw failure;
+        System.err.println(Operations.summary(status));
+        requireInForce(cluster, FixedSettings.of(status).contradicting(given));
       }
     }
     ClusterFile file = ClusterFile.read(directory);
     System.out.println(output.json() ? Json.line(file) : file.address());
     return 0;
+  }
+
+  /** Only the managers know what the cluster was created with, so this waits until they run. */
+  private static void requireInForce(LocalCluster cluster, FixedSettings ignored)
+      throws IOException {
+    if (!ignored.inForce().isEmpty()) {
+      cluster.forgetSettings(ignored.inForce().keySet());
+      throw new IllegalArgumentException(ignored.complaint() + ". It is running.");
+    }
   }
 
   private ClusterFile plan() throws IOException {
@@ -189,9 +201,14 @@ final class ClusterUpCommand implements Callable<Integer> {
               + shape.nodes()
               + " nodes; `cluster remove` takes one out");
     }
-    return file.with(
-        shape.withNodes(Objects.requireNonNullElse(nodes, shape.nodes())),
-        launch.over(file.launch().withFaults(faults || file.launch().faults())));
+    Launch next = launch.over(file.launch().withFaults(faults || file.launch().faults()));
+    List<String> dropped = file.launch().optionsMissingFrom(next);
+    if (!dropped.isEmpty()) {
+      System.err.println(
+          "These earlier options no longer apply; repeat any that should stay: "
+              + String.join(" ", dropped));
+    }
+    return file.with(shape.withNodes(Objects.requireNonNullElse(nodes, shape.nodes())), next);
   }
 
   private void requireSame(String option, @Nullable Object given, Object stored) {

@@ -2,7 +2,9 @@ package dev.understudy.cli.cluster;
 
 import dev.understudy.process.options.StoreKind;
 import dev.understudy.workload.scenario.Settings;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How a machine's processes are started. Unlike the {@link ClusterLayout}, most of it may change
@@ -35,6 +37,19 @@ public record Launch(
   public Launch withTuning(List<String> options) {
     return new Launch(
         store, coresPerNode, heapMb, small, faults, recordMb, jvm, service, security, options);
+  }
+
+  /** Of the groups that are replaced whole, the options that a later launch lacks. */
+  public List<String> optionsMissingFrom(Launch later) {
+    List<String> missing = new ArrayList<>(replaceableOptions());
+    missing.removeAll(later.replaceableOptions());
+    return missing;
+  }
+
+  private List<String> replaceableOptions() {
+    return Stream.of(jvm.stream().map(option -> "--jvm=" + option).toList(), security, tuning)
+        .flatMap(List::stream)
+        .toList();
   }
 
   public Launch withFaults(boolean on) {

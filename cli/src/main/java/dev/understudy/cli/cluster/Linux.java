@@ -17,7 +17,7 @@ public final class Linux {
   private Linux() {}
 
   /** A process's arguments; none if it has ended. */
-  static List<String> commandOf(long pid) {
+  public static List<String> commandOf(long pid) {
     return List.of(read(pid, "cmdline").split("\0", -1));
   }
 

@@ -122,8 +122,7 @@ public final class LocalCluster implements AutoCloseable {
     List<String> shared = down.isEmpty() ? List.of() : SharedFiles.prepare(root, file.launch());
     for (LocalProcess process : down) {
       Place place = process.place();
-      List<String> command = new ArrayList<>(tethered ? List.of() : List.of("setsid"));
-      command.addAll(commands.java(place, shared));
+      List<String> command = new ArrayList<>(commands.java(place, shared));
       command.addAll(commands.arguments(place, process.directory(), file.foundingNodes()));
       if (file.launch().faults()) {
         Files.createDirectories(process.faultFile().getParent());
@@ -147,6 +146,9 @@ public final class LocalCluster implements AutoCloseable {
                   place.port(),
                   place.httpPort() == 0 ? null : place.httpPort(),
                   process.log().toString())));
+      if (!tethered) {
+        process.release();
+      }
     }
     return down;
   }
@@ -191,6 +193,16 @@ public final class LocalCluster implements AutoCloseable {
   /** Keeps a process from being started again. */
   public synchronized void forget(LocalProcess process) throws IOException {
     save(file.without(process.name()));
+  }
+
+  /** Keeps those keys of {@code --set} from being given to any process again. */
+  public synchronized void forgetSettings(Set<String> keys) throws IOException {
+    List<String> kept =
+        file.launch().tuning().stream()
+            .filter(
+                option -> keys.stream().noneMatch(key -> option.startsWith("--set=" + key + "=")))
+            .toList();
+    save(file.with(file.shape(), file.launch().withTuning(kept)));
   }
 
   /** Everything acknowledged is on disk, and with all going there is nobody to hand over to. */

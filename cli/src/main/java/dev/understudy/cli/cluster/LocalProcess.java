@@ -4,9 +4,9 @@ import dev.understudy.cli.cluster.ClusterLayout.Place;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.Server;
 import dev.understudy.process.support.Waiting;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
@@ -14,12 +14,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node or manager of this machine, whether it is running or not. */
 public final class LocalProcess {
   private static final int SHOWN_LOG_LINES = 12;
+
+  /** Runs its arguments once a line has come, and ends if its input does first. */
+  private static final List<String> HELD =
+      List.of("setsid", "sh", "-c", "read -r go && exec \"$@\" </dev/null", "understudy");
 
   private final Place place;
   private final Path root;
@@ -75,12 +81,16 @@ public final class LocalProcess {
     return pid;
   }
 
+  /**
+   * One that is not tethered waits for {@link #release}, so that none outlives this JVM before its
+   * pid is on record.
+   */
   void start(List<String> command, boolean tethered) throws IOException {
     Files.createDirectories(log().getParent());
     logStart = Files.exists(log()) ? Files.size(log()) : 0;
     ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .redirectInput(tethered ? Redirect.PIPE : Redirect.from(new File("/dev/null")))
+        new ProcessBuilder(
+                tethered ? command : Stream.concat(HELD.stream(), command.stream()).toList())
             .redirectOutput(Redirect.appendTo(log().toFile()))
             .redirectErrorStream(true);
     // By default the C library keeps up to eight heaps for each core of the machine.
@@ -88,6 +98,12 @@ public final class LocalProcess {
     Process started = builder.start();
     pid = started.pid();
     child = started;
+  }
+
+  void release() throws IOException {
+    try (OutputStream input = Objects.requireNonNull(child).getOutputStream()) {
+      input.write('\n');
+    }
   }
 
   /** Whether it has joined the cluster since this JVM started it. */

@@ -61,6 +61,7 @@ public final class ManagerCommand implements Callable<Integer> {
     String name = "manager:" + server.id();
     // Managers are few and every failover waits for them, so they take no gap between turns.
     return new Server(name, server, 0)
+        .whenReady((loop, role) -> FixedSettings.watch(loop, role, settings))
         .run(name, List.of("raft"), MAX_CONNECTIONS, (env, loop, directory) -> Program.of(options));
   }
 

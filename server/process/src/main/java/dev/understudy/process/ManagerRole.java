@@ -29,6 +29,11 @@ public final class ManagerRole implements Role, Observer {
   }
 
   @Override
+  public FixedSettings fixedSettings() {
+    return FixedSettings.of(manager.status());
+  }
+
+  @Override
   public void leave(Runnable mayStop) {
     manager.leave(mayStop);
   }

@@ -23,6 +23,11 @@ public interface Role {
     return null;
   }
 
+  /** What the cluster was created with, if this is a manager that knows. */
+  default FixedSettings fixedSettings() {
+    return FixedSettings.NONE;
+  }
+
   /** Hands over what it leads, and calls back. */
   void leave(Runnable mayStop);
 

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public final class Server implements Endpoints.Roles {
   private final @Nullable FaultFile faults;
   private volatile boolean leaving;
   private volatile int exitCode;
+  private BiConsumer<Environment, Role> onReady = (loop, role) -> {};
 
   /** Says what a loop is to run. It is asked on that loop. */
   public interface Starter {
@@ -64,6 +66,12 @@ public final class Server implements Endpoints.Roles {
     if (options.tethered) {
       var unused = Waiting.inBackground("tether", Server::stopAtEndOfInput);
     }
+  }
+
+  /** Sets what runs on each loop once all have joined the cluster. It is not recorded. */
+  Server whenReady(BiConsumer<Environment, Role> task) {
+    onReady = task;
+    return this;
   }
 
   /**
@@ -115,6 +123,7 @@ public final class Server implements Endpoints.Roles {
     while (leaving || !all(Role::isReady).join()) {
       Waiting.millis(20);
     }
+    hosted.forEach(each -> each.loop().execute(() -> onReady.accept(each.loop(), each.role())));
     System.out.println(name + READY);
     System.err.println("understudy: stopped: " + awaitDoom());
     exitCode = 1;

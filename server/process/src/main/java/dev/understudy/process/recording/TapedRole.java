@@ -1,5 +1,6 @@
 package dev.understudy.process.recording;
 
+import dev.understudy.process.FixedSettings;
 import dev.understudy.process.Role;
 import dev.understudy.process.web.Metrics;
 import dev.understudy.protocol.Observer;
@@ -38,6 +39,11 @@ public final class TapedRole implements Role {
   public void leave(Runnable mayStop) {
     leavers.add(mayStop);
     leave.fire();
+  }
+
+  @Override
+  public FixedSettings fixedSettings() {
+    return role().fixedSettings();
   }
 
   @Override

@@ -80,9 +80,7 @@ public final class LogTail {
     }
 
     void locate() {
-      listener.locate(
-          partition,
-          this::onLocated);
+      listener.locate(partition, this::onLocated);
     }
 
     private void onLocated(List<Address> found) {
