@@ -7,4 +7,6 @@ The node then stopped on its dismissal, and its dead entry stayed.
 
 **Fix.** The leader remembers the processes that it removed, and refuses their registration. `OperationsTest` slows the managers' disks and tries seven phases, two of which fail without that.
 
-**Left.** A leader that takes over within that moment does not know of the removal's process. `remove-node` can be repeated.
+**Again,** on a tester's real processes: a node that was frozen during its removal had no connection to be told on, and joined when it woke.
+The replicated state now keeps the last record of each removed node, also through snapshots and rebuilds, and refuses that process. One that is started anew may join.
+`RebuildTroublesTest.aRemovedNodeThatWasOnlyFrozenStaysOut` shows it.

@@ -3,6 +3,7 @@ package dev.understudy.cli;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.ManagerCommand;
 import dev.understudy.process.NodeCommand;
+import dev.understudy.process.support.Json;
 import dev.understudy.runtime.LogPipe;
 import dev.understudy.runtime.SetupException;
 import dev.understudy.workload.scenario.ScenarioException;
@@ -18,6 +19,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -86,7 +88,7 @@ public final class Main {
     line.setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(Main::onBadUsage)
-        .setExecutionExceptionHandler((failure, where, parsed) -> onFailure(failure));
+        .setExecutionExceptionHandler((failure, where, parsed) -> onFailure(failure, where));
     int exitCode = isIntact(arguments) ? line.execute(arguments) : 2;
     LogPipe.drain();
     System.exit(exitCode);
@@ -108,6 +110,9 @@ public final class Main {
     return true;
   }
 
+  /** The last line of a command that fails with {@code --json}. */
+  record Refusal(boolean ok, String error) {}
+
   private static int onBadUsage(CommandLine.ParameterException bad, String[] arguments) {
     CommandLine command = bad.getCommandLine();
     System.err.println("understudy: " + bad.getMessage());
@@ -120,13 +125,22 @@ public final class Main {
     return 2;
   }
 
-  private static int onFailure(Throwable failure) {
+  private static int onFailure(Throwable failure, CommandLine command) {
     Throwable cause = failure;
     while ((cause instanceof CompletionException
             || cause instanceof ExecutionException
             || cause instanceof UncheckedIOException)
         && cause.getCause() != null) {
       cause = cause.getCause();
+    }
+    // A call prints its own, with the outcome.
+    if (command.getParseResult().hasMatchedOption("--json")
+        && !(command.getCommand() instanceof CallCommand)) {
+      String error =
+          cause instanceof IOException
+              ? describe(cause)
+              : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+      System.out.println(Json.line(new Refusal(false, error)));
     }
     if (cause instanceof IllegalArgumentException
         || cause instanceof SetupException

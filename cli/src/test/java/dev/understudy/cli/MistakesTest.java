@@ -2,6 +2,7 @@ package dev.understudy.cli;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.cli.cluster.FreePorts;
 import dev.understudy.process.support.Hosts;
@@ -64,6 +65,12 @@ class MistakesTest {
     assertThrows(
         IllegalArgumentException.class,
         () -> Hosts.requireReachable("localhost", List.of("0.0.0.0")));
+  }
+
+  @Test
+  void aRefusalEndsInJsonIfThatIsAskedFor() throws Exception {
+    String out = Run.start(scratch, "recover", "--cluster", "127.0.0.1:" + port, "--json").exits(1);
+    assertTrue(out.startsWith("{\"ok\":false,\"error\":") && out.contains("no manager"), out);
   }
 
   @Test

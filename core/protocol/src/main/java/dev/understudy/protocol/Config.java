@@ -4,6 +4,7 @@ import dev.understudy.protocol.wire.AboutPartition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +48,36 @@ public record Config(
    * @param vouchers formers that may have acknowledged writes above the floor. A takeover that no
    *     sure member answers must hear them all, but their answers alone never suffice.
    * @param doubtedOpenings the first entries of the latest terms that began on doubted logs
+   * @param gaps where managers that had lost their memory went on from an earlier configuration
    */
-  public record Evidence(EntryId floor, List<Integer> vouchers, List<EntryId> doubtedOpenings) {
+  public record Evidence(
+      EntryId floor, List<Integer> vouchers, List<EntryId> doubtedOpenings, List<Gap> gaps) {
     public static final Evidence NONE = new Evidence(EntryId.START, List.of(), List.of());
+
+    public Evidence(EntryId floor, List<Integer> vouchers, List<EntryId> doubtedOpenings) {
+      this(floor, vouchers, doubtedOpenings, List.of());
+    }
+  }
+
+  /**
+   * Terms of which this history knows nothing. A log that ends in one is of a forgotten history,
+   * and may hold any acknowledged write.
+   *
+   * @param waived the nodes whose copies an operator has since given up
+   */
+  public record Gap(long afterTerm, long beforeTerm, List<Integer> waived) {
+    private static final int KEPT = 16;
+
+    public boolean contains(long term) {
+      return afterTerm < term && term < beforeTerm;
+    }
+
+    /** The latest of those gaps, and then this one. */
+    public List<Gap> after(List<Gap> earlier) {
+      return Stream.concat(
+              earlier.stream().skip(Math.max(0, earlier.size() + 1 - KEPT)), Stream.of(this))
+          .toList();
+    }
   }
 
   /** Whether members that are all on one machine may commit. */
@@ -130,6 +158,13 @@ public record Config(
     return committedTerm >= forcedAt
         && evidence.doubtedOpenings().stream()
             .anyMatch(opening -> opening.index() <= index && opening.term() > committedTerm);
+  }
+
+  /** Whether a log on that node, which ends in that term, is of a forgotten history (rule 7). */
+  public boolean hasForgotten(int node, long lastTerm) {
+    return !evidence.gaps().isEmpty()
+        && evidence.gaps().stream()
+            .anyMatch(gap -> gap.contains(lastTerm) && !gap.waived().contains(node));
   }
 
   /** Every node that the configuration names in any role, each once. */

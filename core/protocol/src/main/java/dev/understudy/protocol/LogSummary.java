@@ -27,6 +27,15 @@ public record LogSummary(List<Run> runs, long lastIndex) {
     return runs.get(runs.size() - 1).term();
   }
 
+  /** No later term has an entry here but its opening. What lies below the base may be a write. */
+  public long lastWrittenTerm() {
+    int run = runs.size() - 1;
+    while (run > 0 && endOf(run) == runs.get(run).firstIndex()) {
+      run--;
+    }
+    return runs.get(run).term();
+  }
+
   /** The term at an index from the base through the last. */
   public long termAt(long index) {
     int run = runs.size() - 1;

@@ -16,7 +16,10 @@ public interface NodeLog {
   /** The epoch of the managers that this node last joined. It starts at 0. */
   long epoch();
 
-  /** Ties the directory to a cluster and to an epoch, which never falls, durably. */
+  /**
+   * Ties the directory to a cluster and to an epoch, which never falls, durably. Only a directory
+   * without partitions can change its cluster.
+   */
   void join(long cluster, long epoch, Runnable done);
 
   /** The partitions that have a log or a note here, in ascending order. */

@@ -126,7 +126,7 @@ public final class SharedLog implements NodeLog {
     if (joinedEpoch < epoch) {
       throw new IllegalArgumentException("epoch " + joinedEpoch + " cannot follow " + epoch);
     }
-    if (cluster != 0 && cluster != joined) {
+    if (cluster != 0 && cluster != joined && !partitions().isEmpty()) {
       env.halt(
           "this data directory belongs to cluster %016x, not to %016x".formatted(cluster, joined));
       return;

@@ -216,7 +216,7 @@ final class Leadership implements NodeLinks.Listener {
   private void onReport(NodeLink link, NodeView view, ReportMessage.Report report) {
     judges.vitals().onReport(view, report);
     pusher.onReport(view, report.syncedVersion());
-    operations.onReport(view);
+    operations.onReport(view, report);
     if (state.isLaidOut() && !agenda.isRushed()) {
       link.keepTold(charter());
     }

@@ -17,6 +17,7 @@ import dev.understudy.manager.state.Snapshot;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.report.RebuildMessage;
@@ -56,6 +57,10 @@ public final class Manager {
   private final Rebuilds rebuilds;
   private final List<Runnable> leavers = new ArrayList<>();
   private ClusterState state;
+
+  /** The state that a rebuild has taken away, until the new group has given another. */
+  private @Nullable ClusterState dropped;
+
   private @Nullable Leadership leadership;
   private long messages;
 
@@ -86,7 +91,7 @@ public final class Manager {
             env,
             switchboard,
             () -> state,
-            this::addresses,
+            this::addressesForClients,
             this::shouldLeaveRoutesToFollowers,
             counter);
     switchboard.accept(Hello.Purpose.OPERATIONS, OperatorMessage.CODEC, Operators::new);
@@ -94,7 +99,7 @@ public final class Manager {
     hearing = new Hearing(env, raft, options.id(), this::tellLeader);
     rebuilds =
         new Rebuilds(
-            new Coordinator(env, options.id(), options.address(), raft, links, () -> state));
+            new Coordinator(env, options.id(), options.address(), raft, links, this::memory));
   }
 
   /** Recovers from the disk, listens, and joins the other managers. */
@@ -143,7 +148,7 @@ public final class Manager {
   public OperatorMessage.Status status() {
     StatusView view =
         leadership == null
-            ? new StatusView(state, raft, null, null, null)
+            ? new StatusView(state, raft, null, null)
             : leadership.operations().view();
     return view.status(messages);
   }
@@ -163,6 +168,17 @@ public final class Manager {
 
   private List<NodeAddress> addresses() {
     return raft.seats().stream().map(seat -> new NodeAddress(seat.id(), seat.address())).toList();
+  }
+
+  /** A manager that has lost or dropped its log still knows whom it was started with. */
+  private List<NodeAddress> addressesForClients() {
+    return raft.seats().isEmpty()
+        ? options.managers().stream().map(each -> new NodeAddress(NodeIds.NONE, each)).toList()
+        : addresses();
+  }
+
+  private ClusterState memory() {
+    return dropped == null ? state : dropped;
   }
 
   private List<NodeAddress> addressesForNodes() {
@@ -237,6 +253,7 @@ public final class Manager {
     public void apply(long term, long index, byte[] command) {
       Outcomes batch = Outcomes.decode(command);
       state.apply(term, index, batch);
+      dropped = state.isLaidOut() ? null : dropped;
       if (leadership != null) {
         leadership.onApplied(index, batch);
       }
@@ -250,12 +267,14 @@ public final class Manager {
     @Override
     public void reset() {
       stopLeading();
+      dropped = state.isLaidOut() ? state : dropped;
       state = new ClusterState(env::nanos, new Changes());
     }
 
     @Override
     public void restore(byte[] chunk) {
       state.restore(Outcomes.decode(chunk));
+      dropped = state.isLaidOut() ? null : dropped;
     }
 
     @Override

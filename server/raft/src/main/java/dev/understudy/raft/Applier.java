@@ -4,6 +4,8 @@ import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +69,7 @@ final class Applier {
       }
       LogEntry entry = log.get(++scannedIndex);
       if (entry.kind() == LogEntry.Kind.COMMAND) {
-        state.apply(entry.term(), scannedIndex, joinParts(log, entry));
+        state.apply(entry.term(), scannedIndex, joinParts(log, appliedIndex, scannedIndex));
       }
       if (entry.kind() != LogEntry.Kind.PART) {
         appliedIndex = scannedIndex;
@@ -76,12 +78,27 @@ final class Applier {
     return false;
   }
 
-  private byte[] joinParts(RaftLog log, LogEntry last) {
-    if (scannedIndex == appliedIndex + 1) {
-      return last.bytes();
+  List<byte[]> unapplied(RaftLog log) {
+    List<byte[]> commands = new ArrayList<>();
+    long before = appliedIndex;
+    for (long index = before + 1;
+        !loading && before >= log.baseIndex() && index <= log.lastIndex();
+        index++) {
+      LogEntry.Kind kind = log.get(index).kind();
+      if (kind == LogEntry.Kind.COMMAND) {
+        commands.add(joinParts(log, before, index));
+      }
+      before = kind == LogEntry.Kind.PART ? before : index;
     }
-    Encoder command = new Encoder((int) log.weightBetween(appliedIndex, scannedIndex));
-    for (long index = appliedIndex + 1; index <= scannedIndex; index++) {
+    return commands;
+  }
+
+  private static byte[] joinParts(RaftLog log, long afterIndex, long lastIndex) {
+    if (lastIndex == afterIndex + 1) {
+      return log.get(lastIndex).bytes();
+    }
+    Encoder command = new Encoder((int) log.weightBetween(afterIndex, lastIndex));
+    for (long index = afterIndex + 1; index <= lastIndex; index++) {
       byte[] part = log.get(index).bytes();
       command.putRaw(part, 0, part.length);
     }

@@ -19,6 +19,8 @@ final class Founding {
   private static final long FRESH_NANOS = 1_000_000_000;
   private static final long COMPLAIN_EVERY_NANOS = 5_000_000_000L;
 
+  private static final String UNASKED = "no manager was started with init";
+
   private final Replica replica;
   private final RaftOptions options;
   private final boolean everUsed;
@@ -26,6 +28,7 @@ final class Founding {
   private final Set<Long> clustersOfListed = new TreeSet<>();
   private long complainAtNanos;
   private boolean forbidden;
+  private String obstacle = "";
 
   private record Answer(Seat seat, RaftMessage.Standing standing, long atNanos) {}
 
@@ -38,6 +41,10 @@ final class Founding {
 
   boolean isBlank() {
     return replica.cluster() == 0 && !everUsed && !forbidden && replica.storage.arePromisesSynced();
+  }
+
+  boolean areAllBlank() {
+    return replica.cluster() == 0 && obstacle.equals(UNASKED);
   }
 
   /** For the rest of this run, no cluster is created with this manager. */
@@ -71,7 +78,7 @@ final class Founding {
     }
     List<Seat> seats = new ArrayList<>();
     seats.add(new Seat(options.id(), options.address(), replica.disk(), true));
-    String obstacle = gather(seats);
+    obstacle = gather(seats);
     if (!obstacle.isEmpty()) {
       if (replica.env.nanos() >= complainAtNanos) {
         complainAtNanos = replica.env.nanos() + COMPLAIN_EVERY_NANOS;
@@ -108,7 +115,7 @@ final class Founding {
       seats.add(answer.seat);
     }
     if (!asked) {
-      return "no manager was started with init";
+      return UNASKED;
     } else if (!isBlank() || !options.managers().contains(options.address())) {
       return "its directory is not blank, or it is not among the managers listed";
     }

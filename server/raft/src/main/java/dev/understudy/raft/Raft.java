@@ -34,6 +34,9 @@ public interface Raft {
 
   long term();
 
+  /** The commands in this log that have not been applied, and may never be. */
+  List<byte[]> unapplied();
+
   /** How long a write to this manager's log takes at present. */
   long syncNanos();
 

@@ -58,6 +58,11 @@ final class RaftNode implements Raft {
   }
 
   @Override
+  public List<byte[]> unapplied() {
+    return replica == null ? List.of() : applier.unapplied(replica.log);
+  }
+
+  @Override
   public long syncNanos() {
     return replica == null ? 0 : replica.storage.syncNanos();
   }

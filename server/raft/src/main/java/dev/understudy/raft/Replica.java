@@ -31,7 +31,7 @@ final class Replica implements Links.Listener {
   final Roll roll;
   final Noise noise;
   private final RaftOptions options;
-  private final Founding founding;
+  final Founding founding;
   private final Runnable notifySoon;
   private @Nullable Leader leader;
   private long announcedSequence;

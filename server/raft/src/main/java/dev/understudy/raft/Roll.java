@@ -55,7 +55,9 @@ final class Roll {
   /** Null while there is a leader, or an election could be won as far as this manager can tell. */
   @Nullable Wait waiting() {
     Membership membership = replica.log.membership();
-    if (!isLeaderless() || membership.seats().isEmpty()) {
+    if (isLeaderless() && replica.founding.areAllBlank()) {
+      return new Wait(Wait.Kind.BLANK, List.of());
+    } else if (!isLeaderless() || membership.seats().isEmpty()) {
       return null;
     }
     List<Integer> awaited =

@@ -16,7 +16,9 @@ public record Wait(Kind kind, List<Integer> awaited) {
     /** Too few voters answer. */
     MAJORITY,
     /** Too few voters have their disks, even with those that do not answer. */
-    DISKS
+    DISKS,
+    /** Every manager is blank, and none was told to create a cluster. */
+    BLANK
   }
 
   /** The cause and the way out, for an operator. */
@@ -30,12 +32,14 @@ public record Wait(Kind kind, List<Integer> awaited) {
               + " may have been restored from an image. Start it; or, if it is gone for good, run"
               + " `understudy write-off "
               + names
-              + " --yes`";
+              + " --yes`. They go on unasked only once every node has restarted, and answers with its copies intact";
       case MAJORITY ->
           "the managers wait for "
               + names
               + ": the rest are no majority. Start them; or, if their disks are gone for good,"
               + " start empty managers and run `understudy rebuild-managers --yes`";
+      case BLANK ->
+          "no manager is in a cluster. If they have lost their disks, run `understudy rebuild-managers`; to create a new cluster, start one with --init";
       case DISKS ->
           "half or more of the managers have lost their disks or were restored from images; run"
               + " `understudy rebuild-managers --yes`";

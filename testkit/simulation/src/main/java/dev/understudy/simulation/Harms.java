@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** Tells the checkers what is done to disks, and says when a scenario's rule forbids more. */
 final class Harms {
@@ -86,19 +87,29 @@ final class Harms {
     // Only the managers could tell an old image or a given-up history from the latest.
     boolean needsManagers = checkers.acknowledgements().mayMislead();
     // Nor can they be rebuilt from nothing.
-    needsManagers |=
-        !checkers.disks().isAnyUnharmed(node -> node >= 0 && !cluster.node(node).equals(host));
+    boolean isLastWitness =
+        !checkers.disks().isAnyUnharmed(node -> isNamed(node) && !cluster.node(node).equals(host));
+    needsManagers |= isLastWitness;
     boolean mayTakeAll = noticed && allowsDisasters();
     int manager = cluster.managers.indexOf(host);
     if (manager >= 0) {
       mayTakeAll &= !needsManagers || checkers.acknowledgements().keepsEveryWrite();
       return managers.canSpare(manager, cluster.managerLeader(), mayTakeAll);
+    } else if (isLastWitness && managers.haveLostHalf()) {
+      return false;
     }
     return checkers
         .acknowledgements()
         .canSpare(
             node -> cluster.node(node).equals(host),
             mayTakeAll && !(needsManagers && managers.haveEverLostHalf()));
+  }
+
+  /** A node that has never held anything may not have been told of the cluster. */
+  private boolean isNamed(int node) {
+    return IntStream.range(0, checkers.configurations().partitions())
+        .mapToObj(checkers.configurations()::of)
+        .anyMatch(config -> config != null && config.nodes().contains(node));
   }
 
   private void tell(Machine machine, IntConsumer ofNode, IntConsumer ofManager) {

@@ -2,19 +2,28 @@ package dev.understudy.simulation;
 
 import static dev.understudy.simulation.RebuildTest.wipeManagers;
 import static dev.understudy.simulation.Seen.decided;
+import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.env.Environment.Level;
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.operations.OperatorMessage.Recover;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.protocol.operations.OperatorMessage.RemoveNode;
 import dev.understudy.service.Services;
 import dev.understudy.simulation.RebuildTest.Command;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rebuild of the managers forgets nothing that a node or a manager still knows. */
 class RebuildMemoryTest {
@@ -38,6 +47,119 @@ class RebuildMemoryTest {
       story.client.append("after");
       assertEquals(List.of("before", "after"), story.client.bodies());
     }
+  }
+
+  /** With two managers wiped, the one that is left has not rebooted. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void oldImagesOfTheNodesAreNotBelieved(int wipedManagers) {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      story.run(ofSeconds(4));
+      List<Drive.Snapshot> images = IntStream.range(0, 3).mapToObj(story::image).toList();
+      story.client.append("after the images");
+      story.run(ofSeconds(4));
+      IntStream.range(0, 3).forEach(node -> story.rollBack(node, images.get(node)));
+      rebuild(story, wipedManagers, List.of(0, 1, 2));
+
+      story.assertWaits(ofSeconds(10));
+      assertTrue(story.count(logged(Level.ALARM, "less than it synced")) > 0);
+    }
+  }
+
+  /** The manager that is given the order has been down since before the images were taken. */
+  @Test
+  void whatAnotherManagerKnowsCountsToo() {
+    try (Story story = new Story(1, "fleet.managers", 5)) {
+      story.client.append("before");
+      Host stale = story.cluster.managers.get(3);
+      stale.hold(Machine::kill);
+      story.run(ofSeconds(3));
+      List<Drive.Snapshot> images = IntStream.range(0, 3).mapToObj(story::image).toList();
+      story.client.append("after the images");
+      story.run(ofSeconds(4));
+      IntStream.range(0, 3).forEach(node -> story.rollBack(node, images.get(node)));
+      wipeManagers(story, 3);
+      story.run(ofSeconds(3));
+      stale.release();
+      IntStream.range(0, 3).forEach(story::start);
+      new Command(story, List.of(stale.loops.get(0).address())).run(true);
+
+      story.assertWaits(ofSeconds(10));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aForgottenRecoveryIsTakenUpIfNothingHasBeenWrittenSince(int rebuilds) {
+    try (Story story = new Story(1, "fleet.nodes", 6)) {
+      List<Integer> late = forgetARecovery(story);
+      for (int again = 1; again < rebuilds; again++) {
+        rebuild(story, 3, List.of());
+        story.run(ofSeconds(3));
+      }
+
+      story.start(late.get(0));
+      story.run(ofSeconds(3));
+      story.assertWaits(ofSeconds(5));
+      late.stream().skip(1).forEach(story::start);
+      assertEquals(List.of("new history"), story.client.bodies());
+      new StoryOperator(story).awaitWhole();
+    }
+  }
+
+  @Test
+  void aForgottenRecoveryIsKeptWithAnAlarmIfSomethingHasBeenWrittenSince() {
+    try (Story story = new Story(1, "fleet.nodes", 6)) {
+      List<Integer> late = forgetARecovery(story);
+      story.client.append("since");
+
+      late.forEach(story::start);
+      story.run(ofSeconds(10));
+      assertEquals(List.of("old history", "since"), story.client.bodies());
+      for (int node : late) {
+        assertTrue(story.count(logged(Level.ALARM, "they are kept").on(story.node(node))) > 0);
+        story.stop(node, Machine::powerLoss);
+        story.start(node);
+      }
+
+      story.config().nodes().forEach(node -> story.stop(node, Machine::powerLoss));
+      story.run(ofSeconds(10));
+      recover(new StoryOperator(story));
+      assertEquals(List.of("new history"), story.client.bodies());
+    }
+  }
+
+  /**
+   * Recovers the partition on nodes that join after its members died, and then rebuilds the
+   * managers from those members alone. Gives the newcomers, which are down.
+   */
+  private static List<Integer> forgetARecovery(Story story) {
+    List<Integer> first = story.config().nodes();
+    List<Integer> late = IntStream.range(0, 6).filter(n -> !first.contains(n)).boxed().toList();
+    StoryOperator operator = new StoryOperator(story);
+    for (int node : late) {
+      story.wipe(node);
+      operator.finish(new RemoveNode(node));
+    }
+    story.client.append("old history");
+    story.run(ofSeconds(3));
+    first.forEach(node -> story.stop(node, Machine::powerLoss));
+    late.forEach(story::start);
+    story.run(ofSeconds(10));
+    recover(operator);
+    story.awaitWhole(3);
+    story.client.append("new history");
+    late.forEach(node -> story.stop(node, Machine::powerLoss));
+    story.leaveTheModel();
+    rebuild(story, 3, first);
+    story.run(ofSeconds(3));
+    return late;
+  }
+
+  private static void recover(StoryOperator operator) {
+    Recovery offer = operator.ask(new Recover(0, 0), Recovery.class);
+    assertTrue(operator.ask(new Recover(0, offer.version()), Recovery.class).done());
   }
 
   /** With no manager wiped, they reboot and one stays away, so that the rest rebuild unasked. */

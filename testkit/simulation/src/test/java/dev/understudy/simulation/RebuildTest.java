@@ -366,7 +366,7 @@ class RebuildTest {
 
     Command(Story story, List<Address> reached) {
       this.story = story;
-      this.env = story.world.add("command").start();
+      this.env = story.world.add("command:" + story.world.machines().size()).start();
       this.reached = reached;
     }
 
@@ -385,13 +385,33 @@ class RebuildTest {
           .text();
     }
 
+    /** Repeats it until it is done or refused. */
+    Reply end(boolean confirmed) {
+      Reply last = send(confirmed);
+      for (int repeat = 0; last instanceof Progress progress && !progress.done(); repeat++) {
+        assertTrue(repeat < 30, progress.text());
+        last = send(confirmed);
+      }
+      return last;
+    }
+
+    /** Gives the order once. */
+    void order() {
+      assertFalse(ask(true).done());
+    }
+
     private Progress ask(boolean confirmed) {
+      Reply reply = send(confirmed);
+      return assertInstanceOf(Progress.class, reply, reply.toString());
+    }
+
+    private Reply send(boolean confirmed) {
       story.run(ofMillis(500));
       List<Reply> replies = new ArrayList<>();
       RebuildManagers request = new RebuildManagers(story.cluster.managerAddresses, confirmed);
       new Operator(env, reached).ask(request, ofSeconds(10).toNanos(), replies::add);
       story.await(() -> !replies.isEmpty());
-      return assertInstanceOf(Progress.class, replies.get(0), replies.toString());
+      return replies.get(0);
     }
   }
 

@@ -12,6 +12,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.service.BoundService;
+import dev.understudy.simulation.check.Violation;
 import dev.understudy.simulation.trace.Sighting;
 import dev.understudy.workload.scenario.Scenario;
 import java.nio.charset.StandardCharsets;
@@ -44,6 +45,9 @@ final class Story implements AutoCloseable {
 
   /** Set by a story that takes every disk which acknowledged some write. */
   boolean losesAWrite;
+
+  /** See {@link #leaveTheModel}. */
+  private boolean modelled = true;
 
   /** Starts a cluster of one partition on three nodes, unless the keys and values say otherwise. */
   Story(long seed, Object... keysAndValues) {
@@ -166,9 +170,8 @@ final class Story implements AutoCloseable {
   }
 
   void await(BooleanSupplier condition) {
-    boolean met =
-        world.runUntil(() -> condition.getAsBoolean() || !watch.verdicts.isClean(), LIMIT);
-    assertEquals(List.of(), watch.verdicts.violations());
+    boolean met = world.runUntil(() -> condition.getAsBoolean() || !violations().isEmpty(), LIMIT);
+    assertEquals(List.of(), violations());
     assertTrue(met, "seed " + world.seed() + ": still waiting after " + LIMIT.toSeconds() + " s");
   }
 
@@ -210,9 +213,24 @@ final class Story implements AutoCloseable {
   @Override
   public void close() {
     world.close();
-    assertEquals(
-        losesAWrite, watch.checkers.hasExcusedLoss(), "whether a write went with all its disks");
-    assertEquals(List.of(), watch.verdicts.violations());
+    if (modelled) {
+      assertEquals(
+          losesAWrite, watch.checkers.hasExcusedLoss(), "whether a write went with all its disks");
+    }
+    assertEquals(List.of(), violations());
+  }
+
+  /**
+   * For a story in which every process that is up has forgotten the latest history. The checkers
+   * follow only one, so from here on the story must assert the data itself.
+   */
+  void leaveTheModel() {
+    assertEquals(List.of(), violations());
+    modelled = false;
+  }
+
+  private List<Violation> violations() {
+    return modelled ? watch.verdicts.violations() : List.of();
   }
 
   private static List<Machine> machines(List<Host> hosts) {

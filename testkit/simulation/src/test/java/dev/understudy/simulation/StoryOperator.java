@@ -25,7 +25,10 @@ final class StoryOperator {
 
   StoryOperator(Story story) {
     this.story = story;
-    operator = new Operator(story.world.add("operator").start(), story.cluster.managerAddresses);
+    operator =
+        new Operator(
+            story.world.add("operator:" + story.world.machines().size()).start(),
+            story.cluster.managerAddresses);
   }
 
   <R extends Reply> R ask(Request request, Class<R> expected) {

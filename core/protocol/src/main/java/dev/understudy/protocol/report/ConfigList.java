@@ -27,6 +27,8 @@ public final class ConfigList {
 
   private static final int RELEASED = 1;
   private static final int UNUSUAL = 2;
+  private static final int HAS_GAPS = 4;
+  private static final Codec<Config.Gap> GAP = Records.codec(Config.Gap.class);
   private static final Codec<Rarities> RARITIES = Records.codec(Rarities.class);
 
   /** What most configurations have none of. */
@@ -94,9 +96,17 @@ public final class ConfigList {
       out.putVar(config.evidence().vouchers().size());
       config.evidence().vouchers().forEach(out::putSigned);
       Rarities rarities = Rarities.of(config);
-      out.putByte((config.released() ? RELEASED : 0) | (rarities.isNone() ? 0 : UNUSUAL));
+      List<Config.Gap> gaps = config.evidence().gaps();
+      out.putByte(
+          (config.released() ? RELEASED : 0)
+              | (rarities.isNone() ? 0 : UNUSUAL)
+              | (gaps.isEmpty() ? 0 : HAS_GAPS));
       if (!rarities.isNone()) {
         RARITIES.encode(rarities, out);
+      }
+      if (!gaps.isEmpty()) {
+        out.putVar(gaps.size());
+        gaps.forEach(gap -> GAP.encode(gap, out));
       }
     }
   }
@@ -140,6 +150,7 @@ public final class ConfigList {
     List<Integer> vouchers = list(in, () -> (int) in.getSigned());
     int flags = in.getByte();
     Rarities rare = (flags & UNUSUAL) == 0 ? Rarities.NONE : RARITIES.decode(in);
+    List<Config.Gap> gaps = (flags & HAS_GAPS) == 0 ? List.of() : list(in, () -> GAP.decode(in));
     return new Config(
         head.partition,
         head.version,
@@ -150,7 +161,7 @@ public final class ConfigList {
         head.formers,
         rare.filling,
         rare.dismissed,
-        new Config.Evidence(floor, vouchers, rare.doubtedOpenings),
+        new Config.Evidence(floor, vouchers, rare.doubtedOpenings, gaps),
         (flags & RELEASED) != 0,
         rare.successor,
         rare.solo,

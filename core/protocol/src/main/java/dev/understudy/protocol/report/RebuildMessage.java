@@ -2,6 +2,7 @@ package dev.understudy.protocol.report;
 
 import dev.understudy.env.Address;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Mark;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,9 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
    * Asks a node of that cluster, or of none, for any {@link Stored} and then an {@link Inventory}.
    *
    * @param epoch 0 only asks. To any other the node is promised, durably, before it answers.
+   * @param emptyCluster see {@link Enlist}. A node that has joined it comes along.
    */
-  record Recall(long cluster, long epoch) implements RebuildMessage {}
+  record Recall(long cluster, long epoch, long emptyCluster) implements RebuildMessage {}
 
   /** Some of a node's configurations. */
   record Stored(List<Config> configs) implements RebuildMessage {
@@ -41,6 +43,8 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
    * Ends a node's answer.
    *
    * @param askedEpoch from the {@link Recall}
+   * @param led whether it obeys a leader
+   * @param earlierBoots as in {@link ReportMessage.Register}
    * @param held the partitions of which it has anything
    * @param intact those of them whose configuration it stores, and of whose log it has lost nothing
    */
@@ -48,6 +52,8 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
       long askedEpoch,
       long epoch,
       long syncedVersion,
+      boolean led,
+      List<Mark> earlierBoots,
       int rack,
       Address address,
       byte[] schema,
@@ -65,7 +71,8 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
    * From the coordinator to the other managers, again and again. Answered with {@link Enlisted}.
    *
    * @param ordered whether an operator has said to go ahead
-   * @param emptyCluster a cluster that no node has joined, which its managers should leave; or 0
+   * @param emptyCluster a cluster that has never had partitions, which its managers should leave;
+   *     or 0
    */
   record Enlist(Address coordinator, boolean ordered, long emptyCluster)
       implements RebuildMessage {}
@@ -74,8 +81,36 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
    * A manager, as it sees itself.
    *
    * @param led whether it knows of a leader that the nodes obey
-   * @param empty whether it knows of no node
+   * @param empty whether it knows of no partition
+   * @param version that of what it remembers of the cluster
+   * @param seats the addresses of its group
    */
-  record Enlisted(int id, Address address, long cluster, long term, boolean led, boolean empty)
+  record Enlisted(
+      int id,
+      Address address,
+      long cluster,
+      long term,
+      boolean led,
+      boolean empty,
+      long version,
+      List<Address> seats)
       implements RebuildMessage {}
+
+  /**
+   * From the coordinator to a manager.
+   *
+   * @param whole true is answered with {@link Memory}, and false with {@link Witnessed}
+   */
+  record Recount(boolean whole) implements RebuildMessage {}
+
+  /** The marks at the end of a manager's log. They are true whether that commits or not. */
+  record Witnessed(List<Mark> marks) implements RebuildMessage {}
+
+  /** One chunk of a snapshot of a manager's state. */
+  record Memory(byte[] chunk, boolean last) implements RebuildMessage {
+    @Override
+    public String toString() {
+      return "Memory[" + chunk.length + " bytes]";
+    }
+  }
 }

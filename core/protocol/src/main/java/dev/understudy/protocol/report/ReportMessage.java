@@ -13,6 +13,7 @@ import dev.understudy.protocol.wire.AboutPartition;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Family;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node and the managers say to each other. A node keeps a connection to every manager, and
@@ -168,8 +169,19 @@ public sealed interface ReportMessage {
   /** Asks for a {@link Holding}. */
   record Inspect(int partition) implements ReportMessage {}
 
-  /** Where a node's log of a partition ends, and whether it has the state to go with it. */
-  record Holding(int partition, boolean usable, long lastTerm, long lastIndex)
+  /**
+   * Where a node's log of a partition ends, and whether it has the state to go with it.
+   *
+   * @param writtenTerm see {@link dev.understudy.protocol.LogSummary#lastWrittenTerm}
+   * @param stored the configuration that it keeps with the log
+   */
+  record Holding(
+      int partition,
+      boolean usable,
+      long lastTerm,
+      long lastIndex,
+      long writtenTerm,
+      @Nullable Config stored)
       implements ReportMessage {}
 
   /** About the managers' own group. Any manager acts on it, whether it leads or not. */
@@ -232,5 +244,8 @@ public sealed interface ReportMessage {
           .with(Knock.class)
           .with(Appointment.class)
           .with(Confirm.class)
-          .with(Confirmed.class);
+          .with(Confirmed.class)
+          .with(RebuildMessage.Recount.class)
+          .with(RebuildMessage.Memory.class)
+          .with(RebuildMessage.Witnessed.class);
 }

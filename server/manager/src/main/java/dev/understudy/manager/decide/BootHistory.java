@@ -6,11 +6,11 @@ import dev.understudy.protocol.Member;
 import java.util.List;
 
 /** Checks the managers' mark of a node against what its disk says of its earlier boots. */
-final class BootHistory {
+public final class BootHistory {
   private BootHistory() {}
 
   /** Whether a disk that registers now lacks something that its last registered boot had synced. */
-  static boolean isRolledBack(NodeRecord before, long markPosition, List<Mark> history) {
+  public static boolean isRolledBack(NodeRecord before, long markPosition, List<Mark> history) {
     if (before.life().isLost()) {
       // Rebuilt managers have registered no boot to compare with.
       return false;

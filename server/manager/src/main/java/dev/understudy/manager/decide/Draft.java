@@ -45,6 +45,7 @@ final class Draft {
   private final List<Integer> vouchers;
   private final List<Integer> lost = new ArrayList<>(0);
   private List<EntryId> doubtedOpenings;
+  private List<Config.Gap> gaps;
   private EntryId floor;
   private Member primary;
   private boolean released;
@@ -63,6 +64,7 @@ final class Draft {
     dismissed = new ArrayList<>(base.dismissed());
     vouchers = new ArrayList<>(base.evidence().vouchers());
     doubtedOpenings = base.evidence().doubtedOpenings();
+    gaps = base.evidence().gaps();
     floor = base.evidence().floor();
     released = base.released();
     successor = base.successor();
@@ -204,7 +206,17 @@ final class Draft {
    * @param kept the entry that the operator was promised, without which no term may begin
    */
   void restartFrom(Member source, EntryId kept) {
-    base.nodes().forEach(this::lose);
+    List<Integer> givenUp = config().nodes();
+    givenUp.forEach(this::lose);
+    gaps =
+        gaps.stream()
+            .map(
+                gap ->
+                    new Config.Gap(
+                        gap.contains(kept.term()) ? kept.term() : gap.afterTerm(),
+                        gap.beforeTerm(),
+                        Stream.concat(gap.waived().stream(), givenUp.stream()).distinct().toList()))
+            .toList();
     learners.clear();
     forget(source.node());
     members.add(source);
@@ -276,7 +288,7 @@ final class Draft {
         List.copyOf(formers),
         List.copyOf(filling),
         List.copyOf(dismissed),
-        new Config.Evidence(floor, List.copyOf(vouchers), doubtedOpenings),
+        new Config.Evidence(floor, List.copyOf(vouchers), doubtedOpenings, gaps),
         released,
         successor,
         solo,

@@ -45,19 +45,25 @@ final class Overrides {
     round.raiseVersionFloor(held.version());
   }
 
-  static void force(
-      Draft draft, long version, Member source, EntryId kept, Fleet fleet, Agenda agenda) {
+  static void force(Draft draft, Planner.Restart restart, Fleet fleet, Agenda agenda) {
+    Member source = restart.source();
+    EntryId kept = restart.kept();
     NodeView view = fleet.find(source.node());
-    if (draft.base.version() != version
+    if (draft.base.version() != restart.version()
         || draft.isChanged()
         || view == null
         || !view.life().equals(source)
         // A learner that was let go since it answered has deleted its copy.
-        || (kept.index() > 0 && !draft.names(source.node()))) {
+        || (kept.index() > 0
+            && !draft.names(source.node())
+            && !draft.base.hasForgotten(source.node(), kept.term()))) {
       return;
     }
+    restart.others().stream()
+        .filter(life -> !draft.names(life.node()) && fleet.find(life.node()) != null)
+        .forEach(draft::keepCopyOf);
     draft.restartFrom(source, kept);
-    String reason = "an operator restarted partition " + draft.partition + " on " + view.name();
+    String reason = restart.by() + " restarted partition " + draft.partition + " on " + view.name();
     agenda.note(Event.Kind.PARTITION_FORCED, draft.partition, reason);
   }
 
@@ -84,7 +90,7 @@ final class Overrides {
         () -> {
           NodeLink link = fleet.link(view);
           if (link != null) {
-            link.send(new ReportMessage.Rejected("an operator removed it"));
+            link.send(new ReportMessage.Rejected(Planner.REMOVED));
           }
         });
   }

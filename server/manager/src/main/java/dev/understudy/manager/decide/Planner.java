@@ -26,6 +26,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * compare-and-set.
  */
 public final class Planner {
+  public static final String REMOVED = "an operator removed it";
+
   /** Even in cold code, a batch this long takes well under the time that starts an election. */
   private static final int MAX_REVIEWS = 2_000;
 
@@ -82,6 +86,7 @@ public final class Planner {
   private final Map<Integer, Proposal> admissions = new LinkedHashMap<>();
 
   private final ArrayDeque<Consumer<Round>> errands = new ArrayDeque<>();
+  private final Set<Integer> suspended = new TreeSet<>();
   private @Nullable Round inFlight;
   private List<Member> askedAhead = List.of();
   private long inFlightIndex;
@@ -97,6 +102,16 @@ public final class Planner {
     UNDER_WAY,
     OVER
   }
+
+  /**
+   * A new start of a partition from one node's copy.
+   *
+   * @param version at which the partition must still be
+   * @param others the lives that have told what they hold, and so give it up
+   * @param by who has decided it
+   */
+  public record Restart(
+      int partition, long version, Member source, EntryId kept, List<Member> others, String by) {}
 
   /** Answers to nodes that ask to register. */
   public interface Replies {
@@ -217,9 +232,23 @@ public final class Planner {
         });
   }
 
-  /** Restarts a partition from one node's copy, if it is still at that version. */
-  public void force(int partition, long version, Member source, EntryId kept) {
-    submit(round -> Overrides.force(round.draft(partition), version, source, kept, fleet, agenda));
+  public void force(Restart restart) {
+    submit(
+        round -> {
+          suspended.remove(restart.partition());
+          Overrides.force(round.draft(restart.partition()), restart, fleet, agenda);
+        });
+  }
+
+  /** Keeps a partition without a primary, for no longer than this leadership, or ends that. */
+  public void setSuspended(int partition, boolean suspend) {
+    if (suspend ? suspended.add(partition) : suspended.remove(partition)) {
+      agenda.review(partition);
+    }
+  }
+
+  public boolean isSuspended(int partition) {
+    return suspended.contains(partition);
   }
 
   /** Forgets those of the nodes that drain and that nothing names, then calls back. */
@@ -389,6 +418,11 @@ public final class Planner {
 
   private void review(Draft draft) {
     agenda.did(Work.DECISION);
+    if (isSuspended(draft.partition)) {
+      draft.vacate();
+      track(draft);
+      return;
+    }
     for (Member member : draft.members()) {
       if (fleet.isAhead(fleet.view(member.node())) && !draft.isChanged()) {
         return;

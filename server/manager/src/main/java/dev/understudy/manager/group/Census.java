@@ -3,6 +3,7 @@ package dev.understudy.manager.group;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.ClusterPlan;
+import dev.understudy.manager.decide.BootHistory;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,29 +37,56 @@ final class Census {
 
   final long cluster;
   private final Environment env;
-  private final ClusterState remembered;
+  private final long emptyCluster;
+  private final ToLongFunction<Member> latestMarks;
+  private ClusterState remembered;
   private final Set<Integer> roster = new TreeSet<>();
+
+  /** Removed nodes that still run, whose charters may go on listing them. */
+  private final Set<Integer> removed = new TreeSet<>();
+
   private final Set<Integer> writtenOffMachines = new TreeSet<>();
   private final Map<Integer, Config> highest = new TreeMap<>();
   private final Map<Integer, Answer> answers = new TreeMap<>();
   private final Map<Member, Long> askedNanos = new HashMap<>();
+
+  /** The highest version that each node has said that it stores. */
+  private final Map<Member, Long> storedVersions = new HashMap<>();
+
   private final SchemaMemory schema = new SchemaMemory();
   private @Nullable ClusterPlan plan;
   private long epoch;
   private long highestTerm;
 
-  private record Answer(RebuiltState.Disk disk, RebuildMessage.Inventory inventory) {}
+  private record Answer(Member life, RebuildMessage.Inventory inventory) {}
 
   /** What this manager remembers counts as one more answer, since the nodes' may be stale. */
-  Census(Environment env, long cluster, ClusterState remembered) {
+  Census(
+      Environment env,
+      long cluster,
+      long emptyCluster,
+      ClusterState own,
+      ToLongFunction<Member> latestMarks) {
+    this.latestMarks = latestMarks;
     this.env = env;
     this.cluster = cluster;
-    this.remembered = remembered;
-    if (remembered.isLaidOut()) {
+    this.emptyCluster = emptyCluster;
+    remembered = own;
+    remember(own);
+  }
+
+  long rememberedVersion() {
+    return remembered.version();
+  }
+
+  /** Takes the state of a manager, which must be the latest so far. */
+  void remember(ClusterState memory) {
+    if (memory.isLaidOut()) {
+      remembered = memory;
       plan = remembered.plan();
       schema.offer(remembered.enabledSchema(), remembered.schemaVersion());
       remembered.entries().forEach(entry -> roster.add(entry.record().node()));
-      onStored(IntStream.range(0, plan.partitions()).mapToObj(remembered::config).toList());
+      consider(IntStream.range(0, plan.partitions()).mapToObj(remembered::config).toList());
     }
   }
 
@@ -76,13 +105,18 @@ final class Census {
       if (!answers.containsKey(link.life().node())
           && (last == null || env.nanos() - last >= ASK_AGAIN_NANOS)
           && asked++ < ASKED_AT_ONCE) {
-        link.send(new RebuildMessage.Recall(cluster, epoch));
+        link.send(new RebuildMessage.Recall(cluster, epoch, emptyCluster));
         askedNanos.put(link.life(), env.nanos());
       }
     }
   }
 
-  void onStored(List<Config> configs) {
+  void onStored(Member life, List<Config> configs) {
+    configs.forEach(config -> storedVersions.merge(life, config.version(), Math::max));
+    consider(configs);
+  }
+
+  private void consider(List<Config> configs) {
     for (Config config : configs) {
       highest.merge(config.partition(), config, (a, b) -> a.version() >= b.version() ? a : b);
       highestTerm = Math.max(highestTerm, RebuiltState.raftTermOf(config.version()));
@@ -92,6 +126,11 @@ final class Census {
   void onInventory(Member life, RebuildMessage.Inventory inventory) {
     highestTerm = Math.max(highestTerm, RebuiltState.raftTermOf(inventory.syncedVersion()));
     onPromised(inventory.epoch());
+    if (remembered.wasRemoved(life, inventory.syncedVersion() != 0)
+        && inventory.syncedVersion() <= remembered.version()) {
+      removed.add(life.node());
+      return;
+    }
     Charter charter = inventory.charter();
     if (charter != null) {
       plan = ClusterPlan.decode(charter.plan()).orElse(plan);
@@ -99,8 +138,7 @@ final class Census {
       schema.offer(charter.schema(), charter.schemaVersion());
     }
     if (inventory.askedEpoch() == epoch) {
-      RebuiltState.Disk disk = new RebuiltState.Disk(life.disk(), Set.copyOf(inventory.intact()));
-      answers.put(life.node(), new Answer(disk, inventory));
+      answers.put(life.node(), new Answer(life, inventory));
     }
   }
 
@@ -118,6 +156,45 @@ final class Census {
 
   boolean hasRegisteredNode() {
     return answers.values().stream().anyMatch(answer -> answer.inventory.syncedVersion() != 0);
+  }
+
+  /** Whether a node obeys a leader, and no other has been promised to a later group. */
+  boolean hasLedNode() {
+    long latest = inventories().stream().mapToLong(each -> each.epoch()).max().orElse(0);
+    return inventories().stream().anyMatch(each -> each.led() && each.epoch() == latest);
+  }
+
+  /** The nodes that have restarted with less than a manager remembers them to have synced. */
+  List<Integer> rolledBack() {
+    return answers.values().stream()
+        .filter(this::isRolledBack)
+        .map(answer -> answer.life.node())
+        .toList();
+  }
+
+  /** A disk that is later than the manager's memory has been judged by managers that knew more. */
+  private boolean isRolledBack(Answer answer) {
+    NodeEntry entry = remembered.find(answer.life.node());
+    return entry != null
+        && answer.inventory.syncedVersion() == 0
+        && entry.record().life().sameDisk(answer.life)
+        && !entry.record().life().equals(answer.life)
+        && storedVersions.getOrDefault(answer.life, 0L) <= remembered.version()
+        && BootHistory.isRolledBack(
+            entry.record(),
+            Math.max(entry.markPosition(), latestMarks.applyAsLong(entry.record().life())),
+            answer.inventory.earlierBoots());
+  }
+
+  /** Whether an absent manager might spare a partition the wait for an operator. */
+  boolean leavesAvoidableDoubt() {
+    RebuiltState rebuilt = rebuilt(epoch);
+    List<Integer> images = rolledBack();
+    return highest.size() < Objects.requireNonNull(plan).partitions()
+        || highest.values().stream()
+            .filter(config -> !rebuilt.isLatest(config))
+            .anyMatch(
+                config -> !config.members().stream().map(Member::node).allMatch(images::contains));
   }
 
   int answered() {
@@ -162,7 +239,13 @@ final class Census {
 
   private RebuiltState rebuilt(long newEpoch) {
     Map<Integer, RebuiltState.Disk> disks = new TreeMap<>();
-    answers.forEach((node, answer) -> disks.put(node, answer.disk));
+    answers.forEach(
+        (node, answer) ->
+            disks.put(
+                node,
+                new RebuiltState.Disk(
+                    answer.life.disk(),
+                    isRolledBack(answer) ? Set.of() : Set.copyOf(answer.inventory.intact()))));
     return new RebuiltState(Objects.requireNonNull(plan), newEpoch, disks);
   }
 
@@ -173,6 +256,9 @@ final class Census {
     batch.enabledSchema = schema.toEnable(inventories());
     answers.keySet().retainAll(everyone);
     everyone.forEach(node -> batch.nodes.add(record(node, batch)));
+    remembered.removedNodes().stream()
+        .filter(last -> !everyone.contains(last.node()))
+        .forEach(batch::addRemoved);
     RebuiltState rebuilt = rebuilt(newEpoch);
     for (int partition = 0; partition < Objects.requireNonNull(plan).partitions(); partition++) {
       Config last = highest.get(partition);
@@ -211,7 +297,7 @@ final class Census {
     // A node that will be refused must have no say in what is enabled next.
     boolean fits = Schemas.objection(runs, batch.enabledSchema) == null;
     int number = numberOf(fits ? runs : batch.enabledSchema, batch.newSchemas);
-    Member life = new Member(node, answer == null ? 0 : answer.disk.id(), Member.LOST);
+    Member life = new Member(node, answer == null ? 0 : answer.life.disk(), Member.LOST);
     boolean draining = entry != null && entry.record().draining();
     return new NodeRecord(life, rack, address, List.of(), List.of(), number, Health.DOWN, draining);
   }
@@ -241,7 +327,7 @@ final class Census {
 
   private List<Integer> awaitedOf(Set<Integer> nodes) {
     return nodes.stream()
-        .filter(node -> !answers.containsKey(node))
+        .filter(node -> !answers.containsKey(node) && !removed.contains(node))
         .map(NodeIds::machine)
         .filter(machine -> !isWrittenOff(machine))
         .distinct()

@@ -2,14 +2,20 @@ package dev.understudy.manager.group;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.Outcomes;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps asking the managers of a rebuild who they are, whichever cluster they are in. */
@@ -20,6 +26,7 @@ final class Muster {
   private final Switchboard switchboard;
   private final List<Line> lines;
   private final long startNanos;
+  private final Map<Member, Long> marks = new HashMap<>();
 
   Muster(Environment env, List<Address> managers) {
     this.env = env;
@@ -37,12 +44,42 @@ final class Muster {
     return answers().size() == lines.size() || env.nanos() - startNanos >= PATIENCE_NANOS;
   }
 
+  /** How far that life had synced, by the ends of the managers' logs. */
+  long markOf(Member life) {
+    return marks.getOrDefault(life, 0L);
+  }
+
   /** Of those that have answered lately. */
   List<RebuildMessage.Enlisted> answers() {
     return lines.stream()
         .filter(line -> line.answer != null && env.nanos() - line.heardNanos < PATIENCE_NANOS)
         .map(line -> Objects.requireNonNull(line.answer))
         .toList();
+  }
+
+  /**
+   * The state of the manager that remembers the most of that cluster, if that is beyond a version.
+   *
+   * @return false while it is being fetched
+   */
+  boolean fetchMemory(long cluster, long beyondVersion, Consumer<ClusterState> then) {
+    List<RebuildMessage.Enlisted> present = answers();
+    Line best =
+        lines.stream()
+            .filter(
+                line ->
+                    line.answer != null
+                        && present.contains(line.answer)
+                        && line.answer.cluster() == cluster
+                        && !line.answer.empty())
+            .max(Comparator.comparingLong(line -> Objects.requireNonNull(line.answer).version()))
+            .filter(line -> Objects.requireNonNull(line.answer).version() > beyondVersion)
+            .orElse(null);
+    ClusterState memory = best == null ? null : best.memory();
+    if (memory != null && memory.version() > beyondVersion) {
+      then.accept(memory);
+    }
+    return best == null || memory != null;
   }
 
   void close() {
@@ -53,6 +90,8 @@ final class Muster {
     private final Address address;
     private @Nullable Channel<ReportMessage> channel;
     private RebuildMessage.@Nullable Enlisted answer;
+    private @Nullable ClusterState arriving;
+    private @Nullable ClusterState memory;
     private long dialledNanos;
     private long heardNanos;
 
@@ -63,10 +102,21 @@ final class Muster {
     void call(RebuildMessage.Enlist enlist) {
       if (channel == null || env.nanos() - Math.max(dialledNanos, heardNanos) > PATIENCE_NANOS) {
         close();
+        arriving = null;
         dialledNanos = env.nanos();
         channel = switchboard.connect(address, Hello.Purpose.REPORTS, ReportMessage.CODEC, this);
+        channel.send(new RebuildMessage.Recount(false));
       }
       channel.send(enlist);
+    }
+
+    /** Null until it has arrived. It is asked for only once, as a leader's never stands still. */
+    @Nullable ClusterState memory() {
+      if (memory == null && arriving == null && channel != null) {
+        arriving = new ClusterState(env::nanos, ClusterState.Listener.NONE);
+        channel.send(new RebuildMessage.Recount(true));
+      }
+      return memory;
     }
 
     void close() {
@@ -81,6 +131,12 @@ final class Muster {
       if (message instanceof RebuildMessage.Enlisted enlisted) {
         answer = enlisted;
         heardNanos = env.nanos();
+      } else if (message instanceof RebuildMessage.Witnessed seen) {
+        seen.marks().forEach(mark -> marks.merge(mark.member(), mark.position(), Math::max));
+      } else if (message instanceof RebuildMessage.Memory part && arriving != null) {
+        heardNanos = env.nanos();
+        arriving.restore(Outcomes.decode(part.chunk()));
+        memory = part.last() ? arriving : null;
       }
     }
 

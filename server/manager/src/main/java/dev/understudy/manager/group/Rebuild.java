@@ -15,6 +15,7 @@ import dev.understudy.protocol.report.RebuildMessage.Enlisted;
 import dev.understudy.raft.Raft;
 import dev.understudy.raft.Seat;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -39,6 +40,9 @@ final class Rebuild {
   /** Leaves room for terms that only absent managers and clients have heard of. */
   private static final int TERM_GAP = 1000;
 
+  /** A node gives a silent leader up in 3 s, and one without a majority steps down in 5 s. */
+  private static final long OBEYED_NANOS = 6_000_000_000L;
+
   private static final int MAX_NAMES = 20;
   private static final String LED = "the managers have a leader, and need no rebuilding";
   private static final String IN_DOUBT = "some members' copies are gone";
@@ -61,6 +65,7 @@ final class Rebuild {
   private @Nullable Census census;
   private long roundNanos;
   private long ledNanos;
+  private long obeyedSinceNanos = Long.MAX_VALUE;
   private long longestSurveyNanos = ANSWER_NANOS;
 
   /** False until it is known that no other manager should. */
@@ -79,7 +84,13 @@ final class Rebuild {
      * registered since it started. So nothing serves, and the nodes can say all that a manager
      * could.
      */
-    UNASKED
+    UNASKED,
+    /** The manager that founded a new group has gone before this one got its vote. */
+    UNFINISHED;
+
+    boolean isAsked() {
+      return this == DRY_RUN || this == ORDER;
+    }
   }
 
   private enum Phase {
@@ -94,7 +105,9 @@ final class Rebuild {
       List<Address> managers,
       Cause cause,
       BooleanSupplier groupHasFailed,
-      Set<Long> released) {
+      Set<Long> released,
+      long emptyCluster) {
+    this.emptyCluster = emptyCluster;
     this.released = released;
     this.groupHasFailed = groupHasFailed;
     this.self = self;
@@ -123,7 +136,7 @@ final class Rebuild {
         && switch (cause) {
           case DRY_RUN -> false;
           case ORDER -> otherIsOrdered && otherIsFirst;
-          case UNASKED -> otherIsOrdered || phase == Phase.SURVEY;
+          case UNASKED, UNFINISHED -> otherIsOrdered || phase == Phase.SURVEY;
         };
   }
 
@@ -185,13 +198,14 @@ final class Rebuild {
     } else if (present.stream().map(Enlisted::id).distinct().count()
         < present.stream().map(Enlisted::address).distinct().count()) {
       end(new Refused("two of these managers have the same number"));
-    } else if (led != null
-        && (cause == Cause.UNASKED || !present.stream().allMatch(Enlisted::empty))) {
+    } else if (led != null && (!cause.isAsked() || !present.stream().allMatch(Enlisted::empty))) {
       end(new Refused(LED));
+    } else if (!cause.isAsked() && hasLostItsSeat(joined)) {
+      end(new Refused("this manager has been removed"));
     } else if (led != null && cause == Cause.DRY_RUN) {
       end(
           done(
-              "would leave the cluster that these managers have created, which has no nodes,"
+              "would leave the cluster that these managers have created, which has no data,"
                   + " and rebuild the one whose nodes call them"));
     } else if (led != null && joined.isEmpty()) {
       reply = progress("waiting for the managers to finish creating a cluster");
@@ -199,7 +213,7 @@ final class Rebuild {
       coordinates = true;
       emptyCluster = joined.get(0).cluster();
       roundNanos = env.nanos();
-      reply = progress("leaving a cluster that has no nodes");
+      reply = progress("leaving a cluster that has no data");
     } else if (raft.cluster() == 0 && !joined.isEmpty()) {
       // The nodes are sure to know that one's address, and it remembers them.
       end(new NotLeader(joined.get(0).address()));
@@ -210,13 +224,21 @@ final class Rebuild {
     return false;
   }
 
+  private boolean hasLostItsSeat(List<Enlisted> joined) {
+    return joined.stream()
+        .filter(each -> !each.seats().isEmpty())
+        .max(Comparator.comparingLong(Enlisted::version))
+        .filter(latest -> !latest.seats().contains(self.address()))
+        .isPresent();
+  }
+
   private void survey() {
     long[] clusters =
         raft.cluster() != 0
             ? new long[] {raft.cluster()}
             : self.links().all().stream()
                 .mapToLong(NodeLink::cluster)
-                .filter(cluster -> cluster != 0)
+                .filter(cluster -> cluster != 0 && cluster != emptyCluster)
                 .distinct()
                 .toArray();
     if (clusters.length > 1
@@ -224,9 +246,18 @@ final class Rebuild {
       end(new Refused("nodes of several clusters call these managers; stop the strangers"));
       return;
     } else if (census == null && clusters.length == 1) {
-      census = new Census(env, clusters[0], self.state().get());
+      census = new Census(env, clusters[0], emptyCluster, self.state().get(), muster::markOf);
     }
-    boolean complete = hasEveryAnswer() && groupHasFailed.getAsBoolean();
+    if (census != null
+        && !muster.fetchMemory(census.cluster, census.rememberedVersion(), census::remember)) {
+      return;
+    }
+    boolean answered = hasEveryAnswer();
+    if (census != null && census.hasLedNode()) {
+      awaitDisobedience(census);
+      return;
+    }
+    boolean complete = answered && groupHasFailed.getAsBoolean();
     if (cause == Cause.UNASKED && census != null && census.hasRegisteredNode()) {
       end(new Refused("some nodes have run on"));
     } else if (complete && leavesDoubtUnasked()) {
@@ -246,9 +277,20 @@ final class Rebuild {
     }
   }
 
+  /** The leader may be one that only this manager cannot reach. */
+  private void awaitDisobedience(Census asked) {
+    obeyedSinceNanos = Math.min(obeyedSinceNanos, env.nanos());
+    reply = progress("some nodes still obey a leader");
+    if (env.nanos() - obeyedSinceNanos >= OBEYED_NANOS) {
+      end(new Refused(LED + "; the nodes obey it, though this manager cannot reach it"));
+    } else if (env.nanos() - roundNanos >= ANSWER_NANOS / 6) {
+      beginRound(asked, 0);
+    }
+  }
+
   /** The absent manager can say what the nodes cannot, so it is better waited for. */
   private boolean leavesDoubtUnasked() {
-    return cause == Cause.UNASKED && census != null && census.partitionsInDoubt() > 0;
+    return cause == Cause.UNASKED && census != null && census.leavesAvoidableDoubt();
   }
 
   private boolean isOther(long cluster) {
@@ -258,7 +300,7 @@ final class Rebuild {
   private void fence(Census asked) {
     if (wasLeaderless && raft.leader() != null) {
       end(new Refused(LED));
-    } else if (cause == Cause.UNASKED && isOverdue()) {
+    } else if (!cause.isAsked() && isOverdue()) {
       end(new Refused("a node has stopped answering"));
     } else if (asked.highestTerm() >= epoch) {
       release();
@@ -268,12 +310,20 @@ final class Rebuild {
     } else if (hasEveryAnswer() && !asked.knowsTheSchema()) {
       end(new Refused(UNLIKE));
     } else if (hasEveryAnswer()) {
+      List<Integer> images = asked.rolledBack();
       Outcomes batch = asked.state(epoch);
       String what = "the managers were rebuilt from " + asked.answered() + " nodes";
       Event founding =
           new Event(0, env.wallMillis(), Event.Kind.LAID_OUT, NodeIds.NONE, NodeIds.NONE, what);
       batch.events.add(founding);
       env.trace(-1, founding);
+      for (int node : images) {
+        String found = NodeIds.processName(node) + " restarted with less than it synced";
+        batch.events.add(
+            new Event(0, env.wallMillis(), Event.Kind.DISK_ROLLED_BACK, node, NodeIds.NONE, found));
+        env.reached("manager: a rebuild finds a rolled-back disk");
+        env.log(Environment.Level.ALARM, found);
+      }
       env.reached("manager: the group is rebuilt from the nodes");
       env.log(Environment.Level.WARN, what);
       phase = Phase.FOUNDED;

@@ -3,6 +3,9 @@ package dev.understudy.manager.group;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.link.NodeLink;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.Outcomes;
+import dev.understudy.manager.state.Snapshot;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
@@ -35,6 +38,10 @@ public final class Rebuilds {
   /** After the wait is known. A manager that is only slower to boot makes a rebuild needless. */
   private static final long BLACKOUT_PATIENCE_NANOS = 3_000_000_000L;
 
+  private static final String REFUSED =
+      "nodes refuse these managers, since a rebuild has begun; if no other group is running,"
+          + " run `understudy rebuild-managers --yes`";
+
   private final Coordinator self;
   private final Environment env;
   private final Raft raft;
@@ -43,6 +50,15 @@ public final class Rebuilds {
   private final Set<Long> released = new TreeSet<>();
 
   private @Nullable Rebuild own;
+
+  /** The last epoch in which this run had a vote, or -1. */
+  private long votedInEpoch = -1;
+
+  private List<Address> lastSeats = List.of();
+
+  /** The cluster without data that this run has left, or 0. */
+  private long abandoned;
+
   private long askedNanos;
   private @Nullable Address coordinator;
   private long enlistedNanos;
@@ -50,6 +66,7 @@ public final class Rebuilds {
   private long outdatedEpoch;
   private long outdatedSinceNanos;
   private long outdatedUntilNanos;
+  private long alarmedOfNanos = -1;
 
   public Rebuilds(Coordinator self) {
     this.self = self;
@@ -60,13 +77,41 @@ public final class Rebuilds {
 
   private void lookForBlackout() {
     env.schedule(LOOK_EVERY_NANOS, this::lookForBlackout);
-    if (!needsNodesEvidence() || (own != null && !own.hasEnded())) {
+    if (raft.seats().stream().anyMatch(seat -> seat.id() == self.id() && seat.voter())) {
+      votedInEpoch = raft.epoch();
+      lastSeats = seats();
+    }
+    if (!(needsNodesEvidence() || isUnfinished()) || (own != null && !own.hasEnded())) {
       blackoutDueNanos = env.nanos() + BLACKOUT_PATIENCE_NANOS;
+    } else if (env.nanos() >= blackoutDueNanos && isUnfinished()) {
+      own =
+          new Rebuild(
+              self, managers(), Rebuild.Cause.UNFINISHED, raft::isLeaderless, released, abandoned);
     } else if (env.nanos() >= blackoutDueNanos
         && self.links().all().stream().allMatch(link -> link.pingedVersion() == 0)) {
-      List<Address> managers = raft.seats().stream().map(Seat::address).toList();
-      own = new Rebuild(self, managers, Rebuild.Cause.UNASKED, this::needsNodesEvidence, released);
+      own =
+          new Rebuild(
+              self,
+              managers(),
+              Rebuild.Cause.UNASKED,
+              this::needsNodesEvidence,
+              released,
+              abandoned);
     }
+  }
+
+  private List<Address> seats() {
+    return raft.seats().stream().map(Seat::address).toList();
+  }
+
+  /** Without a log, those that it last sat with. */
+  private List<Address> managers() {
+    return raft.seats().isEmpty() ? lastSeats : seats();
+  }
+
+  /** It has given up its vote for a new group, which has failed before giving it another. */
+  private boolean isUnfinished() {
+    return votedInEpoch >= 0 && raft.epoch() > votedInEpoch && raft.isLeaderless();
   }
 
   private boolean needsNodesEvidence() {
@@ -78,13 +123,23 @@ public final class Rebuilds {
     Census census = own == null ? null : own.census();
     if (message instanceof RebuildMessage.Enlist enlist) {
       onEnlist(link, enlist);
+    } else if (message instanceof RebuildMessage.Recount recount && !recount.whole()) {
+      link.send(
+          new RebuildMessage.Witnessed(
+              raft.unapplied().stream()
+                  .flatMap(command -> Outcomes.decode(command).marks.stream())
+                  .toList()));
+    } else if (message instanceof RebuildMessage.Recount) {
+      for (Snapshot chunks = new Snapshot(self.state().get()); chunks.hasNext(); ) {
+        link.send(new RebuildMessage.Memory(chunks.next(), !chunks.hasNext()));
+      }
     } else if (message instanceof RebuildMessage.Outdated outdated) {
       onOutdated(link, outdated.cluster(), outdated.epoch());
       if (census != null && census.cluster == outdated.cluster()) {
         census.onPromised(outdated.epoch());
       }
     } else if (census != null && message instanceof RebuildMessage.Stored stored) {
-      census.onStored(stored.configs());
+      census.onStored(link.life(), stored.configs());
     } else if (census != null && message instanceof RebuildMessage.Inventory inventory) {
       census.onInventory(link.life(), inventory);
     }
@@ -99,7 +154,13 @@ public final class Rebuilds {
     }
     Census census = own == null || !own.isOrdered() ? null : own.census();
     if (own == null || census == null) {
-      return !isLed() && isEnlistedWithin(LAPSE_NANOS / 5) ? new NotLeader(coordinator) : null;
+      if (!isLed() && isEnlistedWithin(LAPSE_NANOS / 5)) {
+        return new NotLeader(coordinator);
+      }
+      boolean refused = isOutdated() && env.nanos() - outdatedSinceNanos >= LAPSE_NANOS;
+      return refused && request instanceof AskStatus
+          ? new Leaderless(REFUSED, List.of(), List.of())
+          : null;
     } else if (!own.isOverdue()) {
       return new NotLeader(self.address());
     }
@@ -123,12 +184,11 @@ public final class Rebuilds {
       outdatedSinceNanos = isOutdated() ? outdatedSinceNanos : now;
       outdatedEpoch = raft.epoch();
       outdatedUntilNanos = now + LAPSE_NANOS;
-      if (raft.isLeader() && now - outdatedSinceNanos >= 2 * LAPSE_NANOS) {
-        outdatedSinceNanos = Long.MAX_VALUE;
-        env.log(
-            Environment.Level.ALARM,
-            "nodes refuse these managers, since a rebuild has begun; if no other group is running,"
-                + " run `understudy rebuild-managers --yes`");
+      if (raft.isLeader()
+          && now - outdatedSinceNanos >= 2 * LAPSE_NANOS
+          && alarmedOfNanos != outdatedSinceNanos) {
+        alarmedOfNanos = outdatedSinceNanos;
+        env.log(Environment.Level.ALARM, REFUSED);
       }
     }
   }
@@ -147,10 +207,12 @@ public final class Rebuilds {
   }
 
   private void onEnlist(NodeLink link, RebuildMessage.Enlist enlist) {
-    boolean empty = self.state().get().entries().isEmpty();
+    ClusterState state = self.state().get();
+    boolean empty = !state.isLaidOut() && !state.isLayingOut();
+    boolean stranger = !enlist.ordered() && !managers().contains(enlist.coordinator());
     // One coordinator is enough: that with an order, or else the first by address.
     int rank = enlist.coordinator().toString().compareTo(self.address().toString());
-    if (rank < 0 || (rank > 0 && enlist.ordered())) {
+    if (!stranger && (rank < 0 || (rank > 0 && enlist.ordered()))) {
       blackoutDueNanos = env.nanos() + BLACKOUT_PATIENCE_NANOS;
       if (own != null && own.givesWayTo(enlist.ordered(), rank < 0)) {
         own.end(new NotLeader(enlist.coordinator()));
@@ -163,11 +225,19 @@ public final class Rebuilds {
     if (enlist.ordered()
         && empty
         && (raft.cluster() == 0 || raft.cluster() == enlist.emptyCluster())) {
+      abandoned = raft.cluster() == 0 ? abandoned : raft.cluster();
       raft.abandon();
     }
     link.send(
         new RebuildMessage.Enlisted(
-            self.id(), self.address(), raft.cluster(), raft.term(), isLed(), empty));
+            self.id(),
+            self.address(),
+            raft.cluster(),
+            raft.term(),
+            isLed(),
+            empty,
+            state.version(),
+            seats()));
   }
 
   private Reply onOrder(RebuildManagers order) {
@@ -189,7 +259,12 @@ public final class Rebuilds {
     }
     own =
         new Rebuild(
-            self, order.managers(), cause, () -> raft.isLeaderless() || isOutdated(), released);
+            self,
+            order.managers(),
+            cause,
+            () -> raft.isLeaderless() || isOutdated(),
+            released,
+            abandoned);
     return own.reply();
   }
 

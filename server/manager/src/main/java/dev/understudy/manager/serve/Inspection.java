@@ -1,6 +1,8 @@
 package dev.understudy.manager.serve;
 
+import dev.understudy.manager.decide.Planner;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage.Holding;
@@ -8,7 +10,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** What the live nodes of one partition have said that they hold. */
 final class Inspection {
@@ -19,21 +24,92 @@ final class Inspection {
   final Config config;
   final Map<Member, Holding> holdings = new LinkedHashMap<>();
 
+  private final Map<Member, Holding> answers = new LinkedHashMap<>();
+
   Inspection(Config config) {
     this.config = config;
   }
 
-  /** The life with the latest usable copy. */
+  /** A copy that the partition does not name counts only if it is of a forgotten history. */
+  void add(Member life, Holding holding) {
+    answers.put(life, holding);
+    if (config.nodes().contains(life.node()) || isForgotten(life)) {
+      holdings.put(life, holding);
+    }
+  }
+
+  /** Its last write is in a gap, or its last opening is. */
+  boolean isForgotten(Member life) {
+    Holding held = answers.get(life);
+    return held != null
+        && config.hasForgotten(life.node(), Math.max(held.lastTerm(), held.writtenTerm()));
+  }
+
+  /**
+   * The life with the latest usable copy. Terms that only opened do not put a copy ahead of a
+   * forgotten history.
+   */
   Optional<Member> source() {
+    Optional<Member> forgotten = latest(this::isForgotten);
+    return forgotten.isPresent() && of(forgotten.get()).lastTerm() > writtenTerm()
+        ? forgotten
+        : latest(life -> true);
+  }
+
+  Optional<Member> latest(Predicate<Member> among) {
     return holdings.entrySet().stream()
+        .filter(each -> among.test(each.getKey()))
         .filter(each -> each.getValue().usable() && each.getValue().lastIndex() > 0)
         .max(Map.Entry.comparingByValue(BY_END))
         .map(Map.Entry::getKey);
   }
 
+  /**
+   * No later term of the present history has a write on a node that answered. Of equal logs, one
+   * that began as a copy can tell less than one that did not.
+   */
+  long writtenTerm() {
+    return holdings.keySet().stream()
+        .filter(life -> !isForgotten(life))
+        .map(this::of)
+        .collect(
+            Collectors.toMap(
+                held -> new EntryId(held.lastTerm(), held.lastIndex()),
+                Holding::writtenTerm,
+                (one, other) -> Math.min(one, other),
+                LinkedHashMap::new))
+        .values()
+        .stream()
+        .reduce(0L, Math::max);
+  }
+
+  Holding of(Member life) {
+    return Objects.requireNonNull(answers.get(life));
+  }
+
+  /** The life that answered from that disk. */
+  Optional<Member> answerer(int node, long disk) {
+    return answers.keySet().stream()
+        .filter(life -> life.node() == node && life.disk() == disk)
+        .findFirst();
+  }
+
+  /** Going on from that life's copy. */
+  Planner.Restart restartFrom(Member host, long version, String by) {
+    Holding held = holdings.get(host);
+    EntryId kept =
+        held == null || !held.usable()
+            ? EntryId.START
+            : new EntryId(held.lastTerm(), held.lastIndex());
+    return new Planner.Restart(
+        config.partition(), version, host, kept, List.copyOf(holdings.keySet()), by);
+  }
+
   /** What a recovery would keep. */
   Holding best() {
-    return source().map(holdings::get).orElse(new Holding(config.partition(), false, 0, 0));
+    return source()
+        .map(holdings::get)
+        .orElse(new Holding(config.partition(), false, 0, 0, 0, null));
   }
 
   /** What a recovery would give up, in sentences. */

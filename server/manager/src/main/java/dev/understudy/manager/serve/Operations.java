@@ -30,6 +30,8 @@ public final class Operations {
   private final Raft raft;
   private final StatusView view;
   private final Recoveries recoveries;
+  private final Inspector inspector;
+  private final Latecomers latecomers;
   private final WriteOffs writeOffs;
   private final RestartTurns turns;
 
@@ -39,8 +41,10 @@ public final class Operations {
     this.fleet = fleet;
     this.planner = planner;
     this.raft = raft;
-    view = new StatusView(state, raft, fleet, planner.slots(), planner.cuts());
-    recoveries = new Recoveries(state, agenda, fleet, planner, view);
+    view = new StatusView(state, raft, fleet, planner);
+    inspector = new Inspector(state, agenda, fleet);
+    recoveries = new Recoveries(state, agenda, fleet, planner, view, inspector);
+    latecomers = new Latecomers(state, agenda, planner, inspector);
     writeOffs = new WriteOffs(state, agenda, fleet, planner, view);
     turns = new RestartTurns(agenda.now());
   }
@@ -49,12 +53,13 @@ public final class Operations {
     return view;
   }
 
-  public void onReport(NodeView node) {
+  public void onReport(NodeView node, ReportMessage.Report report) {
+    latecomers.onReport(node, report);
     recoveries.onReport(node);
   }
 
   public void onHolding(NodeView node, ReportMessage.Holding holding) {
-    recoveries.onHolding(node, holding);
+    inspector.onHolding(node, holding);
   }
 
   /** Answers anything but a request for the status. */

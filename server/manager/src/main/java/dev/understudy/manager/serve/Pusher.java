@@ -121,6 +121,9 @@ public final class Pusher implements Planner.Replies {
     if (view == null && state.find(link.life().node()) != null) {
       // Its removal is being committed, and it must not join again as a stranger.
       return;
+    } else if (state.wasRemoved(link.life(), link.pingedVersion() > 0)) {
+      link.send(new ReportMessage.Rejected(Planner.REMOVED));
+      return;
     }
     long boot = view == null ? 0 : view.life().boot();
     link.send(new ReportMessage.Invite(raftTerm, cluster, boot));

@@ -3,11 +3,9 @@ package dev.understudy.manager.serve;
 import dev.understudy.manager.decide.Planner;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
-import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage;
@@ -15,12 +13,8 @@ import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.RecoveryOfAll;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
-import dev.understudy.protocol.report.ReportMessage;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
@@ -28,7 +22,6 @@ import java.util.function.ObjLongConsumer;
  * Forced recovery: asks the live nodes what they hold, says what would be lost, and only then acts.
  */
 final class Recoveries {
-  private static final long INSPECTION_NANOS = 500_000_000L;
 
   /** More would make a batch long enough to start an election. */
   private static final int MAX_AT_ONCE = 10_000;
@@ -45,9 +38,16 @@ final class Recoveries {
   private final Planner planner;
   private final StatusView view;
   private final Offers offers = new Offers();
-  private final List<Map<Integer, Inspection>> inspecting = new ArrayList<>();
+  private final Inspector inspector;
 
-  Recoveries(ClusterState state, Agenda agenda, Fleet fleet, Planner planner, StatusView view) {
+  Recoveries(
+      ClusterState state,
+      Agenda agenda,
+      Fleet fleet,
+      Planner planner,
+      StatusView view,
+      Inspector inspector) {
+    this.inspector = inspector;
     this.state = state;
     this.agenda = agenda;
     this.fleet = fleet;
@@ -104,15 +104,6 @@ final class Recoveries {
     }
   }
 
-  void onHolding(NodeView node, ReportMessage.Holding holding) {
-    for (Map<Integer, Inspection> inspections : inspecting) {
-      Inspection inspection = inspections.get(holding.partition());
-      if (inspection != null && node.health().isAlive()) {
-        inspection.holdings.put(node.life(), holding);
-      }
-    }
-  }
-
   private Reply outcome(Inspection found, long version, boolean accepted) {
     int partition = found.config.partition();
     if (hostOf(found).equals(Member.NOBODY)) {
@@ -164,23 +155,9 @@ final class Recoveries {
   /** Inspects the partitions, and then makes a dry run or carries out the one that is accepted. */
   private void run(
       List<Integer> partitions, long accepted, ObjLongConsumer<List<Inspection>> then) {
-    Map<Integer, Inspection> inspections = new TreeMap<>();
-    inspecting.add(inspections);
-    for (int partition : partitions) {
-      Config config = state.config(partition);
-      inspections.put(partition, new Inspection(config));
-      for (int node : config.nodes()) {
-        NodeLink link = fleet.link(fleet.view(node));
-        if (link != null) {
-          link.send(new ReportMessage.Inspect(partition));
-        }
-      }
-    }
-    List<Inspection> found = List.copyOf(inspections.values());
-    agenda.after(
-        INSPECTION_NANOS,
-        () -> {
-          inspecting.remove(inspections);
+    inspector.inspect(
+        partitions,
+        found -> {
           if (accepted == 0) {
             planner.afterFreshCommit(() -> then.accept(found, offer(found)));
           } else {
@@ -209,8 +186,8 @@ final class Recoveries {
     }
     for (Inspection each : due) {
       int partition = each.config.partition();
-      EntryId kept = new EntryId(each.best().lastTerm(), each.best().lastIndex());
-      planner.force(partition, state.config(partition).version(), hostOf(each), kept);
+      planner.force(
+          each.restartFrom(hostOf(each), state.config(partition).version(), "an operator"));
     }
     planner.afterCommit(() -> force(due, accepted, attempts - 1, then));
   }
@@ -228,7 +205,7 @@ final class Recoveries {
 
   /** A node that came too late to be inspected may hold more, and may be about to serve it. */
   private boolean hasSomeoneReturned(Inspection found) {
-    long sinceNanos = agenda.now() - 2 * INSPECTION_NANOS;
+    long sinceNanos = agenda.now() - 2 * Inspector.INSPECTION_NANOS;
     return found.absent().stream()
         .map(fleet::find)
         .anyMatch(

@@ -2,7 +2,7 @@ package dev.understudy.manager.serve;
 
 import dev.understudy.manager.decide.Awaited;
 import dev.understudy.manager.decide.CopySlots;
-import dev.understudy.manager.health.Cuts;
+import dev.understudy.manager.decide.Planner;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
@@ -46,21 +46,15 @@ public final class StatusView {
   private final ClusterState state;
   private final Raft raft;
   private final @Nullable Fleet fleet;
-  private final @Nullable CopySlots slots;
-  private final @Nullable Cuts cuts;
+  private final @Nullable Planner planner;
 
-  /** A follower has none of the last three, and so knows of nothing that serves or is copied. */
+  /** A follower has no fleet and no planner, and so knows of nothing that serves or is copied. */
   public StatusView(
-      ClusterState state,
-      Raft raft,
-      @Nullable Fleet fleet,
-      @Nullable CopySlots slots,
-      @Nullable Cuts cuts) {
+      ClusterState state, Raft raft, @Nullable Fleet fleet, @Nullable Planner planner) {
     this.state = state;
     this.raft = raft;
     this.fleet = fleet;
-    this.slots = slots;
-    this.cuts = cuts;
+    this.planner = planner;
   }
 
   /** The count is of the messages that this manager has handled. */
@@ -68,11 +62,12 @@ public final class StatusView {
     List<NodeStatus> nodes = state.entries().stream().map(this::node).toList();
     List<Config> unsettled = unsettled();
     List<Config> unavailable = unavailable();
-    List<Wait> waits = unavailable.stream().map(config -> Wait.of(config, state)).toList();
+    List<Wait> waits = unavailable.stream().map(this::waitOf).toList();
     Set<Integer> inDoubt = new TreeSet<>();
     unavailable.forEach(config -> inDoubt.add(config.primary().node()));
     int replicas = state.hasPlan() ? state.plan().replicas() : 0;
     int alone = replicas == 1 ? 0 : (int) unsettled.stream().filter(Config::alone).count();
+    CopySlots slots = planner == null ? null : planner.slots();
     CopyView progress = new CopyView(state, this::reportOf);
     List<CopyStatus> copies = slots == null ? List.of() : progress.running(slots);
     int waiting = slots == null ? 0 : slots.waitingCount();
@@ -125,9 +120,15 @@ public final class StatusView {
     return !isLed(config) || (!isServing(config) && !Awaited.by(config, state).isNobody());
   }
 
+  private Wait waitOf(Config config) {
+    return planner != null && planner.isSuspended(config.partition())
+        ? new Wait(Wait.Cause.LATECOMERS, List.of())
+        : Wait.of(config, state);
+  }
+
   /** The machines that a write-off would stop partitions waiting for. */
   List<Integer> awaitedForEvidence() {
-    Stream<Wait> waits = unavailable().stream().map(config -> Wait.of(config, state));
+    Stream<Wait> waits = unavailable().stream().map(this::waitOf);
     return machinesOf(waits.filter(Wait::isForEvidence)).toList();
   }
 
@@ -205,7 +206,7 @@ public final class StatusView {
   private String note(Config config) {
     int missing = state.plan().replicas() - config.completeMembers();
     if (isUnavailable(config)) {
-      return Wait.of(config, state).describe();
+      return waitOf(config).describe();
     } else if (isClosed(config)) {
       return "a restore has closed it";
     } else if (missing <= 0) {
@@ -333,6 +334,10 @@ public final class StatusView {
               + " of "
               + state.plan().expectedNodes()
               + " nodes have registered");
+      if (raft.epoch() == 0 && state.entries().size() < state.plan().expectedNodes()) {
+        warnings.add(
+            "this cluster is new; if the nodes hold one whose managers lost their disks, run `understudy rebuild-managers`");
+      }
     }
     for (Wait.Cause cause : Wait.Cause.values()) {
       List<Wait> alike = waits.stream().filter(wait -> wait.cause() == cause).toList();
@@ -357,8 +362,8 @@ public final class StatusView {
     if (alone > 0) {
       warnings.add(alone + " partitions save writes on ONE disk");
     }
-    if (cuts != null) {
-      cuts.warnings().limit(SAMPLE / 5).forEach(warnings::add);
+    if (planner != null) {
+      planner.cuts().warnings().limit(SAMPLE / 5).forEach(warnings::add);
     }
     for (NodeEntry entry : state.entries()) {
       ReportMessage.Report report = reportOf(entry.record().node());

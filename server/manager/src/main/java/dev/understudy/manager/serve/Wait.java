@@ -28,6 +28,8 @@ record Wait(Cause cause, List<Integer> absent) {
     MEMBERS_LOST,
     /** The managers' disks went together with a member's, which may have known later members. */
     MEMBERS_UNKNOWN,
+    /** A node has turned up with a history that rebuilt managers did not know. */
+    LATECOMERS,
     /** Everyone needed is here, and nobody has taken over yet. */
     NO_PRIMARY
   }
@@ -77,6 +79,8 @@ record Wait(Cause cause, List<Integer> absent) {
       case MEMBERS_LOST -> "no member has an intact copy; run `understudy recover`";
       case MEMBERS_UNKNOWN ->
           "the managers were rebuilt and a member's copy is gone, so the other copies may lack later writes; run `understudy recover`";
+      case LATECOMERS ->
+          "a node has returned with later writes than the managers knew of; start every other node that ran with it, or if one is gone for good, run `understudy recover`";
       case NO_PRIMARY -> "no node has taken over yet; if that lasts, run `understudy recover`";
     };
   }

@@ -36,6 +36,10 @@ public final class ClusterState {
   final TreeMap<Integer, NodeEntry> nodesInOrder = new TreeMap<>();
   private final NodeMap<NodeEntry> nodes = new NodeMap<>();
   final Map<Integer, Notes> notes = new TreeMap<>();
+
+  /** The last records of the nodes that an operator has removed, until they join anew. */
+  final Map<Integer, NodeRecord> removed = new TreeMap<>();
+
   private final ArrayDeque<Event> history = new ArrayDeque<>();
   private final PartitionSet unsettled = new PartitionSet();
   private final PartitionSet underReplicated = new PartitionSet();
@@ -53,6 +57,15 @@ public final class ClusterState {
 
   /** Hears of changes as they are applied. */
   public interface Listener {
+    Listener NONE =
+        new Listener() {
+          @Override
+          public void onNode(NodeEntry entry, @Nullable NodeRecord before) {}
+
+          @Override
+          public void onConfig(Config config, @Nullable Config before) {}
+        };
+
     /** The record before is null for a new node. */
     void onNode(NodeEntry entry, @Nullable NodeRecord before);
 
@@ -131,6 +144,7 @@ public final class ClusterState {
       entry = new NodeEntry(record);
       nodes.add(record.node(), entry);
       nodesInOrder.put(record.node(), entry);
+      removed.remove(record.node());
     }
     entry.record = record;
     if (before == null || !before.life().equals(record.life())) {
@@ -153,6 +167,7 @@ public final class ClusterState {
     }
     nodes.remove(node);
     nodesInOrder.remove(node);
+    removed.put(node, entry.record);
     if (placement != null) {
       placement.setNode(node, entry.record.rack(), Placement.Use.DOWN);
     }
@@ -347,6 +362,21 @@ public final class ClusterState {
 
   public @Nullable NodeEntry find(int node) {
     return nodes.get(node);
+  }
+
+  /**
+   * Whether that process ran when an operator removed its node. One that has started since may
+   * join.
+   *
+   * @param registered whether it says that managers have admitted it
+   */
+  public boolean wasRemoved(Member life, boolean registered) {
+    NodeRecord last = removed.get(life.node());
+    return last != null && (registered || last.life().equals(life));
+  }
+
+  public Collection<NodeRecord> removedNodes() {
+    return Collections.unmodifiableCollection(removed.values());
   }
 
   public NodeEntry entry(int node) {

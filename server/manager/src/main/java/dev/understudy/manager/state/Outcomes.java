@@ -22,7 +22,7 @@ public final class Outcomes {
   /** In a configuration's version, term or {@code forcedAt}: the version that this batch gets. */
   public static final long THIS_VERSION = -1;
 
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   private static final Codec<Body> BODY = Records.codec(Body.class);
 
   public @Nullable ClusterPlan plan;
@@ -73,6 +73,12 @@ public final class Outcomes {
       long versionFloor,
       @Nullable Totals totals) {}
 
+  /** Has a new state remember a node that was removed. */
+  public void addRemoved(NodeRecord last) {
+    nodes.add(last);
+    removedNodes.add(last.node());
+  }
+
   public boolean isEmpty() {
     return plan == null
         && layout == null
@@ -110,7 +116,7 @@ public final class Outcomes {
     int format = in.getByte();
     if (format == FirstFormat.NUMBER) {
       return FirstFormat.decode(in);
-    } else if (format != FORMAT) {
+    } else if (format != 2 && format != FORMAT) {
       throw new MalformedException(
           "the managers' log has format " + format + ", and this build reads 1 to " + FORMAT);
     }

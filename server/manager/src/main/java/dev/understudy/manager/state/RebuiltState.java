@@ -97,7 +97,11 @@ public final class RebuiltState {
         members,
         formers,
         filling.stream().distinct().filter(node -> !lost.test(node)).toList(),
-        new Config.Evidence(last.evidence().floor(), vouchers, last.evidence().doubtedOpenings()),
+        new Config.Evidence(
+            last.evidence().floor(),
+            vouchers,
+            last.evidence().doubtedOpenings(),
+            new Config.Gap(last.term(), version, List.of()).after(last.evidence().gaps())),
         last);
   }
 
@@ -110,7 +114,9 @@ public final class RebuiltState {
         holders.stream()
             .map(node -> new Member(node, disks.getOrDefault(node, NO_DISK).id, Member.LOST))
             .toList();
-    Config.Evidence none = new Config.Evidence(EntryId.START, List.of(), List.of());
+    Config.Evidence none =
+        new Config.Evidence(
+            EntryId.START, List.of(), List.of(), List.of(new Config.Gap(0, version, holders)));
     return config(partition, List.of(), formers, List.of(), none, null);
   }
 

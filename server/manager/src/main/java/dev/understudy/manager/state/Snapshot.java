@@ -22,6 +22,7 @@ public final class Snapshot implements Iterator<byte[]> {
     first.newSchemas.addAll(state.schemas);
     first.enabledSchema = state.enabledSchema();
     first.events.addAll(state.history());
+    state.removedNodes().forEach(first::addRemoved);
     chunks.add(() -> first);
     addNodes(List.copyOf(state.entries()));
     addConfigs(

@@ -199,6 +199,7 @@ final class Follower {
     boolean conflicts =
         theirs.commitIndex() > Math.max(common, 0) && theirs.commitIndex() >= log.baseIndex();
     if ((conflicts && config.forcedAt() <= theirs.log().lastTerm())
+        || config.hasForgotten(member.node(), theirs.log().lastTerm())
         || config.hasLostWritesOf(theirs.log(), theirs.commitIndex())) {
       stage = Stage.UNUSABLE;
       sendAlign(Alignment.CONFLICT, log.baseIndex());

@@ -132,7 +132,10 @@ final class Replica {
   private void onConfigured(boolean newTerm) {
     member = config.member(node.self.node()) != null;
     complete = config.isComplete(node.self.node());
-    log.setNote(new StoredConfig(config).toBytes());
+    if (!node.holdsForgottenHistory(config)) {
+      // Otherwise its own configuration is the only record of who else has that history.
+      log.setNote(new StoredConfig(config).toBytes());
+    }
     node.checkForLostWrites(config, commitIndex);
     updateRetention();
     if (hasLostWhatIsCountedOn()) {

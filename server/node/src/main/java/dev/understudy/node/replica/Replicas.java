@@ -216,9 +216,18 @@ public final class Replicas implements Links.Listener {
     }
   }
 
+  boolean holdsForgottenHistory(Config config) {
+    return !config.evidence().gaps().isEmpty()
+        && config.hasForgotten(
+            self.node(), parts.log().partition(config.partition()).summary().lastTerm());
+  }
+
   /** Raises an alarm if the log here has committed writes that the history has lost (rule 7). */
   void checkForLostWrites(Config config, long commitIndex) {
-    if (config.evidence().doubtedOpenings().isEmpty() && diverged.isEmpty()) {
+    if (holdsForgottenHistory(config)) {
+      onDiverged(config.partition(), true);
+      return;
+    } else if (config.evidence().doubtedOpenings().isEmpty() && diverged.isEmpty()) {
       return;
     }
     PartitionLog log = parts.log().partition(config.partition());

@@ -63,7 +63,10 @@ final class Takeover {
 
   /** Takes the next step. */
   Outcome advance() {
-    if (yields || !replica.hasState() || (replica.isMember() && log.isDamaged())) {
+    if (yields
+        || !replica.hasState()
+        || (replica.isMember() && log.isDamaged())
+        || replica.node.holdsForgottenHistory(replica.config())) {
       return new Outcome.Stuck(List.of());
     }
     if (fetch != null && !isAtHand(fetch.from)) {

@@ -6,6 +6,7 @@ import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Switchboard;
@@ -44,6 +45,7 @@ public final class ManagerSession implements Managers {
   private final Map<Integer, Address> addresses = new HashMap<>();
   private final List<Runnable> leavers = new ArrayList<>();
   private long syncedVersion;
+  private int partitions;
 
   private ManagerSession(
       Environment env,
@@ -68,7 +70,8 @@ public final class ManagerSession implements Managers {
         new Verifications(
             env, group, proposal -> petitions.propose(proposal, Petitions.Urgency.ROUTINE));
     recollection =
-        new Recollection(env, log, identity, node, () -> syncedVersion, this::askToBeInvited);
+        new Recollection(
+            env, log, identity, node, group, () -> syncedVersion, this::askToBeInvited);
     firstJoin = new FirstJoin(env, managers, group, this::askToBeInvited);
     confirmations = new Confirmations(env, group);
   }
@@ -255,6 +258,11 @@ public final class ManagerSession implements Managers {
 
   private void onSynced(ManagerLink link, ReportMessage.Synced synced, List<Config> configs) {
     boolean registered = syncedVersion != 0;
+    if (registered && synced.partitions() != partitions) {
+      env.halt("this node has left an empty cluster for one with other partitions; start it again");
+      return;
+    }
+    partitions = synced.partitions();
     boolean gapless = synced.whole() || (registered && synced.fromVersion() <= syncedVersion);
     if (registered || synced.whole()) {
       // A deposed leader's delta may come late, and must not bring back an old address or schema.
@@ -287,10 +295,18 @@ public final class ManagerSession implements Managers {
 
   private ReportMessage.Holding holding(int partition) {
     boolean held = Collections.binarySearch(log.partitions(), partition) >= 0;
-    Position end = held ? state.partition(partition).recoverableEnd() : null;
-    return end == null
-        ? new ReportMessage.Holding(partition, false, 0, 0)
-        : new ReportMessage.Holding(partition, true, end.term(), end.index());
+    if (!held) {
+      return new ReportMessage.Holding(partition, false, 0, 0, 0, null);
+    }
+    Position end = state.partition(partition).recoverableEnd();
+    byte[] note = log.partition(partition).note();
+    return new ReportMessage.Holding(
+        partition,
+        end != null,
+        end == null ? 0 : end.term(),
+        end == null ? 0 : end.index(),
+        log.partition(partition).summary().lastWrittenTerm(),
+        note.length == 0 ? null : StoredConfig.fromBytes(note).config());
   }
 
   /** What one manager says. */

@@ -19,6 +19,7 @@ final class Recollection {
   private final NodeLog log;
   private final Identity identity;
   private final Managers.Listener node;
+  private final ManagerGroup group;
   private final LongSupplier syncedVersion;
   private final Runnable onReleased;
   private final CharterFile charter;
@@ -29,6 +30,7 @@ final class Recollection {
       NodeLog log,
       Identity identity,
       Managers.Listener node,
+      ManagerGroup group,
       LongSupplier syncedVersion,
       Runnable onReleased) {
     this.onReleased = onReleased;
@@ -36,6 +38,7 @@ final class Recollection {
     this.log = log;
     this.identity = identity;
     this.node = node;
+    this.group = group;
     this.syncedVersion = syncedVersion;
     this.charter = new CharterFile(env);
   }
@@ -85,11 +88,15 @@ final class Recollection {
   }
 
   private void onRecall(ManagerLink link, RebuildMessage.Recall recall) {
-    if (log.cluster() != 0 && log.cluster() != recall.cluster()) {
+    boolean ours = log.cluster() == recall.cluster();
+    boolean free =
+        log.cluster() == 0
+            || (log.cluster() == recall.emptyCluster() && log.partitions().isEmpty());
+    if (!ours && !free) {
       return;
     } else if (recall.epoch() == 0 || recall.epoch() < epoch()) {
       answer(link, recall);
-    } else if (log.cluster() == 0) {
+    } else if (!ours) {
       log.join(recall.cluster(), log.epoch(), () -> onRecall(link, recall));
     } else {
       List<Long> epochs =
@@ -103,6 +110,12 @@ final class Recollection {
   }
 
   private void answer(ManagerLink link, RebuildMessage.Recall recall) {
+    if (group.hasLeader()) {
+      // A leader that has gone silent is given up only when it owes an answer.
+      group
+          .leaderOrAll()
+          .forEach(leader -> leader.ask(new ReportMessage.Ping(syncedVersion.getAsLong())));
+    }
     List<Config> configs = new ArrayList<>();
     List<Integer> held = node.heldPartitions();
     List<Integer> intact = new ArrayList<>();
@@ -125,6 +138,8 @@ final class Recollection {
             recall.epoch(),
             epoch(),
             syncedVersion.getAsLong(),
+            group.hasLeader(),
+            log.earlierBoots(),
             identity.rack(),
             identity.address(),
             identity.schema(),
