@@ -6,4 +6,4 @@
 
 **Fix.** `backup` and `export` look at the stage in each copy. `restore` refuses a backup, or a time, at which a partition was being restored.
 
-**Test.** `BackupHistoryTest.aHalfRestoredClusterIsNoBackupAndItsRestoreCanBeGivenUp`, for the archive. No test times a copy between two steps.
+**Test.** `BackupHistoryTest.aHalfRestoredClusterIsNoBackupAndItsRestoreCanBeGivenUp`.

@@ -1,6 +1,6 @@
 # A `recover` spliced a backup, or let an empty one replace the only copy
 
-**Found by** a tester of the operator's tools, who forced a recovery while `backup --archive` was saving. The second case was that tester's lead, and showed at the first try.
+**Found by** a tester of the operator's tools, who forced a recovery while `backup --archive` was saving. The second case was that tester's lead.
 
 **Cause.** After a recovery, indexes are used again. The command asked for a copy "at or after" an index, put archived entries on it by index, and replaced the old backup whatever it held. It looked at the archiver's failure only after that.
 

@@ -6,6 +6,6 @@
 
 **Fix.** Steps for the backup `GIVING_UP` take over any restore, delete the rows that they name, and end with the partition as new. `restore` uses one when its closing meets a write. `restore --give-up` does the same for a restore that was interrupted. A store cannot list its groups, and the backup may be gone, so it takes a copy of each partition to learn the keys. If some partition is already open, all were loaded, and it opens the rest.
 
-**Cost.** The previous release cannot apply a log in which a loaded restore was given up.
+**Cost.** The previous release cannot apply a log in which a restore was given up.
 
 **Tests.** `BackupHistoryTest.aWriteThatComesBeforeTheRestoreHasClosedItsPartitionLeavesNoneClosed` and `aHalfRestoredClusterIsNoBackupAndItsRestoreCanBeGivenUp`.

@@ -58,8 +58,7 @@ class BackupHistoryTest {
   void aRecoveredClusterNeitherReplacesNorFinishesABackupOfWhatItLost() throws Exception {
     source.up().run("call", "append", "ann", "kept").exits(0);
     source.run("backup", "--to", backup).exits(0);
-    Path interrupted = Files.createDirectory(scratch.resolve("interrupted"));
-    Files.copy(backup.resolve("backup.json"), interrupted.resolve("unfinished.json"));
+    Path interrupted = interruptedTwin();
 
     source.down();
     Linux.deleteTree(source.directory.resolve("node-0"));
@@ -96,7 +95,11 @@ class BackupHistoryTest {
       awaitArchived(archiving);
     }
 
+    Path resumed = interruptedTwin();
+    source.run("backup", "--to", resumed, "--resume").exits(0);
+
     target.up("--service=Impl", "--classpath", first);
+    target.run("restore", "--from", resumed).refuses(2, "gild");
     target.run("restore", "--from", backup).refuses(2, "gild");
     target.run("restore", "--from", backup, "--at", beforeUpgrade).exits(0);
     assertTrue(target.run("export").exits(0).contains("\"value\":\"AA==\""));
@@ -156,6 +159,7 @@ class BackupHistoryTest {
       awaitArchived(archiving);
     }
 
+    target.run("backup", "--to", interruptedTwin(), "--resume").refuses(1, "is being restored");
     target.down();
     target.up();
     assertEquals(0, awaitClosed(target, 2).get("serving").asInt());
@@ -189,6 +193,13 @@ class BackupHistoryTest {
       status = cluster.run("status", "--json").json();
     }
     return status;
+  }
+
+  /** A directory as the backup would have left it, had it been killed before its first copy. */
+  private Path interruptedTwin() throws Exception {
+    Path twin = Files.createDirectory(scratch.resolve("interrupted"));
+    Files.copy(backup.resolve("backup.json"), twin.resolve("unfinished.json"));
+    return twin;
   }
 
   private Run archive() throws Exception {
