@@ -7,12 +7,19 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Marks a method that may change the state. It is logged on every replica before it runs, and then
- * runs on each of them, in the same order and at most once. So it must depend only on its
- * arguments, the state, and the clock and random generator that the constructor was given.
+ * Marks a method that may change the state. A partition's writes take effect in one order, each at
+ * most once, and are answered when every replica has logged them.
  *
- * <p>An exception is the write's result, and changes made before it stay. An {@link Error} stops
- * the node.
+ * <p>On a {@link Store}, a write runs on the primary, which logs its changes and its result. It may
+ * depend on anything. After a failover it may run again, and only one run counts, so it must not
+ * act on the outside world.
+ *
+ * <p>With a {@link HeapState}, a write is logged and then runs on every replica, and again after a
+ * restart. So it must depend only on its arguments, the state, and what the constructor was given.
+ *
+ * <p>An exception is the write's result, and changes made before it stay. A write that throws an
+ * {@link Error} or breaks a limit is {@linkplain ServiceException#wasDropped dropped}: none of its
+ * changes are kept.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

@@ -6,7 +6,11 @@ import dev.understudy.env.LeftThread;
 public final class Leash extends Thread implements LeftThread {
   private static final long LARGEST_ARRAY_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
+  private final Object lock = new Object();
   private volatile boolean pulled;
+
+  /** How many static initialisers it is in. Only this thread changes it. */
+  private int initialisers;
 
   /** Unwinds the work. A service that catches it meets it again at its next check. */
   private static final class Pulled extends Error {
@@ -23,8 +27,32 @@ public final class Leash extends Thread implements LeftThread {
   }
 
   public static void check() {
-    if (currentThread() instanceof Leash leash && leash.pulled) {
+    if (currentThread() instanceof Leash leash && leash.pulled && leash.initialisers == 0) {
       throw new Pulled();
+    }
+  }
+
+  /**
+   * Begins a static initialiser, which must run to its end. The JVM would refuse its class to every
+   * later call.
+   */
+  public static void enterInitialiser() {
+    if (currentThread() instanceof Leash leash) {
+      synchronized (leash.lock) {
+        leash.initialisers++;
+        if (leash.pulled) {
+          var unused = interrupted();
+        }
+      }
+    }
+  }
+
+  public static void leaveInitialiser() {
+    if (currentThread() instanceof Leash leash) {
+      synchronized (leash.lock) {
+        leash.initialisers--;
+        leash.interruptIfDue();
+      }
     }
   }
 
@@ -50,7 +78,15 @@ public final class Leash extends Thread implements LeftThread {
 
   @Override
   public void pull() {
-    pulled = true;
-    interrupt();
+    synchronized (lock) {
+      pulled = true;
+      interruptIfDue();
+    }
+  }
+
+  private void interruptIfDue() {
+    if (pulled && initialisers == 0) {
+      interrupt();
+    }
   }
 }

@@ -84,7 +84,7 @@ public final class NodeCommand implements Callable<Integer> {
     Ranges.require("--rack", rack, 0, 1_000_000);
     Ranges.require("--loops", loops, 1, NodeIds.MAX_LOOPS);
     Ranges.require("--sharers", sharers, 1, Integer.MAX_VALUE);
-    BoundService bound = service.bind();
+    BoundService bound = service.bindCopyIn(server.directory());
     Settings settings = server.settings();
     boolean onDisk =
         Objects.requireNonNullElse(store, StoreKind.of(settings)) == StoreKind.DISK

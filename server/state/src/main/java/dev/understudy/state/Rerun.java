@@ -17,6 +17,11 @@ public interface Rerun {
     return false;
   }
 
+  /** Runs an entry again at which it has failed, if that is due. Returns whether it does. */
+  default boolean tryAgain() {
+    return false;
+  }
+
   /** The last entry that has been dealt with, be it by passing over it. */
   long finishedIndex();
 

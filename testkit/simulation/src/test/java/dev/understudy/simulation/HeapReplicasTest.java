@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import dev.understudy.emulator.Machine;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -125,6 +127,19 @@ public class HeapReplicasTest {
     @Override
     public void load(List<Integer> state) {
       throw new IllegalStateException("a bad migration");
+    }
+  }
+
+  /** As a write would be that meets a full heap when it is run again. */
+  public static class FailingForAWhile extends Plain {
+    static final AtomicBoolean FAILS = new AtomicBoolean();
+
+    @Override
+    public long deposit(String key, int cents) {
+      if (FAILS.get()) {
+        throw new OutOfMemoryError("for now");
+      }
+      return super.deposit(key, cents);
     }
   }
 
@@ -514,5 +529,35 @@ public class HeapReplicasTest {
     assertSays("runs it no more", rig.alarms);
     assertEquals(List.of(), rig.status().warnings());
     assertFalse(rig.nodes.get(node).drive().list().containsKey("slow-write-0-2-1"));
+  }
+
+  @Test
+  void anAnsweredWriteThatFailsInAReplayIsRunAgainUntilTheCauseHasPassed() {
+    rig = new HeapRig(PLAIN, PLAIN);
+    rig.call("deposit", "k", 100);
+    FailingForAWhile.FAILS.set(true);
+    rig.restartAll(Services.bind(FailingForAWhile.class));
+    assertEquals(0, rig.status().serving());
+
+    FailingForAWhile.FAILS.set(false);
+    rig.awaitWhole();
+
+    assertEquals(100L, rig.call("balance", "k"));
+  }
+
+  @Test
+  void anAnsweredWriteOutlivesTwoKillsOfEveryNodeDuringItsReplay() {
+    rig = new HeapRig(PLAIN, PLAIN);
+    rig.call("deposit", "k", 100);
+    rig.run(1);
+    for (Machine node : rig.nodes) {
+      node.kill();
+      node.drive().write("slow-write-0-2-1", new byte[0]);
+      node.drive().write("slow-write-0-2-2", new byte[0]);
+    }
+
+    rig.restartAll(PLAIN);
+
+    assertEquals(100L, rig.call("balance", "k"));
   }
 }

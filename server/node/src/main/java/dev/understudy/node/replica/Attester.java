@@ -134,7 +134,7 @@ final class Attester {
       replica.node.alarm(
           replica.partition,
           "goes on, though no replica is known to agree with its last primary: " + stop.describe());
-    } else {
+    } else if (!rerun.tryAgain()) {
       impasse = stop;
     }
   }

@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 
 /**
  * Keeps each version of a heap service's code in a node's directory, because a logged write must
- * always run with the code that first ran it.
+ * always run with the code that first ran it. A store service runs from there too, since classes
+ * are loaded at their first use, when a deployment may have replaced the jar.
  *
  * <p>{@code versions/NAME} holds the entries of the class path, as 0, 1 and so on. Its file {@code
  * class.txt} names the service's class, and is written last. {@code versions/first.txt} names the
@@ -46,7 +47,7 @@ public final class KeptVersions {
   public static Versions open(Path nodeDirectory, BoundService own, List<Path> classpath)
       throws IOException {
     for (Path entry : classpath) {
-      if (nodeDirectory.toAbsolutePath().normalize().startsWith(entry.normalize())) {
+      if (liesInside(nodeDirectory, entry)) {
         throw new IllegalArgumentException(
             "the node keeps a copy of its --classpath, so --dir cannot lie inside " + entry);
       }
@@ -59,6 +60,27 @@ public final class KeptVersions {
         version,
         wanted -> versions.loaded.computeIfAbsent(wanted, versions::load),
         () -> versions.onAdmitted(version));
+  }
+
+  /**
+   * Keeps a class path, and returns the entries of the copy. One that holds the node's directory
+   * cannot be copied there, and is returned as it is.
+   */
+  public static List<Path> copyOf(Path nodeDirectory, String className, List<Path> classpath)
+      throws IOException {
+    if (classpath.stream().anyMatch(entry -> liesInside(nodeDirectory, entry))) {
+      return classpath;
+    }
+    KeptVersions versions = new KeptVersions(nodeDirectory, Map.of());
+    long version = versions.keep(className, Classpath.withReferenced(classpath));
+    if (!versions.isIntact(version)) {
+      throw new IOException("the files on --classpath changed while they were copied: start again");
+    }
+    return versions.entriesOf(version);
+  }
+
+  private static boolean liesInside(Path nodeDirectory, Path entry) {
+    return nodeDirectory.toAbsolutePath().normalize().startsWith(entry.normalize());
   }
 
   private long keep(String className, List<Path> classpath) throws IOException {

@@ -27,6 +27,8 @@ import org.objectweb.asm.Type;
  * dropped. The size of each new array is checked too, and {@code System.exit} only fails the call.
  */
 public final class LeashedLoader extends URLClassLoader {
+  private static final int MAJOR_VERSION_OFFSET = 6;
+
   public LeashedLoader(List<Path> classpath) {
     super(
         classpath.stream().map(OtherBuild::url).toArray(URL[]::new),
@@ -50,6 +52,7 @@ public final class LeashedLoader extends URLClassLoader {
 
   private static byte[] leash(byte[] plain) {
     ClassReader reader = new ClassReader(plain);
+    boolean hasFrames = reader.readUnsignedShort(MAJOR_VERSION_OFFSET) >= Opcodes.V1_6;
     ClassWriter writer = new ClassWriter(reader, 0);
     reader.accept(
         new ClassVisitor(Opcodes.ASM9, writer) {
@@ -60,11 +63,57 @@ public final class LeashedLoader extends URLClassLoader {
               String descriptor,
               @Nullable String signature,
               String @Nullable [] exceptions) {
-            return new Checks(super.visitMethod(access, name, descriptor, signature, exceptions));
+            MethodVisitor next = super.visitMethod(access, name, descriptor, signature, exceptions);
+            return new Checks(name.equals("<clinit>") ? new Initialiser(next, hasFrames) : next);
           }
         },
         0);
     return writer.toByteArray();
+  }
+
+  /** Tells the leash where a static initialiser begins, and where it returns or throws. */
+  private static final class Initialiser extends MethodVisitor {
+    private final Label start = new Label();
+    private final boolean hasFrames;
+
+    Initialiser(MethodVisitor next, boolean hasFrames) {
+      super(Opcodes.ASM9, next);
+      this.hasFrames = hasFrames;
+    }
+
+    @Override
+    public void visitCode() {
+      super.visitCode();
+      tell("enterInitialiser");
+      super.visitLabel(start);
+    }
+
+    @Override
+    public void visitInsn(int opcode) {
+      if (opcode == Opcodes.RETURN) {
+        tell("leaveInitialiser");
+      }
+      super.visitInsn(opcode);
+    }
+
+    /** The handler is declared last, so that the initialiser's own come first. */
+    @Override
+    public void visitMaxs(int maxStack, int maxLocals) {
+      Label handler = new Label();
+      super.visitTryCatchBlock(start, handler, handler, null);
+      super.visitLabel(handler);
+      if (hasFrames) {
+        super.visitFrame(Opcodes.F_FULL, 0, null, 1, new Object[] {"java/lang/Throwable"});
+      }
+      tell("leaveInitialiser");
+      super.visitInsn(Opcodes.ATHROW);
+      super.visitMaxs(maxStack, maxLocals);
+    }
+
+    private void tell(String method) {
+      super.visitMethodInsn(
+          Opcodes.INVOKESTATIC, Type.getInternalName(Leash.class), method, "()V", false);
+    }
   }
 
   /** A check leaves the stack as it found it, so the method's frames stay as they are. */

@@ -68,6 +68,21 @@ public final class ServiceOptions {
     return Services.bind(implementation(), settings);
   }
 
+  /** Binds the service for a node, from a copy of its code that no deployment replaces. */
+  public BoundService bindCopyIn(Path nodeDirectory) throws IOException {
+    if (className != null && isOnlyOnClasspath(className)) {
+      loader = new LeashedLoader(KeptVersions.copyOf(nodeDirectory, className, entries().toList()));
+    }
+    return bind();
+  }
+
+  private boolean isOnlyOnClasspath(String name) throws IOException {
+    String file = name.replace('.', '/') + ".class";
+    try (LeashedLoader given = new LeashedLoader(entries().toList())) {
+      return given.findResource(file) != null && given.getParent().getResource(file) == null;
+    }
+  }
+
   /**
    * What a node hosts. It keeps a heap service's code in its directory, unless that lies beside
    * Understudy's own classes, where no other version could be loaded.

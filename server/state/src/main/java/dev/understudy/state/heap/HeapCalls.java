@@ -44,6 +44,8 @@ public final class HeapCalls implements Rerun {
   private final Unproven unproven = new Unproven();
   private final Unlogged unlogged = new Unlogged();
   private final Resumptions resumptions = new Resumptions();
+  private final Retries retries = new Retries();
+  private final ReplayTime replayTime;
 
   /** Those who wait for entries that an ended pass did not run, by index. */
   private final Map<Long, Answer> waiting = new TreeMap<>();
@@ -80,6 +82,7 @@ public final class HeapCalls implements Rerun {
     this.partition = partition;
     this.owner = owner;
     host = shared.host;
+    replayTime = new ReplayTime(host.env());
   }
 
   /** Starts a pass from a checkpoint or a copy. */
@@ -88,6 +91,7 @@ public final class HeapCalls implements Rerun {
     finishedIndex = index;
     changedIndex = index;
     unlogged.clear();
+    replayTime.onPassBegun();
     stage = new Running(new Pass(machine, host.service()));
     onCheckpointed(index);
     if (resumptions.forgetSkipsThrough(index)) {
@@ -160,6 +164,9 @@ public final class HeapCalls implements Rerun {
   }
 
   private void send(Pass pass, Entry entry, @Nullable Answer answer) {
+    if (queuedBytes == 0) {
+      replayTime.onBusy();
+    }
     queuedBytes += entry.weightBytes();
     shared.queue.add(new Apply(pass, entry, answer));
   }
@@ -290,6 +297,18 @@ public final class HeapCalls implements Rerun {
         && !unproven.isProven(failed.index());
   }
 
+  @Override
+  public boolean tryAgain() {
+    boolean isDue =
+        stop() instanceof Stop.Failed failed
+            && !slowWrites.isGivenUpForGood(partition, failed.index())
+            && retries.take(failed.index(), host.env().nanos());
+    if (isDue) {
+      goBack();
+    }
+    return isDue;
+  }
+
   private final class Apply extends HeapJob {
     private final Entry entry;
     private final @Nullable Note note;
@@ -308,7 +327,10 @@ public final class HeapCalls implements Rerun {
       skipReason = resumptions.skipReason(entry.index());
       heedsChecks = resumptions.heedsChecksAt(entry.index());
       heedsDoubts = resumptions.heedsDoubtsAt(entry.index());
-      isGivenUp = skipReason == null && slowWrites.isGivenUp(partition, entry.index());
+      isGivenUp =
+          skipReason == null
+              && !retries.covers(entry.index())
+              && slowWrites.isGivenUp(partition, entry.index());
     }
 
     @Override
@@ -329,12 +351,25 @@ public final class HeapCalls implements Rerun {
       return entry.write() != null || note instanceof Note.Ask;
     }
 
-    /** A write that has ended well elsewhere must not fail here for making more garbage. */
+    /** If so, its caller may have the result, and it must not fail here for being slower. */
+    private boolean hasEndedWell() {
+      return isCurrent() && (note == null || unproven.isProven(entry.index()));
+    }
+
     @Override
     protected long memoryBytes() {
-      return note != null && !unproven.isProven(entry.index())
-          ? super.memoryBytes()
-          : Long.MAX_VALUE;
+      return hasEndedWell() ? Long.MAX_VALUE : super.memoryBytes();
+    }
+
+    /** It is not endless, since a replica whose state differs may never get through. */
+    @Override
+    protected int patience() {
+      return hasEndedWell() ? retries.patience(entry.index()) : 1;
+    }
+
+    @Override
+    protected boolean mayBeBlamedForHeap() {
+      return !(hasEndedWell() && retries.covers(entry.index()));
     }
 
     @Override
@@ -410,8 +445,10 @@ public final class HeapCalls implements Rerun {
       if (caller != null) {
         caller.accept(ran.status(), ran.result());
       }
-      if (index == wentBackAtIndex || ran.hasSwitched()) {
+      boolean isLong = replayTime.onRan(entry, ran.stateBytes());
+      if (index == wentBackAtIndex || ran.hasSwitched() || isLong) {
         // So that the next pass is short, and needs no earlier version.
+        replayTime.onCheckpoint();
         owner.checkpoint.run();
       }
     }

@@ -15,6 +15,9 @@ public final class SlowWrites {
   /** One bad end may be chance, such as a kill while an honest write was slow. */
   private static final int MOST_TRIES = 2;
 
+  /** With no replica past the write, the only other way on is to lose it. */
+  private static final int MOST_TRIES_AS_LAST_HOPE = 8;
+
   private static final Pattern NAME = Pattern.compile("slow-write-(\\d{1,9})-(\\d{1,18})-(\\d)");
 
   private final Disk disk;
@@ -44,11 +47,17 @@ public final class SlowWrites {
     return !tries.isEmpty() && count(partition, index) >= MOST_TRIES;
   }
 
+  boolean isGivenUpForGood(int partition, long index) {
+    return count(partition, index) >= MOST_TRIES_AS_LAST_HOPE;
+  }
+
   /** The file need only outlive the process, so it is not synced. */
   void onSlow(int partition, long index) {
-    Try next = new Try(partition, index, count(partition, index) + 1);
-    tries.add(next);
-    disk.open(next.file(), Lane.LOG).close();
+    if (!isGivenUpForGood(partition, index)) {
+      Try next = new Try(partition, index, count(partition, index) + 1);
+      tries.add(next);
+      disk.open(next.file(), Lane.LOG).close();
+    }
   }
 
   /** The entries in that range have run to their end, or will not be run again. */

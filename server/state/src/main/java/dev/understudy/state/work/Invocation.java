@@ -55,6 +55,16 @@ public abstract class Invocation {
     return true;
   }
 
+  /** How many times the limit on a call's time it may take. It is asked on the loop. */
+  protected int patience() {
+    return 1;
+  }
+
+  /** Whether it may be blamed for a heap that fills while it runs. It is asked on the loop. */
+  protected boolean mayBeBlamedForHeap() {
+    return true;
+  }
+
   /** What it may allocate once it runs aside. It is asked on the loop. */
   protected abstract long memoryBytes();
 

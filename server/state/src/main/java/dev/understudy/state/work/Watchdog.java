@@ -161,11 +161,11 @@ final class Watchdog {
     Invocation call = each.running.call();
     if (!call.isLimited()) {
       return null;
-    } else if (each.ranNanos > limitNanos) {
-      return "ran for over " + limitNanos / 1_000_000 + " ms";
+    } else if (each.ranNanos / call.patience() > limitNanos) {
+      return "ran for over " + limitNanos / 1_000_000 * call.patience() + " ms";
     } else if (each.allocatedBytes() > call.memoryBytes()) {
       return "allocated over " + (call.memoryBytes() >> 20) + " MiB (see call_memory)";
-    } else if (each.hasFilled(heapShare)) {
+    } else if (each.hasFilled(heapShare) && call.mayBeBlamedForHeap()) {
       return "was filling the heap";
     }
     return call.isAbandoned() || call.failure != null ? "outlasted its primary" : null;

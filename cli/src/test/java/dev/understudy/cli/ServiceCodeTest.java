@@ -1,0 +1,141 @@
+package dev.understudy.cli;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A user's code on one real node, when its files or its speed change under it. */
+class ServiceCodeTest {
+  @TempDir private Path scratch;
+
+  private String address = "";
+
+  private Path classes() {
+    return scratch.resolve("classes");
+  }
+
+  private Run cluster(String command, Object... options) throws IOException {
+    Object[] words = new Object[options.length + 3];
+    words[0] = "cluster";
+    words[1] = command;
+    words[2] = "--dir=" + scratch.resolve("cluster");
+    System.arraycopy(options, 0, words, 3, options.length);
+    return Run.start(scratch, words);
+  }
+
+  private void start(String source) throws Exception {
+    Path file =
+        Files.writeString(
+            scratch.resolve("Impl.java"),
+            "import dev.understudy.api.*; import java.nio.file.*;\n" + source);
+    assertEquals(
+        0,
+        ToolProvider.getSystemJavaCompiler()
+            .run(null, null, null, "-d", classes().toString(), file.toString()));
+    address =
+        cluster(
+                "up",
+                "--nodes=1",
+                "--replicas=1",
+                "--managers=1",
+                "--partitions=1",
+                "--small",
+                "--set=call_time=2s",
+                "--service=Impl",
+                "--classpath=" + classes())
+            .exits(0);
+  }
+
+  private Run call(String method, Object argument) throws IOException {
+    return Run.start(scratch, "call", "--cluster", address, method, argument);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    cluster("down").exits(0);
+  }
+
+  @Test
+  void aStoreServiceOutlivesTheFilesThatItWasStartedWith() throws Exception {
+    start(
+        """
+        interface Fees { @Write long fee(@Key String key); }
+        class Tariff { static long usual() { return 7; } }
+        public class Impl implements Fees {
+          public Impl(Store store) {}
+          public long fee(String key) { return Tariff.usual(); }
+        }
+        """);
+
+    Files.writeString(classes().resolve("Tariff.class"), "half of the next version");
+
+    assertEquals("7", call("fee", "k").exits(0));
+  }
+
+  @Test
+  void anAnsweredHeapWriteMayTakeLongerThanACallWhenItIsRunAgain() throws Exception {
+    start(
+        """
+        interface Count {
+          @Write long add(@Key String slowIfThere) throws Exception;
+          @Read long sum(@Key String key);
+        }
+        public class Impl implements Count, HeapState<Long> {
+          private long sum;
+          public long add(String slowIfThere) throws Exception {
+            if (Files.exists(Path.of(slowIfThere))) Thread.sleep(4000);
+            return ++sum;
+          }
+          public long sum(String key) { return sum; }
+          public Long save() { return sum; }
+          public void load(Long state) { sum = state; }
+        }
+        """);
+    Path busy = scratch.resolve("busy");
+    assertEquals("1", call("add", busy).exits(0));
+    cluster("down").exits(0);
+
+    Files.createFile(busy);
+    cluster("up", "--timeout=60").exits(0);
+
+    assertEquals("1", call("sum", "k").exits(0));
+    String log = Files.readString(scratch.resolve("cluster/logs/node-0.log"));
+    assertFalse(log.contains("ran for over"), log);
+  }
+
+  @Test
+  void aDroppedHeapWriteDoesNotRunAllEarlierOnesAgain() throws Exception {
+    start(
+        """
+        interface Count {
+          @Write long add(@Key String key) throws Exception;
+          @Write long fail(@Key String key);
+          @Write long runs(@Key String key);
+        }
+        public class Impl implements Count, HeapState<Long> {
+          private static long runs;
+          private long sum;
+          public long add(String key) throws Exception { runs++; Thread.sleep(800); return ++sum; }
+          public long fail(String key) { throw new Error("dropped"); }
+          public long runs(String key) { return runs; }
+          public Long save() { return sum; }
+          public void load(Long state) { sum = state; }
+        }
+        """);
+    for (int sum = 1; sum <= 4; sum++) {
+      assertEquals("" + sum, call("add", "k").exits(0));
+    }
+
+    call("fail", "k").refuses(1, "it changed nothing");
+
+    assertTrue(Integer.parseInt(call("runs", "k").exits(0)) < 8);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.understudy.process.code;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.understudy.runtime.RealEnvironment;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.runtime.Security;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a call that is dropped leaves of the classes that it was the first to use. */
+@Timeout(120)
+public class LeashedLoaderTest {
+  public static final CountDownLatch BEGUN = new CountDownLatch(1);
+  public static final CountDownLatch DROPPED = new CountDownLatch(1);
+
+  @TempDir private Path classes;
+
+  private Callable<?> load(String source) throws IOException, ReflectiveOperationException {
+    Path file =
+        Files.writeString(
+            classes.resolve("Call.java"),
+            "import static " + getClass().getName() + ".*;\n" + source);
+    assertEquals(0, ToolProvider.getSystemJavaCompiler().run(null, null, null, file.toString()));
+    return (Callable<?>)
+        new LeashedLoader(List.of(classes)).loadClass("Call").getConstructor().newInstance();
+  }
+
+  private static String outcomeOf(Callable<?> call) {
+    try {
+      return String.valueOf(call.call());
+    } catch (Exception | Error thrown) {
+      return String.valueOf(thrown.getMessage());
+    }
+  }
+
+  @Test
+  void aDroppedCallEndsOnlyAfterTheStaticInitialiserThatItIsIn() throws Exception {
+    Callable<?> call =
+        load(
+            """
+            class Words {
+              static int count;
+              static {
+                BEGUN.countDown();
+                try { DROPPED.await(); } catch (InterruptedException e) { throw new Error(e); }
+                for (int i = 0; i < 3; i++) count += Word.one();
+              }
+              static int count() { return count; }
+            }
+            class Word { static int one = "a".length(); static int one() { return one; } }
+            public class Call implements java.util.concurrent.Callable<Integer> {
+              public Integer call() { return Words.count(); }
+            }
+            """);
+    CompletableFuture<String> first = new CompletableFuture<>();
+    try (RealEnvironment env =
+        RealEnvironment.start(
+            RuntimeOptions.client("test", new Security(null, false), first::completeExceptionally))) {
+      env.execute(() -> env.offload(() -> outcomeOf(call), first::complete));
+      BEGUN.await();
+      env.replaceWorker(0).pull();
+      DROPPED.countDown();
+
+      assertEquals("the call has been dropped", first.join());
+    }
+    assertEquals("3", outcomeOf(call));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The JVM never runs a static initialiser again",
+      withExceptions = AssertionError.class)
+  void aClassOutlivesAPassingErrorInItsStaticInitialiser() throws Exception {
+    Callable<?> call =
+        load(
+            """
+            class Words {
+              static int count = 3;
+              static { if (Call.calls == 1) throw new OutOfMemoryError("for now"); }
+            }
+            public class Call implements java.util.concurrent.Callable<Integer> {
+              static int calls;
+              public Integer call() { calls++; return Words.count; }
+            }
+            """);
+
+    outcomeOf(call);
+
+    assertEquals("3", outcomeOf(call));
+  }
+}
