@@ -114,7 +114,7 @@ public record Signature(
     try {
       Decoder in = Results.open(encoded);
       if (result.kind() != Shape.Kind.VOID) {
-        result.check(in);
+        result.walk(in, Scalars::skip);
       }
       return in.remaining() == 0;
     } catch (ServiceException thrown) {

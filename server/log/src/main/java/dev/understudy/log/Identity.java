@@ -25,10 +25,11 @@ record Identity(int node, long cluster, long salt, int newestSegment, long epoch
   static final int MAX_BYTES = 4096;
 
   /**
-   * The version of this file and of the segments. Version 3 only lacks notes, epochs and clean
-   * stops, version 2 known damage and end marks too, and version 1 also commit points.
+   * The version of this file and of the segments. Version 4 only lacks some kinds of heap note and
+   * command, version 3 notes, epochs and clean stops too, version 2 known damage and end marks too,
+   * and version 1 also commit points.
    */
-  static final int FORMAT = 4;
+  static final int FORMAT = 5;
 
   private static final String KIND = "Understudy node";
   private static final String DRAFT = FILE + ".new";

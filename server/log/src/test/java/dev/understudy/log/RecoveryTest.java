@@ -225,8 +225,9 @@ class RecoveryTest {
   @Test
   void anotherFormatIsRefused() {
     host.machine.kill();
-    host.drive.write(Identity.FILE, new Identity(Host.NODE, 0, 1, 1, 0).toBytes(5));
-    assertRefused(Host.NODE, "log format 5");
+    host.drive.write(
+        Identity.FILE, new Identity(Host.NODE, 0, 1, 1, 0).toBytes(Identity.FORMAT + 1));
+    assertRefused(Host.NODE, "log format " + (Identity.FORMAT + 1));
   }
 
   @Test

@@ -66,7 +66,8 @@ public class LeashedLoaderTest {
     CompletableFuture<String> first = new CompletableFuture<>();
     try (RealEnvironment env =
         RealEnvironment.start(
-            RuntimeOptions.client("test", new Security(null, false), first::completeExceptionally))) {
+            RuntimeOptions.client(
+                "test", new Security(null, false), first::completeExceptionally))) {
       env.execute(() -> env.offload(() -> outcomeOf(call), first::complete));
       BEGUN.await();
       env.replaceWorker(0).pull();
