@@ -81,6 +81,9 @@ class SlowCallTest implements Host.Events {
     @dev.understudy.api.Write
     long addAfterMuchGarbage(@Key String key);
 
+    @dev.understudy.api.Write
+    long addOnTwoThreads(@Key String key);
+
     @Read
     long readWithoutEnd(@Key String key);
 
@@ -145,6 +148,12 @@ class SlowCallTest implements Host.Events {
         litter = new byte[10_000];
       }
       return add(key);
+    }
+
+    @Override
+    public long addOnTwoThreads(String key) {
+      add(key);
+      return CompletableFuture.supplyAsync(() -> add(key), task -> new Thread(task).start()).join();
     }
 
     @Override
@@ -231,6 +240,14 @@ class SlowCallTest implements Host.Events {
 
     assertEquals(2, Collections.frequency(outcomes, Status.OK));
     assertEquals(18, Collections.frequency(outcomes, Status.OVERLOADED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCallThatUsesItsStoreFromAnotherThreadIsDropped(boolean disk) {
+    start(disk, CallLimits.NO_TIME_LIMIT);
+    assertDropped("used its store from another thread", write(0, "addOnTwoThreads"));
+    assertEquals(1L, write(0, "add").join());
   }
 
   @Test

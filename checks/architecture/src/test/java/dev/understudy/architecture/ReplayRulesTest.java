@@ -49,6 +49,8 @@ class ReplayRulesTest {
   private static final List<ArchRule> RULES =
       List.of(
           noClasses()
+              .that()
+              .doNotHaveFullyQualifiedName("dev.understudy.state.calls.CallingThread")
               .should()
               .dependOnClassesThat(nameMatching(FORBIDDEN_TYPES).as("reach the real world")),
           noClasses()

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.understudy.simulation.Seen.decidedOn;
 import static dev.understudy.simulation.Seen.event;
 import static dev.understudy.simulation.Seen.logged;
@@ -197,26 +198,53 @@ class OldDiskTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void aLearnerKeepsTheWritesThatEveryMemberHasLost(long seed) {
+  void aLearnerMendsMembersThatWereAllRolledBack(long seed) {
     try (Story story = new Story(seed)) {
-      List<Integer> members = List.of(story.primary(), story.backups().get(0));
       int learner = story.backups().get(1);
-      story.client.append("in the image");
-      story.stop(learner, Machine::kill);
-      story.await(
-          () ->
-              story.config().former(learner) != null
-                  && story.config().evidence().vouchers().isEmpty());
+      Runnable rollBackMembers = writeBeyondImagesWith(story, learner);
+      story.stop(learner, Machine::powerLoss);
+      rollBackMembers.run();
+      story.run(ofSeconds(2));
       story.start(learner);
-      story.awaitEvent(sent(Ack.class).on(story.node(learner)).in(0));
-      story.world.cut(story.nodes(), story.managers());
-      List<Drive.Snapshot> images = members.stream().map(story::image).toList();
-      story.client.append("after it");
-      story.client.append("which tells the learner of the commit");
+      assertEquals(
+          List.of("in the image", "after it", "which tells the learner of the commit"),
+          story.client.bodies());
+      story.awaitWhole(3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aLearnerThatReturnsLateKeepsTheWritesThatEveryMemberHasLost(long seed) {
+    try (Story story = new Story(seed)) {
+      int learner = story.backups().get(1);
+      Runnable rollBackMembers = writeBeyondImagesWith(story, learner);
+      story.node(learner).pause();
       story.losesAWrite = true;
-      rollBackAndStart(story, members, images);
+      rollBackMembers.run();
+      story.run(ofSeconds(10));
+      story.node(learner).resume();
       assertKeepsLostWrites(story, learner);
     }
+  }
+
+  /** Gives what rolls both members back to before two writes that only the learner then has. */
+  private static Runnable writeBeyondImagesWith(Story story, int learner) {
+    List<Integer> members = Stream.of(0, 1, 2).filter(node -> node != learner).toList();
+    story.client.append("in the image");
+    story.stop(learner, Machine::kill);
+    story.await(
+        () ->
+            story.config().former(learner) != null
+                && story.config().evidence().vouchers().isEmpty());
+    story.start(learner);
+    story.awaitEvent(sent(Ack.class).on(story.node(learner)).in(0));
+    story.world.cut(story.nodes(), story.managers());
+    List<Drive.Snapshot> images = members.stream().map(story::image).toList();
+    story.client.append("after it");
+    story.client.append("which tells the learner of the commit");
+    story.run(ofMillis(20));
+    return () -> rollBackAndStart(story, members, images);
   }
 
   private static void assertKeepsLostWrites(Story story, int node) {
@@ -277,6 +305,52 @@ class OldDiskTest {
       story.start(backup);
       story.awaitEvent(decidedOn(backup, Event.Kind.NODE_RESTARTED));
       assertNull(story.config().member(backup));
+    }
+  }
+
+  /** The story has no last check: whether a write counts as lost is what a fix would change. */
+  private static Story afterAWriteOffBesideAnOldImage(Duration untilThePowerLoss) {
+    Story story = new Story(1, "fleet.replicas", 2);
+    int intact = story.primary();
+    int old = story.backups().get(0);
+    story.client.append("in the image");
+    Drive.Snapshot image = story.image(old);
+    story.run(ofSeconds(1));
+    writeUnseenByManagers(story);
+    story.run(untilThePowerLoss);
+    story.stop(intact, Machine::powerLoss);
+    rollBackAndStart(story, List.of(old), List.of(image));
+    story.run(ofSeconds(10));
+    new StoryOperator(story).writeOff(intact);
+    story.awaitWhole(2);
+    story.start(intact);
+    story.run(ofSeconds(10));
+    return story;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the partition does not go back to the returning node's writes",
+      withExceptions = AssertionError.class)
+  void anOldImageBesideAWrittenOffNodeLosesNothingOnceThatReturns() {
+    Story story = afterAWriteOffBesideAnOldImage(ofSeconds(1));
+    try {
+      assertEquals(SAVED, story.client.bodies());
+    } finally {
+      story.world.close();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a write whose commit was not yet stored looks like an uncommitted one",
+      withExceptions = AssertionError.class)
+  void aWrittenOffNodeKeepsAlsoTheLostWriteOfItsLastMoment() {
+    Story story = afterAWriteOffBesideAnOldImage(Duration.ZERO);
+    try {
+      assertEquals(1, story.count(logged(Level.ALARM, "has committed writes")));
+    } finally {
+      story.world.close();
     }
   }
 }

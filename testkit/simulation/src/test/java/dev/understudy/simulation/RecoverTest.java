@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.understudy.simulation.trace.Step;
 import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -288,5 +290,46 @@ class RecoverTest {
     Recovery offer = operator.ask(new Recover(0, 0), Recovery.class);
     assertEquals(source, offer.source());
     return new Recover(0, offer.version());
+  }
+
+  /** Has every member die after the partition has become whole without a node that is away. */
+  private static void loseAllMembersWhileAway(Story story, int away) {
+    story.await(() -> !story.config().nodes().contains(away));
+    story.config().members().forEach(member -> story.stop(member.node(), Machine::powerLoss));
+    story.run(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void aNodeThatReturnsWithTheLastCopyKeepsItForRecover() {
+    try (Story story = new Story(1, "fleet.nodes", 5, "settings.copy_delay", "1s")) {
+      story.client.append("kept");
+      int away = story.backups().get(0);
+      story.run(Duration.ofSeconds(1));
+      story.stop(away, Machine::kill);
+      loseAllMembersWhileAway(story, away);
+      story.start(away);
+      story.run(Duration.ofSeconds(5));
+      assertEquals(0, story.count(Seen.event(Step.CopyDeleted.class)));
+
+      StoryOperator operator = new StoryOperator(story);
+      assertTrue(operator.ask(dryRun(story, operator, away), Recovery.class).done());
+      assertEquals(List.of("kept"), story.client.bodies());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it acts on the news that waited for it, from when the partition was whole",
+      withExceptions = AssertionError.class)
+  void aNodeThatWasOnlyPausedKeepsTheLastCopyToo() {
+    try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
+      story.client.append("kept");
+      int away = story.backups().get(0);
+      story.node(away).pause();
+      loseAllMembersWhileAway(story, away);
+      story.node(away).resume();
+      story.run(Duration.ofSeconds(5));
+      assertEquals(0, story.count(Seen.event(Step.CopyDeleted.class)));
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.understudy.manager.decide;
 
+import dev.understudy.protocol.Config;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
@@ -99,10 +100,13 @@ final class Registrar {
       return true;
     }
     register(view, link.life(), form, round);
-    if (!unknownCopies(link, form).isEmpty()) {
+    List<Integer> unknown = unknownCopies(link, form);
+    if (view == null && !unknown.isEmpty()) {
       // A configuration can name only a node that is committed.
       return false;
     }
+    // In the same batch, or the news that has waited for the node would reach it first.
+    unknown.forEach(each -> round.draft(each).keepCopyOf(link.life()));
     round.afterCommit.add(() -> replies.onRegistered(link, form.held()));
     return true;
   }
@@ -160,13 +164,21 @@ final class Registrar {
     }
   }
 
-  /** A rebuild cannot wait for a node that only the lost disks knew of. */
+  /**
+   * The copies that the node would delete, though they may be the last: their partitions are not
+   * whole, or were rebuilt without a node that only the lost disks knew of.
+   */
   private List<Integer> unknownCopies(NodeLink link, ReportMessage.Register form) {
     return form.held().stream()
         .filter(state::hasPartition)
-        .filter(each -> state.config(each).members().isEmpty())
         .filter(each -> !state.config(each).nodes().contains(link.life().node()))
+        .filter(each -> !isWhole(state.config(each)))
         .toList();
+  }
+
+  private boolean isWhole(Config config) {
+    return config.completeMembers() >= facts.replicas()
+        && config.members().stream().allMatch(each -> facts.isAlive(each) && fleet.isInTouch(facts.view(each)));
   }
 
   /** A proof counts only if it is of the last boot that was registered (rule 2). */

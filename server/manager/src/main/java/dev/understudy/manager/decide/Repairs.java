@@ -52,7 +52,8 @@ final class Repairs {
     trimLearners(draft);
     if (!draft.formers().isEmpty()
         && draft.vouchers().isEmpty()
-        && !Facts.any(draft.members(), each -> !facts.isSound(draft, each))) {
+        && !Facts.any(draft.members(), each -> !facts.isSound(draft, each))
+        && mayDropUnknownCopies(draft)) {
       draft.forgetFormers();
     }
     if (draft.learners.isEmpty() && draft.members().size() == facts.replicas()) {
@@ -73,6 +74,12 @@ final class Repairs {
         && view.life().disk() == learner.disk()
         && (!view.record().draining() || draft.isIntactFormer(learner.node()))
         && !facts.isCutFromPrimary(draft, learner.node());
+  }
+
+  /** Members that have died together have no peer to report them, and look sound for a while. */
+  private boolean mayDropUnknownCopies(Draft draft) {
+    return !Facts.any(draft.formers(), Member::isLost)
+        || !Facts.any(draft.members(), each -> !facts.confirm(each, draft));
   }
 
   private void recallFormers(Draft draft) {

@@ -45,8 +45,11 @@ final class Relay {
   void onTick() {
     if (!byPrimary.isEmpty()) {
       for (Hop hop : List.copyOf(byPrimary.values())) {
-        if (parts.clock().awakeNanos() - hop.activeAt > PATIENCE_NANOS) {
+        long quietNanos = parts.clock().awakeNanos() - hop.activeAt;
+        if (quietNanos > PATIENCE_NANOS) {
           hop.end();
+        } else if (quietNanos > PATIENCE_NANOS / 3) {
+          hop.ping();
         }
       }
     }
@@ -58,6 +61,7 @@ final class Relay {
     private final Map<Long, Passed> open = new LinkedHashMap<>();
     private long lastTag;
     private long activeAt;
+    private boolean pinged;
 
     Hop(int node, Address address) {
       this.node = node;
@@ -80,10 +84,19 @@ final class Relay {
               : new ReadRequest(lastTag, partition, false, ((ReadRequest) request).command()));
     }
 
+    /** A call may take far longer than the patience, so it is the primary that must answer. */
+    void ping() {
+      if (!pinged && !open.isEmpty()) {
+        pinged = true;
+        channel.send(new CallMessage.Ping());
+      }
+    }
+
     @Override
     public void onMessage(Channel<CallMessage> from, CallMessage message) {
+      activeAt = parts.clock().awakeNanos();
+      pinged = false;
       if (message instanceof CallMessage.Response response) {
-        activeAt = parts.clock().awakeNanos();
         Passed passed = open.remove(response.tag());
         if (passed != null) {
           passed.caller().answer(passed.tag(), response.status(), response.body());

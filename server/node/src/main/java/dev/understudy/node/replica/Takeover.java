@@ -20,10 +20,14 @@ final class Takeover {
   /** For how many suspicion times a node that is needed may be out of reach. */
   private static final int PATIENCE_SUSPICIONS = 2;
 
+  /** After a blackout, nodes that start together are this far apart at most, as a rule. */
+  private static final long STRAGGLER_NANOS = 3_000_000_000L;
+
   private final Primary primary;
   private final Replica replica;
   private final PartitionLog log;
   private final boolean yields;
+  private final long begunNanos;
   private @Nullable Fetch fetch;
 
   /** Since when it has lacked what nobody in reach can give, on the awake clock. */
@@ -51,6 +55,7 @@ final class Takeover {
     this.primary = primary;
     this.replica = primary.replica;
     this.log = replica.log;
+    begunNanos = replica.node.parts.clock().awakeNanos();
     // Only once, or the partition could be kept from having a primary.
     List<Member> members = replica.config().members();
     yields =
@@ -86,6 +91,12 @@ final class Takeover {
     } else if (!verdict.best.contains(config.evidence().floor())) {
       replica.node.parts.env().reached("no log that was heard contains the floor");
       return new Outcome.Stuck(List.of());
+    }
+    if (verdict.evidence == Standing.DOUBTED) {
+      if (awaitsBystanders()) {
+        return new Outcome.Waiting();
+      }
+      verdict = withBystanders(verdict);
     }
     Outcome outcome = fill(verdict);
     if (outcome instanceof Outcome.Complete
@@ -131,6 +142,44 @@ final class Takeover {
     return enough && best != null
         ? new Verdict(best, sure ? Standing.SURE : Standing.DOUBTED, answers)
         : null;
+  }
+
+  /**
+   * Whether a learner or former that has no vote may yet answer. Every doubted voter may be an old
+   * image, and then only such a one has the later writes. It owes nothing, so the wait is short.
+   */
+  private boolean awaitsBystanders() {
+    if (replica.node.parts.clock().awakeNanos() - begunNanos >= STRAGGLER_NANOS) {
+      return false;
+    }
+    for (Follower follower : primary.followers) {
+      boolean isLost = follower.role == Follower.Role.FORMER && follower.member.isLost();
+      if (!follower.isFenced() && !isLost) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Takes any log in reach that goes on from the voters' best, which can only add to it. */
+  private Verdict withBystanders(Verdict verdict) {
+    LogSummary best = furtherOf(verdict.best, log.summary());
+    for (Follower follower : primary.followers) {
+      if (isAtHand(follower)) {
+        best = furtherOf(best, follower.opened().log());
+      }
+    }
+    return new Verdict(best, verdict.evidence, verdict.votes);
+  }
+
+  /** A log from before a recovery may go on into the history that was given up. */
+  private LogSummary furtherOf(LogSummary best, LogSummary other) {
+    boolean goesOn =
+        other.isBetterThan(best)
+            && other.commonIndex(best) == best.lastIndex()
+            && other.lastTerm() >= replica.config().forcedAt()
+            && other.lastTerm() < replica.config().term();
+    return goesOn ? other : best;
   }
 
   /** Brings this log a step nearer to the best one. */

@@ -56,6 +56,7 @@ final class Instance {
     if (call == null || !call.isRunningOn(this)) {
       throw new IllegalStateException("the store may be used only inside a method of the service");
     }
+    call.requireOwnThread();
     return call;
   }
 

@@ -39,6 +39,7 @@ final class StoreCall extends Invocation {
   private long readBytes;
   private long chargedReadBytes;
   private byte[] result = NOTHING;
+  private @Nullable Object thread;
   private volatile boolean returned;
 
   /** Other calls are using the memory that this one needs, so it may be tried again. */
@@ -59,6 +60,7 @@ final class StoreCall extends Invocation {
 
   @Override
   protected void body() {
+    thread = CallingThread.identity();
     try {
       result =
           request.isWrite() && !request.write().onlyReads()
@@ -102,6 +104,15 @@ final class StoreCall extends Invocation {
 
   boolean isRunningOn(Instance other) {
     return instance == other && !returned;
+  }
+
+  /** Nothing here is locked, so a second thread would garble the changes that go into the log. */
+  void requireOwnThread() {
+    if (!CallingThread.identity().equals(thread)) {
+      Breach breach = new Breach("used its store from another thread, as a parallel stream does");
+      failure = failure == null ? breach : failure;
+      throw breach;
+    }
   }
 
   /** What a write has changed so far. */

@@ -1,0 +1,24 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.understudy.protocol.CallMessage;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RelayTest {
+  @Test
+  void aSlowAnswerIsWaitedForWhileThePrimaryAnswersPings() {
+    try (Story story = new Story(1, "settings.disk_stall", "10s")) {
+      story.world.cut(List.of(story.client.machine), List.of(story.node(story.primary())));
+      story.client.append("through a backup");
+      Seen relayed = Seen.received(CallMessage.WriteRequest.class).on(story.node(story.primary()));
+      long before = story.count(relayed);
+
+      story.nodes().forEach(node -> node.drive().slow(Duration.ofMillis(2500)));
+      assertEquals(2L, story.client.sendAppend("slowly").result());
+      assertEquals(before + 1, story.count(relayed));
+    }
+  }
+}
