@@ -285,7 +285,10 @@ final class EntryReader {
     }
     List<Entry> entries = new ArrayList<>();
     for (Piece piece : job.pieces) {
-      if (piece.entries == null) {
+      if (piece.entries == null && partition.awaitsCheckpointPast(piece.last)) {
+        log.env.schedule(SharedLog.RETRY_NANOS, () -> enqueue(job.request));
+        return;
+      } else if (piece.entries == null) {
         onDamage(partition, piece);
         break;
       }

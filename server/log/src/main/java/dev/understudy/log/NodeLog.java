@@ -111,6 +111,11 @@ public interface NodeLog {
     /** The partition holds too much of the old log, and should make its state durable. */
     void onCheckpointWanted(int partition);
 
+    /** Whether a checkpoint would make the entries through that index needless. */
+    default boolean hasApplied(int partition, long index) {
+      return false;
+    }
+
     /** A read found stored entries damaged. The log has been cut back and flagged. */
     void onDamaged(int partition);
   }

@@ -16,6 +16,8 @@ final class Partition implements PartitionLog {
   /** A shelved log is stored under its partition's number with this bit set. */
   static final int SHELF = 1 << 30;
 
+  private static final int MOST_ASKS_PAST_DAMAGE = 50;
+
   static final byte[] NO_NOTE = {};
 
   final int number;
@@ -24,6 +26,7 @@ final class Partition implements PartitionLog {
   private @Nullable SectionIndex sections;
   private @Nullable EntryCache cache;
   private boolean damaged;
+  private int asksPastDamage;
   private byte[] note;
 
   /** The entries through this index are durable. */
@@ -339,6 +342,25 @@ final class Partition implements PartitionLog {
       sections = sections().after(index);
       evictThrough(index);
     }
+  }
+
+  /**
+   * Asks for a checkpoint that covers damaged entries, if the running state has them. Cutting the
+   * log instead would take that state with it. A state that cannot be saved is not waited for long.
+   */
+  boolean awaitsCheckpointPast(long damagedIndex) {
+    boolean awaits =
+        damagedIndex > checkpointedIndex()
+            && !isShelved()
+            && log.listener.hasApplied(number, damagedIndex)
+            && ++asksPastDamage <= MOST_ASKS_PAST_DAMAGE;
+    if (awaits) {
+      log.env.reached("log: a checkpoint is to cover damage");
+      log.listener.onCheckpointWanted(number);
+    } else {
+      asksPastDamage = 0;
+    }
+    return awaits;
   }
 
   /** Gives up stored entries that cannot be read. Only those beyond the checkpoint are a loss. */

@@ -269,6 +269,11 @@ public final class Node {
     }
 
     @Override
+    public boolean hasApplied(int partition, long index) {
+      return state.partition(partition).appliedIndex() >= index;
+    }
+
+    @Override
     public void onCheckpointWanted(int partition) {
       state.partition(partition).checkpoint();
     }

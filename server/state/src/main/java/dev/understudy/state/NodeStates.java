@@ -236,7 +236,12 @@ public final class NodeStates implements NodeState {
           Environment.Level.ALARM,
           "The state of partition " + partition + " is damaged, and needs a full copy: " + reason);
       boolean countedOn = !partition(partition).isShelved();
-      partition(partition).drop();
+      if (countedOn && engine instanceof SpreadEngine) {
+        partition(partition).abandon();
+      } else {
+        // A damaged checkpoint has been set aside, and a shelved state would lack its log.
+        partition(partition).drop();
+      }
       if (countedOn) {
         listeners.forEach(listener -> listener.onDamaged(partition));
       }

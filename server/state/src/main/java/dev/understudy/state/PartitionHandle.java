@@ -30,6 +30,10 @@ final class PartitionHandle implements PartitionState {
   private @Nullable LiveState live;
 
   private boolean shelved;
+
+  /** Whether a damaged state is still stored, which no call uses. */
+  private boolean keptDamaged;
+
   private int erasures;
   private long lastCallIndex;
   private @Nullable ForeignCall foreignCall;
@@ -139,7 +143,7 @@ final class PartitionHandle implements PartitionState {
 
   @Override
   public void copy(long minIndex, Supplier<List<Address>> sources, boolean urgent) {
-    if (!shelved) {
+    if (!shelved && !keptDamaged) {
       drop();
     }
     node.copies.receive(partition, minIndex, sources, urgent, () -> node.onReady(partition));
@@ -277,9 +281,20 @@ final class PartitionHandle implements PartitionState {
     end();
   }
 
+  /**
+   * As {@link #drop}, but what is stored stays until a copy replaces it. Most of it is intact, it
+   * may be the last there is, and a restart finds it again.
+   */
+  void abandon() {
+    node.log.partition(partition).checkpointed(0);
+    durable = null;
+    close();
+    keptDamaged = true;
+  }
+
   /** Ends the state, if there is one. */
   void end() {
-    if (durable != null) {
+    if (durable != null || keptDamaged) {
       durable = null;
       close();
       node.engine.erase(partition);
@@ -292,6 +307,7 @@ final class PartitionHandle implements PartitionState {
     lastCallIndex = 0;
     foreignCall = null;
     shelved = false;
+    keptDamaged = false;
     node.log.removeShelved(partition);
     if (ended != null) {
       ended.close();

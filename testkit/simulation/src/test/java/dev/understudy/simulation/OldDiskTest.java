@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.understudy.simulation.Seen.decidedOn;
 import static dev.understudy.simulation.Seen.event;
 import static dev.understudy.simulation.Seen.logged;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that come back with less than they acknowledged, unseen by the managers. */
 class OldDiskTest {

@@ -1,7 +1,5 @@
 package dev.understudy.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.understudy.simulation.trace.Step;
 import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -16,6 +14,7 @@ import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
+import dev.understudy.simulation.trace.Step;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery loses what its dry run said, and what it gave up never comes back. */
 class RecoverTest {

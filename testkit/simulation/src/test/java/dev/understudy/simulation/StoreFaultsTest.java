@@ -11,12 +11,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
+import dev.understudy.env.Environment.Level;
 import dev.understudy.node.link.PeerMessage.Heartbeat;
+import dev.understudy.protocol.operations.OperatorMessage.Recover;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.state.disk.StoreFaults;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -139,5 +143,54 @@ class StoreFaultsTest {
 
   private static String message(int number) {
     return number + "x".repeat(500);
+  }
+
+  @Test
+  void aBadBlockInTheLastCopyErasesNothing() {
+    try (Story story =
+        Story.withSmallLog(1, "disk", "2KB", "fleet.partitions", 6, "settings.log_bytes", "8KB")) {
+      messages(40).forEach(story.client::append);
+      story.run(ofSeconds(2));
+      String other = userLedByAnother(story);
+      int last = story.primary();
+      List<Integer> others = story.backups();
+      story.cluster.nodes.get(last).mayHalt = true;
+      story.harms.onHarm(story.node(last), Monitor.Harm.DAMAGED);
+      others.forEach(node -> story.stop(node, Machine::powerLoss));
+      IntStream.range(0, 8).forEach(block -> store(story, last).damageABlock(() -> {}));
+      story.client.send("list", Story.USER, 40);
+      story.awaitEvent(Seen.logged(Level.ALARM, "needs a full copy"));
+      store(story, last).mendBlocks();
+      // Another partition's writes make the store flush.
+      messages(40).forEach(body -> story.client.send("append", other, body).result());
+
+      story.stop(last, Machine::kill);
+      story.start(last);
+      story.run(ofSeconds(10));
+      Recovery offer =
+          new StoryOperator(story).ask(new Recover(story.config().partition(), 0), Recovery.class);
+      assertEquals(last, offer.source());
+      assertTrue(offer.lastIndex() > 40);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk"})
+  void aBadLogEntryThatWasAppliedCostsNoCopy(String store) {
+    try (Story story = new Story(1, "settings.store", store)) {
+      int last = story.primary();
+      int behind = story.backups().get(0);
+      int lost = story.backups().get(1);
+      story.client.append(message(0));
+      story.stop(behind, Machine::kill);
+      IntStream.range(1, 40).forEach(number -> story.client.append(message(number)));
+      story.run(ofSeconds(2));
+      story.wipe(lost);
+      story.damage(last, message(20));
+      story.start(behind);
+      story.awaitEvent(Seen.logged(Level.ALARM, "are damaged on disk"));
+      story.client.append(message(40));
+      assertEquals(messages(41), story.client.bodies());
+    }
   }
 }

@@ -1,6 +1,5 @@
 package dev.understudy.manager.decide;
 
-import dev.understudy.protocol.Config;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
@@ -8,6 +7,7 @@ import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
@@ -178,7 +178,8 @@ final class Registrar {
 
   private boolean isWhole(Config config) {
     return config.completeMembers() >= facts.replicas()
-        && config.members().stream().allMatch(each -> facts.isAlive(each) && fleet.isInTouch(facts.view(each)));
+        && config.members().stream()
+            .allMatch(each -> facts.isAlive(each) && fleet.isInTouch(facts.view(each)));
   }
 
   /** A proof counts only if it is of the last boot that was registered (rule 2). */

@@ -69,7 +69,7 @@ public final class EmulatedStore implements DiskStore {
     this.env = env;
     Long length = env.disk().filesAtStart().get(journalName);
     if (length == null) {
-      faults.onReplaced();
+      faults.mendBlocks();
       env.atEndOfTurn(ready);
       return;
     }
@@ -332,7 +332,7 @@ public final class EmulatedStore implements DiskStore {
 
   @Override
   public void startOver() {
-    faults.onReplaced();
+    faults.mendBlocks();
     if (!rows.isEmpty()) {
       unflushed.add(new Change(DELETE_RANGE, rows.firstKey(), DiskStore.after(rows.lastKey())));
       rows.clear();

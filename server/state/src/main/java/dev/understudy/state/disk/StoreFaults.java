@@ -83,8 +83,8 @@ public final class StoreFaults {
     return flushesUntilFound == 0;
   }
 
-  /** The damaged files are gone. */
-  void onReplaced() {
+  /** The damaged files are gone, or read rightly again. */
+  public void mendBlocks() {
     unreadable.clear();
     flushesUntilFound = NEVER;
   }
