@@ -95,6 +95,11 @@ public final class Client {
     refreshSchema();
   }
 
+  /** Asks nodes for the time again. Otherwise only a client that makes calls follows a step. */
+  public void checkTime() {
+    dispatcher.survey.repeat();
+  }
+
   /** Sets who hears, of each attempt that an overloaded node refuses, how many ns that took. */
   public void onOverload(LongConsumer listener) {
     dispatcher.overloadListener = listener;
@@ -103,7 +108,7 @@ public final class Client {
   /** An id that can be written down, and retried from any process until it expires. */
   public RequestId newId() {
     checkReady();
-    return new RequestId(explicitIdentity, nextSerial++, clock.millis(env.nanos()));
+    return new RequestId(explicitIdentity, nextSerial++, clock.millisBeyondHorizons(env.nanos()));
   }
 
   /**

@@ -14,9 +14,20 @@ final class ClusterClock {
   private int requests;
   private long offsetMillis;
   private long nextSampleNanos;
+  private long beyondHorizonsMillis;
 
   long millis(long now) {
     return now / 1_000_000 + offsetMillis;
+  }
+
+  /** The time for an id that cannot be dated again. */
+  long millisBeyondHorizons(long now) {
+    return Math.max(millis(now), beyondHorizonsMillis);
+  }
+
+  /** A partition takes no id up to that time, which is ahead if the clocks have been put back. */
+  void onHorizon(long horizonMillis) {
+    beyondHorizonsMillis = Math.max(beyondHorizonsMillis, horizonMillis + 1);
   }
 
   /** A manager speaks only for its own clock, so it counts until a node has spoken. */

@@ -285,14 +285,20 @@ final class Dispatcher implements NodeConnection.Listener {
 
   /** A write that is known never to have been applied can safely take a later time of issue. */
   private void onExpired(Call call, NodeConnection link, byte[] horizon) {
+    long horizonMillis = horizon.length == Long.BYTES ? ByteBuffer.wrap(horizon).getLong() : 0;
+    clock.onHorizon(horizonMillis);
     if (call.explicit || call.doubts > 0 || call.reissues == MAX_REISSUES) {
       call.doubts += call.explicit ? 1 : 0;
-      giveUp(call, "the request id has expired");
+      long aheadSeconds = (horizonMillis - clock.millis(env.nanos())) / 1000;
+      String cause =
+          ": the clocks have been put back, and the partition takes ids dated now again in %d s";
+      giveUp(
+          call,
+          "the request id has expired" + (aheadSeconds > 0 ? cause.formatted(aheadSeconds) : ""));
       return;
     }
     env.reached("client reissues an expired id");
     RequestId old = Objects.requireNonNull(call.id);
-    long horizonMillis = horizon.length == Long.BYTES ? ByteBuffer.wrap(horizon).getLong() : 0;
     if (call.reissues > 0 && horizonMillis >= clock.millis(env.nanos())) {
       // A fresh reading did not help: the clocks were ahead once, and the horizon still is.
       env.reached("client reissues an id beyond the horizon");

@@ -54,6 +54,15 @@ final class TimeSurvey {
     return rounds > 0;
   }
 
+  /** Asks the nodes that answered last time, and others if those no longer do. */
+  void repeat() {
+    if (hasStarted() && timer == null) {
+      heard.clear();
+      timer = env.schedule(LATE_ROUND_NANOS, this::nextRound);
+      onRoute(partition);
+    }
+  }
+
   private void nextRound() {
     boolean late = ++rounds > ROUNDS_BEFORE_READY;
     timer = env.schedule(late ? LATE_ROUND_NANOS : ROUND_NANOS, this::nextRound);

@@ -249,6 +249,16 @@ class ClientTest {
   }
 
   @Test
+  void afterOneIdHasMetAHorizonThatIsAheadTheNextIsDatedBeyondIt() {
+    Client client = warmClient();
+    cluster.horizonMillis = primary.env.wallMillis() + 3_600_000;
+    primary.script = request -> Status.EXPIRED;
+    client.write(client.newId(), "k", COMMAND, record);
+    expect(ofMillis(100), Outcome.UNKNOWN);
+    assertTrue(client.newId().issuedMillis() > cluster.horizonMillis);
+  }
+
+  @Test
   void aFirstIdIsDatedByNeitherAManagerNorOneNode() {
     cluster.managerClockErrorMillis = -3_600_000;
     primary.machine.clock().jump(Duration.ofHours(-2));

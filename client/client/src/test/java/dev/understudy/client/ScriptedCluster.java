@@ -15,6 +15,7 @@ import dev.understudy.protocol.routes.RoutePage;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,9 @@ final class ScriptedCluster {
   int lookups;
   int foreignQuestions;
   long managerClockErrorMillis;
+
+  /** What an answer of EXPIRED gives as the horizon, unless it is 0. */
+  long horizonMillis;
 
   /** What a relay answers when the primary is down; null is nothing. */
   @Nullable Status afterLostRelay = Status.UNCERTAIN;
@@ -209,6 +213,9 @@ final class ScriptedCluster {
       }
       if (status != null) {
         byte[] body = status == Status.OVERLOADED ? new byte[0] : new byte[] {(byte) id};
+        if (status == Status.EXPIRED && horizonMillis != 0) {
+          body = ByteBuffer.allocate(Long.BYTES).putLong(horizonMillis).array();
+        }
         CallMessage answer = new CallMessage.Response(request.tag(), status, body);
         if (answerAfterNanos == 0) {
           channel.send(answer);

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Connection implements AutoCloseable {
   private static final long CONNECT_NANOS = Duration.ofSeconds(15).toNanos();
+  private static final long CHECK_TIME_NANOS = Duration.ofSeconds(4).toNanos();
   private static final Duration LONGEST_SPIN = Duration.ofSeconds(1);
 
   /** Answers must get their turn on the loop however fast calls come. */
@@ -75,6 +76,15 @@ public final class Connection implements AutoCloseable {
     env = RealEnvironment.start(RuntimeOptions.client("client", security, this::onFatal));
     client =
         env.call(() -> Client.start(env, managers, settings, () -> ready.complete(true))).join();
+    env.execute(this::keepTime);
+  }
+
+  /** An id is dated without a round trip, so even an idle client must follow the clocks. */
+  private void keepTime() {
+    if (!stopping) {
+      client.checkTime();
+      env.schedule(CHECK_TIME_NANOS, this::keepTime);
+    }
   }
 
   public <S> Remote<S> service(Class<S> type) {

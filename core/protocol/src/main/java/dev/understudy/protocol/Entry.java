@@ -28,6 +28,9 @@ public record Entry(
   private static final int HAS_NOTE = 4;
   private static final byte[] NO_BYTES = {};
 
+  /** Added to the id window of an opening entry. */
+  private static final long SECOND_ID_RULES = 1L << Integer.SIZE;
+
   public Entry(long term, long index, long wallMillis, long elapsedMillis, @Nullable Write write) {
     this(term, index, wallMillis, elapsedMillis, write, null, NO_BYTES);
   }
@@ -49,12 +52,19 @@ public record Entry(
 
   /** Tells every replica for how long to remember request ids, as a term's first entry does. */
   public static Entry opening(long term, long index, long wallMillis, int idWindowMillis) {
-    return new Entry(term, index, wallMillis, -idWindowMillis, null);
+    return new Entry(term, index, wallMillis, -(SECOND_ID_RULES + idWindowMillis), null);
   }
 
   /** The id window from this entry on, or 0 if it stays as it is. */
   public int idWindowMillis() {
     return elapsedMillis < 0 && write == null ? (int) -elapsedMillis : 0;
+  }
+
+  /**
+   * Whether this opens a term whose request ids follow later rules than those of the first logs.
+   */
+  public boolean callsForSecondIdRules() {
+    return write == null && elapsedMillis <= -SECOND_ID_RULES;
   }
 
   public void encode(Encoder out) {

@@ -44,6 +44,7 @@ final class StubCluster implements AutoCloseable {
 
   volatile Consumer<Call> script = calls::add;
   volatile boolean managerAnswers = true;
+  volatile long clockStepMillis;
 
   private final Address address;
   private final RealEnvironment env;
@@ -166,7 +167,7 @@ final class StubCluster implements AutoCloseable {
     @Override
     public void onMessage(Channel<CallMessage> channel, CallMessage message) {
       if (message instanceof CallMessage.Ping) {
-        channel.send(new CallMessage.Pong(env.wallMillis()));
+        channel.send(new CallMessage.Pong(env.wallMillis() + clockStepMillis));
       } else if (message instanceof CallMessage.WriteRequest write && isNew(write)) {
         script.accept(
             new Call(channel, write.tag(), write.write().command(), write.write().client()));

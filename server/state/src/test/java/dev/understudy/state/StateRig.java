@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A node's real log and state on an emulated machine. The test plays the replica. */
 final class StateRig implements NodeState.Listener, NodeLog.Listener {
@@ -40,6 +41,8 @@ final class StateRig implements NodeState.Listener, NodeLog.Listener {
   final List<Integer> ready = new ArrayList<>();
   final List<Integer> damaged = new ArrayList<>();
   Kind kind;
+  StateSettings settings = StateSettings.DEFAULTS.withWriteBackBytes(4096);
+  Supplier<DiskStore> stores = EmulatedStore::new;
   NodeLog log;
   NodeState states;
   private BoundService service;
@@ -67,8 +70,8 @@ final class StateRig implements NodeState.Listener, NodeLog.Listener {
         new Switchboard(env, 1, log.self()),
         log,
         service,
-        StateSettings.DEFAULTS.withWriteBackBytes(4096),
-        kind == Kind.DISK ? List.of(new EmulatedStore()) : null,
+        settings,
+        kind == Kind.DISK ? List.of(stores.get()) : null,
         Observer.NONE,
         found -> {
           states = found;

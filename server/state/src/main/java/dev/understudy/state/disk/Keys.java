@@ -13,7 +13,7 @@ import java.util.Arrays;
  * partition's number.
  */
 final class Keys {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int PREFIX = 1 + Integer.BYTES;
   private static final int NAME = PREFIX + Character.BYTES;
   private static final int SECOND_AREA = 1 << 30;
@@ -90,9 +90,12 @@ final class Keys {
   static Position decodePosition(byte[] value) {
     Decoder in = new Decoder(value);
     long version = in.getVar();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new IllegalStateException(
-          "the disk store has format " + version + ", and this build reads format " + VERSION);
+          "the disk store has format "
+              + version
+              + ", and this build reads formats up to "
+              + VERSION);
     }
     return new Position(in.getVar(), in.getLong());
   }

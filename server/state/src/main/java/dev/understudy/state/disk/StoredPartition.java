@@ -21,6 +21,7 @@ final class StoredPartition implements StoreCalls.Backing {
   final Track track = new Track();
   private final DiskEngine engine;
   private Position written;
+  private long unwrittenBytes;
   private @Nullable CachedRows rows;
   private @Nullable PartitionMachine machine;
 
@@ -95,6 +96,7 @@ final class StoredPartition implements StoreCalls.Backing {
 
   @Override
   public void afterApplying(Entry entry) {
+    unwrittenBytes += entry.weightBytes();
     engine.writeBack.onApplied(this, entry.weightBytes());
   }
 
@@ -123,6 +125,15 @@ final class StoredPartition implements StoreCalls.Backing {
     if (machine != null) {
       machine.close();
     }
+  }
+
+  /** Whether enough has been applied since the last write-back to pay for storing all ids again. */
+  boolean isWorthWritingBack() {
+    return unwrittenBytes >= idBytes() / 2;
+  }
+
+  long idBytes() {
+    return machine == null ? 0 : machine.idBytes();
   }
 
   long hotBytes() {
@@ -154,6 +165,7 @@ final class StoredPartition implements StoreCalls.Backing {
 
   void onWrittenBack() {
     written = machine().position();
+    unwrittenBytes = 0;
     rows().onWrittenBack();
   }
 

@@ -73,7 +73,7 @@ final class WriteBack {
     appliedBytes += entryBytes;
     windows.charge(partition);
     charge(partition, partition.memoryBytes());
-    if (partition.chargedBytes > PARTITION_LIMIT_BYTES) {
+    if (partition.chargedBytes > PARTITION_LIMIT_BYTES && partition.isWorthWritingBack()) {
       writeBack(partition);
     }
   }
@@ -98,13 +98,12 @@ final class WriteBack {
     for (StoredPartition oldest = firstAtHand(changed);
         failure == null && oldest != null;
         oldest = firstAtHand(changed)) {
-      boolean aged =
-          appliedBytes - oldest.changedAt
-              > (nowNanos - oldest.changedNanos > AGED_NANOS ? limitBytes / 8 : 2 * limitBytes);
+      boolean early = nowNanos - oldest.changedNanos > AGED_NANOS && oldest.isWorthWritingBack();
+      boolean aged = appliedBytes - oldest.changedAt > (early ? limitBytes / 8 : 2 * limitBytes);
       if (memoryBytes <= limitBytes && !(aged && agedBytes < AGED_BYTES_A_BATCH)) {
         break;
       }
-      agedBytes += oldest.chargedBytes + 4096;
+      agedBytes += oldest.chargedBytes + oldest.idBytes() + 4096;
       writeBack(oldest);
     }
     boolean flushDue = appliedBytes - appliedBytesAtFlush > limitBytes && !unflushed.isEmpty();

@@ -6,7 +6,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a partition remembers of one client, in one array: a floor, below which the client has all
@@ -34,6 +33,11 @@ final class ClientRecord {
   private static final int APPLIED = 16;
   private static final int RESULT_LENGTH = 20;
   private static final int RESULT = 24;
+
+  /** In place of the length of a result that has been dropped. */
+  private static final int DROPPED = -1;
+
+  private static final int LARGE_RESULT_BYTES = 1024;
 
   private ClientRecord() {}
 
@@ -74,16 +78,25 @@ final class ClientRecord {
     return HEADER + getInt(record, TAIL) - getInt(record, HEAD);
   }
 
-  static byte @Nullable [] result(byte[] record, long sequence) {
+  /** Where the record has that write, or -1. */
+  static int find(byte[] record, long sequence) {
     if (sequence <= getLong(record, HIGHEST_SEQUENCE)) {
       int tail = getInt(record, TAIL);
       for (int at = getInt(record, HEAD); at < tail; at = next(record, at)) {
         if (getLong(record, at + SEQUENCE) == sequence) {
-          return Arrays.copyOfRange(record, at + RESULT, next(record, at));
+          return at;
         }
       }
     }
-    return null;
+    return -1;
+  }
+
+  static boolean hasResultAt(byte[] record, int at) {
+    return getInt(record, at + RESULT_LENGTH) != DROPPED;
+  }
+
+  static byte[] resultAt(byte[] record, int at) {
+    return Arrays.copyOfRange(record, at + RESULT, next(record, at));
   }
 
   /** What a result adds to the weight. */
@@ -155,6 +168,32 @@ final class ClientRecord {
     return latestEvicted;
   }
 
+  /**
+   * Drops the large results that were applied no later than that elapsed time, and keeps their ids.
+   * Returns the bytes of the large results that stay.
+   */
+  static int dropLargeResults(byte[] record, int appliedThrough) {
+    int largeBytes = 0;
+    int tail = getInt(record, TAIL);
+    int kept = HEADER;
+    int at = getInt(record, HEAD);
+    while (at < tail) {
+      int end = next(record, at);
+      int length = end - at - RESULT;
+      if (length > LARGE_RESULT_BYTES && appliedThrough - getInt(record, at + APPLIED) >= 0) {
+        INT.set(record, at + RESULT_LENGTH, DROPPED);
+        length = 0;
+      }
+      largeBytes += length > LARGE_RESULT_BYTES ? length : 0;
+      System.arraycopy(record, at, record, kept, RESULT + length);
+      kept += RESULT + length;
+      at = end;
+    }
+    INT.set(record, HEAD, HEADER);
+    INT.set(record, TAIL, kept);
+    return largeBytes;
+  }
+
   /** The record, in a smaller array if most of its own is unused. */
   static byte[] trim(byte[] record) {
     return record.length > 8 * weight(record) ? repack(record, 0) : record;
@@ -177,7 +216,8 @@ final class ClientRecord {
     Decoder results = new Decoder(record, HEADER, length);
     while (results.remaining() > 0) {
       results.skip(RESULT_LENGTH);
-      results.skip(results.getInt());
+      int resultLength = results.getInt();
+      results.skip(resultLength == DROPPED ? 0 : resultLength);
     }
     return record;
   }
@@ -206,7 +246,7 @@ final class ClientRecord {
   }
 
   private static int next(byte[] record, int at) {
-    return at + RESULT + getInt(record, at + RESULT_LENGTH);
+    return at + RESULT + Math.max(0, getInt(record, at + RESULT_LENGTH));
   }
 
   private static long getLong(byte[] record, int at) {

@@ -4,6 +4,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
@@ -14,10 +15,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every answer is a function of the entries applied so far: only logged times are used, and
  * nothing depends on the layout of the table. An id that was applied is always held, or below its
- * client's floor, or issued at or before the horizon. So it is never applied again.
+ * client's floor, or issued at or before its {@linkplain #horizonFor horizon}. So it is never
+ * applied again.
  */
 public final class RequestIds {
-  /** Above this weight, ids go before their window is over, the oldest first. */
+  /** Above this weight, large results and then ids go before their window is over. */
   static final int CROWDED_BYTES = 16 << 20;
 
   /** However crowded the table is, it holds an id for this long. */
@@ -26,7 +28,16 @@ public final class RequestIds {
   /** An id issued further ahead of the logged wall time comes from a wrong clock. */
   private static final int FUTURE_MILLIS = 10_000;
 
+  private static final int SCARCE_ROOM_BYTES = 4 << 10;
   private static final int CROWDED_SWEEP_GAP_MILLIS = 250;
+
+  /** An array of up to this size is not worth trimming between sweeps. */
+  private static final int SMALL_RECORD_BYTES = 16 << 10;
+
+  /** In place of the window, which then follows the format. Format 1 has no such mark. */
+  private static final int HAS_FORMAT = 0;
+
+  private static final int FORMAT = 2;
 
   private int windowMillis;
   private byte[] @Nullable [] table = new byte[4][];
@@ -35,6 +46,9 @@ public final class RequestIds {
 
   /** The latest time of issue among the ids evicted. */
   private long horizonMillis = Long.MIN_VALUE;
+
+  /** Null while the log has not called for {@link #useSecondRules}. */
+  private @Nullable IssueTimes times;
 
   /** The sum of the logged elapsed times. It wraps, so only differences count. */
   private int elapsedMillis;
@@ -68,6 +82,26 @@ public final class RequestIds {
     windowMillis = millis;
   }
 
+  /**
+   * From now on, large results go before ids do, and an id from a time at which none was applied
+   * does not expire early. A heap service judges its writes again in each replay, so entries that
+   * were logged under the first rules must keep their verdicts.
+   */
+  public void useSecondRules() {
+    if (times == null) {
+      long latest =
+          Arrays.stream(table)
+              .filter(Objects::nonNull)
+              .mapToLong(ClientRecord::latestIssue)
+              .reduce(horizonMillis, Math::max);
+      times = IssueTimes.upTo(latest, horizonMillis);
+    }
+  }
+
+  public boolean usesSecondRules() {
+    return times != null;
+  }
+
   public Restoration restoration() {
     if (restoration != null) {
       return restoration;
@@ -94,7 +128,10 @@ public final class RequestIds {
       boolean crowded = weight > CROWDED_BYTES;
       int window = windowMillis;
       sweep(window, entry.wallMillis());
-      while (crowded && weight > CROWDED_BYTES / 4 * 3 && window > SHORTEST_WINDOW_MILLIS) {
+      long largeBytes = crowded && usesSecondRules() ? dropLargeResults() : 0;
+      while (crowded
+          && weight - largeBytes > CROWDED_BYTES / 4 * 3
+          && window > SHORTEST_WINDOW_MILLIS) {
         window = Math.max(SHORTEST_WINDOW_MILLIS, window / 2);
         sweep(window, entry.wallMillis());
       }
@@ -107,6 +144,11 @@ public final class RequestIds {
     byte[] record = table[slot];
     if (record != null) {
       weight -= ClientRecord.confirm(record, confirmedBelow(write));
+      if (record.length > SMALL_RECORD_BYTES) {
+        // The array of a large result that has just been confirmed would count for nothing.
+        record = ClientRecord.trim(record);
+        table[slot] = record;
+      }
     }
     return judge(record, write, wallMillis);
   }
@@ -119,29 +161,41 @@ public final class RequestIds {
 
   private Verdict judge(byte @Nullable [] record, Write write, long wallMillis) {
     if (record != null) {
-      if (ClientRecord.result(record, write.sequence()) != null) {
-        return Verdict.REPEATED;
+      int at = ClientRecord.find(record, write.sequence());
+      if (at >= 0) {
+        return ClientRecord.hasResultAt(record, at) ? Verdict.REPEATED : Verdict.EXPIRED;
       }
       if (write.sequence() < ClientRecord.floor(record)) {
         return Verdict.EXPIRED;
       }
     }
-    if (write.issuedMillis() <= horizonMillis) {
+    if (write.issuedMillis() <= horizonFor(write, wallMillis)) {
       return Verdict.EXPIRED;
     }
     // Such an id cannot be evicted for a long time: that would lift the horizon over everyone else.
     boolean fromTheFuture = write.issuedMillis() > wallMillis + FUTURE_MILLIS;
-    return fromTheFuture && weight > CROWDED_BYTES / 2 ? Verdict.NO_ROOM : Verdict.NEW;
+    return fromTheFuture && weight > roomForFutureIds(write) ? Verdict.NO_ROOM : Verdict.NEW;
+  }
+
+  /** A node that is short of heap has shortened the window, which does not rid it of such ids. */
+  private int roomForFutureIds(Write write) {
+    boolean neverConfirmed = write.confirmedBelow() == 0;
+    return usesSecondRules() && neverConfirmed && windowMillis <= SHORTEST_WINDOW_MILLIS
+        ? SCARCE_ROOM_BYTES
+        : CROWDED_BYTES / 2;
   }
 
   /** The first result of the write that was just found repeated. */
   public byte[] result(Write write) {
     byte[] record = Objects.requireNonNull(table[slot]);
-    return Objects.requireNonNull(ClientRecord.result(record, write.sequence()));
+    return ClientRecord.resultAt(record, ClientRecord.find(record, write.sequence()));
   }
 
   /** Keeps the result of the write that was just found new. */
-  public void remember(Write write, byte[] result) {
+  public void remember(Write write, long wallMillis, byte[] result) {
+    if (times != null) {
+      times.onApplied(write.issuedMillis(), wallMillis);
+    }
     if (restoration != null) {
       restoration = restoration.used();
     }
@@ -175,9 +229,13 @@ public final class RequestIds {
     return record == null ? 0 : ClientRecord.warm(record);
   }
 
-  /** The latest time of issue among the ids evicted. A new id must be later. */
-  public long horizonMillis() {
-    return horizonMillis;
+  /** The time of issue that this write's id must exceed, unless it is held. */
+  public long horizonFor(Write write, long wallMillis) {
+    return times == null
+        ? horizonMillis
+        : Math.min(
+            horizonMillis,
+            Math.max(wallMillis - windowMillis, times.horizonAt(write.issuedMillis())));
   }
 
   /** About the memory that the ids take. */
@@ -193,6 +251,9 @@ public final class RequestIds {
         .filter(Objects::nonNull)
         .sorted(Comparator.comparingLong(ClientRecord::client))
         .forEach(record -> ClientRecord.encode(record, out));
+    if (times != null) {
+      times.encode(out.putVar(HAS_FORMAT).putVar(FORMAT));
+    }
     out.putVar(windowMillis);
     if (restoration != null) {
       Restoration.CODEC.encode(restoration, out);
@@ -217,6 +278,14 @@ public final class RequestIds {
     if (in.remaining() > 0) {
       ids.windowMillis = in.getVarInt();
     }
+    if (ids.windowMillis == HAS_FORMAT) {
+      long format = in.getVar();
+      if (format != FORMAT) {
+        throw new MalformedException("request ids of format " + format + " are not known");
+      }
+      ids.times = IssueTimes.decode(in);
+      ids.windowMillis = in.getVarInt();
+    }
     if (in.remaining() > 0) {
       ids.restoration = Restoration.CODEC.decode(in);
     }
@@ -232,6 +301,7 @@ public final class RequestIds {
     int appliedThrough = elapsedMillis - window;
     long issuedBefore = wallMillis - window;
     int clientsBefore = clients;
+    long latestEvicted = Long.MIN_VALUE;
     weight = 0;
     for (int at = 0; at < table.length; at++) {
       byte[] record = table[at];
@@ -240,18 +310,45 @@ public final class RequestIds {
       }
       if (appliedThrough - ClientRecord.lastApplied(record) >= 0
           && ClientRecord.latestIssue(record) < issuedBefore) {
-        horizonMillis = Math.max(horizonMillis, ClientRecord.latestIssue(record));
+        latestEvicted = Math.max(latestEvicted, ClientRecord.latestIssue(record));
         table[at] = null;
         clients--;
       } else {
         long evicted = ClientRecord.evict(record, appliedThrough, issuedBefore);
-        horizonMillis = Math.max(horizonMillis, evicted);
+        latestEvicted = Math.max(latestEvicted, evicted);
         weight += ClientRecord.weight(record);
         table[at] = ClientRecord.trim(record);
       }
     }
+    horizonMillis = Math.max(horizonMillis, latestEvicted);
+    if (times != null) {
+      times.onForgotten(latestEvicted);
+    }
     if (clients != clientsBefore) {
       rehash();
+    }
+  }
+
+  /**
+   * Drops the oldest of them, until they take little room. Returns the bytes of those that stay.
+   */
+  private long dropLargeResults() {
+    for (int age = windowMillis; ; age = Math.max(SHORTEST_WINDOW_MILLIS, age / 2)) {
+      long largeBytes = 0;
+      weight = 0;
+      for (int at = 0; at < table.length; at++) {
+        byte[] record = table[at];
+        if (record != null) {
+          largeBytes += ClientRecord.dropLargeResults(record, elapsedMillis - age);
+          weight += ClientRecord.weight(record);
+          table[at] = ClientRecord.trim(record);
+        }
+      }
+      if (largeBytes <= CROWDED_BYTES / 8
+          || weight <= CROWDED_BYTES / 4 * 3
+          || age <= SHORTEST_WINDOW_MILLIS) {
+        return largeBytes;
+      }
     }
   }
 

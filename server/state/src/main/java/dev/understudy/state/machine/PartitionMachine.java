@@ -32,6 +32,9 @@ public final class PartitionMachine {
   /** The window that the ids start with. */
   private int idWindowMillis;
 
+  /** The same for {@link RequestIds#useSecondRules}. */
+  private boolean secondIdRules;
+
   private long index;
   private long term;
   private Status status = Status.OK;
@@ -58,6 +61,7 @@ public final class PartitionMachine {
     index = position.index();
     term = position.term();
     ids = encodedIds.length == 0 ? null : RequestIds.decode(encodedIds, idWindowMillis);
+    secondIdRules = ids != null && ids.usesSecondRules();
   }
 
   /** The random seed of an entry's write: the same on every replica, and in every replay. */
@@ -100,18 +104,23 @@ public final class PartitionMachine {
         ids.setWindowMillis(idWindowMillis);
       }
     }
-    if (ids == null) {
-      if (write == null) {
-        return NOTHING;
-      }
-      ids = new RequestIds(idWindowMillis);
-    }
-    ids.advance(entry);
-    account.set(ids.weightBytes());
-    if (write == null) {
+    secondIdRules |= entry.callsForSecondIdRules();
+    if (ids == null && write == null) {
       return NOTHING;
     }
-    RequestIds.Verdict verdict = ids.check(write, entry.wallMillis());
+    if (ids == null) {
+      ids = noIds();
+    } else if (secondIdRules) {
+      ids.useSecondRules();
+    }
+    ids.advance(entry);
+    byte[] result = write == null ? NOTHING : apply(entry, write, ids);
+    account.set(idBytes());
+    return result;
+  }
+
+  private byte[] apply(Entry entry, Write write, RequestIds known) {
+    RequestIds.Verdict verdict = known.check(write, entry.wallMillis());
     Effect effect = entry.effect();
     if (effect != null) {
       if (effect.kind() == Effect.Kind.RAN) {
@@ -121,8 +130,11 @@ public final class PartitionMachine {
         Changes.apply(entry, groups.get());
         if (RestoreStep.isIn(write.bytes(), write.offset(), write.length())) {
           ids = Restoring.apply(RestoreStep.decode(write.command()), restoration(), idWindowMillis);
+          if (secondIdRules) {
+            ids.useSecondRules();
+          }
         } else {
-          ids.remember(write, effect.result());
+          known.remember(write, entry.wallMillis(), effect.result());
         }
       } else {
         status = effect.status();
@@ -132,13 +144,13 @@ public final class PartitionMachine {
     return switch (verdict) {
       case NEW -> {
         byte[] result = write(entry, write);
-        ids.remember(write, result);
+        known.remember(write, entry.wallMillis(), result);
         yield result;
       }
-      case REPEATED -> ids.result(write);
+      case REPEATED -> known.result(write);
       case EXPIRED -> {
         status = Status.EXPIRED;
-        yield horizonOf(ids);
+        yield horizonOf(known, write, entry.wallMillis());
       }
       case NO_ROOM -> refuse(Status.OVERLOADED);
     };
@@ -154,13 +166,13 @@ public final class PartitionMachine {
     return switch (ids.preview(write, wallMillis)) {
       case NEW -> null;
       case REPEATED -> new Effect(Effect.Kind.REPEATED, ids.result(write));
-      case EXPIRED -> new Effect(Effect.Kind.EXPIRED, horizonOf(ids));
+      case EXPIRED -> new Effect(Effect.Kind.EXPIRED, horizonOf(ids, write, wallMillis));
       case NO_ROOM -> new Effect(Effect.Kind.REFUSED, NOTHING);
     };
   }
 
-  private static byte[] horizonOf(RequestIds ids) {
-    return ByteBuffer.allocate(Long.BYTES).putLong(ids.horizonMillis()).array();
+  private static byte[] horizonOf(RequestIds ids, Write write, long wallMillis) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(ids.horizonFor(write, wallMillis)).array();
   }
 
   Restoration restoration() {
@@ -197,7 +209,20 @@ public final class PartitionMachine {
   }
 
   public byte[] encodeIds() {
-    return (ids == null ? new RequestIds(idWindowMillis) : ids).encode();
+    return (ids == null ? noIds() : ids).encode();
+  }
+
+  /** About what {@link #encodeIds} gives. */
+  public long idBytes() {
+    return ids == null ? 0 : ids.weightBytes();
+  }
+
+  private RequestIds noIds() {
+    RequestIds none = new RequestIds(idWindowMillis);
+    if (secondIdRules) {
+      none.useSecondRules();
+    }
+    return none;
   }
 
   /** The service's instance for this partition. */

@@ -16,7 +16,7 @@ enum BlockKind {
   /** The number of blocks before it. */
   END;
 
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   byte tag() {
     return (byte) ordinal();

@@ -80,9 +80,9 @@ public final class SnapshotReader {
 
   private void readHead(Decoder in) {
     long version = in.getVar();
-    if (version != BlockKind.VERSION) {
+    if (version < 1 || version > BlockKind.VERSION) {
       throw new Unsupported(
-          "it has format " + version + ", and this build reads format " + BlockKind.VERSION);
+          "it has format " + version + ", and this build reads formats up to " + BlockKind.VERSION);
     }
     Identity found = Identity.decode(in);
     if (found.usesStore() != expected.usesStore()) {

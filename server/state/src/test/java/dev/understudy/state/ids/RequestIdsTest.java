@@ -133,7 +133,7 @@ class RequestIdsTest {
     byte[] result = Rows.key(write.client() * 1_000_003 + write.sequence());
     Verdict verdict = ids.check(write, wall);
     if (verdict == Verdict.NEW) {
-      ids.remember(write, result);
+      ids.remember(write, wall, result);
     } else if (verdict == Verdict.REPEATED) {
       assertArrayEquals(result, ids.result(write));
     }

@@ -1,0 +1,46 @@
+package dev.understudy.client;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.understudy.emulator.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The only manager's address that a client was given passes to another cluster. */
+class OneAddressTest {
+  private final ScriptedCluster cluster = new ScriptedCluster(4);
+  private final Machine manager = cluster.managers.get(0);
+
+  private Client start() {
+    return Client.start(
+        cluster.clientEnv, List.of(manager.address()), ClientSettings.DEFAULTS, () -> {});
+  }
+
+  private void handOver() {
+    manager.kill();
+    cluster.startManager(manager, ScriptedCluster.CLUSTER + 1, List.of(manager));
+  }
+
+  @Test
+  void aClientThatIsRunningKeepsToItsCluster() {
+    Client client = start();
+    cluster.world.await(client::isReady, ofSeconds(5));
+    handOver();
+    client.refreshSchema();
+    cluster.world.runFor(ofSeconds(10));
+    assertEquals(0, cluster.foreignQuestions);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without the cluster's id, the address is all that a new client knows",
+      withExceptions = AssertionError.class)
+  void aNewClientDoesNotUseTheOtherCluster() {
+    handOver();
+    start();
+    cluster.world.runFor(ofSeconds(10));
+    assertEquals(0, cluster.foreignQuestions);
+  }
+}

@@ -1,0 +1,204 @@
+package dev.understudy.state.machine;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Effect.Kind;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
+import dev.understudy.service.Services;
+import dev.understudy.state.Counters;
+import dev.understudy.state.ids.IdAccount;
+import dev.understudy.state.rows.GroupTable;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The request ids of a partition whose entries are made as a primary makes them. */
+class PartitionIdsTest {
+  private static final int WINDOW = 60_000;
+  private static final long HOUR = 3_600_000;
+
+  private final AtomicLong counted = new AtomicLong();
+  private PartitionMachine machine = load(Position.EMPTY, new byte[0]);
+  private long wall = 1000 * HOUR;
+  private long clients;
+
+  @Test
+  void freshIdsWorkAfterClocksThatRanAheadArePutRight() {
+    open();
+    List<Write> sent = new ArrayList<>(writeFor(10 * WINDOW));
+    wall += HOUR;
+    sent.addAll(writeFor(10 * WINDOW));
+    wall -= HOUR;
+    reload();
+    sent.addAll(writeFor(10 * WINDOW));
+    sent.forEach(write -> assertNotNull(machine.preview(write, wall), "it would run again"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a fresh id cannot be told from a forgotten one of the same time",
+      withExceptions = AssertionError.class)
+  void freshIdsWorkWhenClocksGoBackIntoATimeThatThePartitionHasForgotten() {
+    open();
+    writeFor(10 * WINDOW);
+    wall -= 5 * WINDOW;
+    assertEquals(Kind.RAN, offer(newWrite(), 0, 8));
+  }
+
+  @Test
+  void aLogFromBeforeTheSecondRulesKeepsItsVerdicts() {
+    machine.apply(new Entry(1, 1, wall, -WINDOW, null));
+    writeFor(3 * WINDOW);
+    wall -= HOUR;
+    assertEquals(Kind.EXPIRED, offer(newWrite(), 0, 8));
+    open();
+    assertEquals(Kind.EXPIRED, offer(newWrite(), 0, 8));
+  }
+
+  @Test
+  void largeResultsGoBeforeAnyIdDoes() {
+    open();
+    Write small = newWrite();
+    Write unsent = newWrite();
+    Write large = newWrite();
+    offer(small, 0, 8);
+    offer(large, 0, 100_000);
+    for (int i = 0; i < 1500; i++) {
+      assertEquals(Kind.RAN, offer(newWrite(), 10, 100_000));
+    }
+    reload();
+    assertTrue(counted.get() < 30 << 20);
+    assertEquals(Kind.REPEATED, offer(small, 0, 8));
+    assertEquals(Kind.RAN, offer(unsent, 0, 8));
+    assertEquals(Kind.EXPIRED, offer(large, 0, 8));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a partition keeps results in memory, and at most 16 MB of them",
+      withExceptions = AssertionError.class)
+  void aLargeResultLastsTheWholeWindow() {
+    open();
+    Write first = newWrite();
+    offer(first, 0, 100_000);
+    for (int i = 0; i < 500; i++) {
+      offer(newWrite(), 10, 100_000);
+    }
+    assertEquals(Kind.REPEATED, offer(first, 0, 8));
+  }
+
+  @Test
+  void idsFromTheFutureStopGatheringOnANodeThatIsShortOfHeap() {
+    machine.apply(Entry.opening(1, 1, wall, 2000));
+    for (int i = 0; i < 1000; i++) {
+      offer(new Write(++clients, 1, wall + HOUR, 0, new byte[1]), 10, 8);
+    }
+    assertTrue(counted.get() < 10_000);
+    assertEquals(Kind.RAN, offer(newWrite(), 0, 8));
+    assertEquals(Kind.RAN, offer(new Write(++clients, 1, wall + HOUR, 1, new byte[1]), 0, 8));
+  }
+
+  @Test
+  void theNodeCountsAResultAsSoonAsItIsKept() {
+    open();
+    offer(newWrite(), 0, 1_500_000);
+    assertTrue(counted.get() >= 1_500_000);
+  }
+
+  @Test
+  void underAnyClocksNoIdRunsTwiceAndAReloadedTableAgrees() {
+    for (int seed = 0; seed < 40; seed++) {
+      assertEquals(history(seed, false), history(seed, true), "seed " + seed);
+    }
+  }
+
+  private List<Object> history(int seed, boolean reloading) {
+    machine = load(Position.EMPTY, new byte[0]);
+    wall = 1000 * HOUR;
+    Random random = new Random(seed);
+    int opensAt = seed % 2 * random.nextInt(1000);
+    List<Write> sent = new ArrayList<>();
+    Set<Long> ran = new HashSet<>();
+    List<Object> history = new ArrayList<>();
+    for (int step = 0; step < 4000; step++) {
+      if (step == opensAt) {
+        open();
+      }
+      wall += random.nextInt(150) == 0 ? random.nextLong(-HOUR, HOUR) / 4 : 0;
+      long issued = wall + (random.nextInt(50) == 0 ? random.nextLong(-HOUR, HOUR) : 0);
+      long client = random.nextInt(random.nextBoolean() ? 3 : 3000);
+      long confirmed = client == 0 ? 0 : step - random.nextInt(100);
+      sent.add(new Write(client, step, issued, confirmed, new byte[1]));
+      Write write = sent.get(random.nextBoolean() ? step : random.nextInt(step + 1));
+      Kind kind = offer(write, random.nextInt(random.nextInt(20) == 0 ? 30_000 : 1000), 8);
+      assertTrue(kind != Kind.RAN || ran.add(write.sequence()), "seed " + seed);
+      history.add(kind);
+      if (reloading && step % 37 == 0) {
+        reload();
+      }
+    }
+    // Each at the very time at which it was made, when it looks fresh.
+    for (Write write : sent) {
+      assertTrue(
+          !ran.contains(write.sequence()) || machine.preview(write, write.issuedMillis()) != null,
+          "seed " + seed);
+    }
+    history.add(HexFormat.of().formatHex(machine.encodeIds()));
+    return history;
+  }
+
+  private PartitionMachine load(Position position, byte[] ids) {
+    GroupTable rows = new GroupTable(1);
+    return new PartitionMachine(
+        Services.bind(Counters.Stored.class),
+        WINDOW,
+        () -> rows,
+        position,
+        ids,
+        new IdAccount(counted::addAndGet));
+  }
+
+  private void reload() {
+    byte[] ids = machine.encodeIds();
+    machine.close();
+    machine = load(machine.position(), ids);
+    assertArrayEquals(ids, machine.encodeIds());
+  }
+
+  private void open() {
+    machine.apply(Entry.opening(1, machine.position().index() + 1, wall, WINDOW));
+  }
+
+  private Write newWrite() {
+    return new Write(++clients, 1, wall, 0, new byte[1]);
+  }
+
+  private List<Write> writeFor(long millis) {
+    List<Write> sent = new ArrayList<>();
+    for (long passed = 0; passed < millis; passed += 500) {
+      sent.add(newWrite());
+      assertEquals(Kind.RAN, offer(sent.get(sent.size() - 1), 500, 8));
+    }
+    return sent;
+  }
+
+  private Kind offer(Write write, long afterMillis, int resultBytes) {
+    wall += afterMillis;
+    Effect known = machine.preview(write, wall);
+    Effect effect = known == null ? new Effect(Kind.RAN, new byte[resultBytes]) : known;
+    Entry entry = new Entry(1, machine.position().index() + 1, wall, afterMillis, write);
+    machine.apply(entry.withEffect(effect));
+    return effect.kind();
+  }
+}
