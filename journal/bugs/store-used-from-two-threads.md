@@ -3,6 +3,7 @@
 **Found by** a tester of services, on real processes.
 
 **How it showed.** A write that called `rows.put` from a parallel stream was acknowledged. Every node then halted as it applied the entry, and again at each start.
+A read that did the same spoilt the disk store's cache, so that later reads gave wrong rows.
 
 **Cause.** The store checked that a call was running, but not on which thread. Racing threads garbled the call's changes, which were logged as they were.
 

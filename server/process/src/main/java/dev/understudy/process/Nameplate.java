@@ -26,8 +26,8 @@ final class Nameplate {
       return;
     } else if (!owner.isEmpty()) {
       throw new IllegalArgumentException(
-          "the data directory %s belongs to \"%s\", not to \"%s\": use the same options as before, or another --dir"
-              .formatted(directory, owner, identity));
+          "the data directory %s belongs to \"%s\", not to \"%s\": use the same options as before, or another --dir. If %s is damaged, delete it"
+              .formatted(directory, owner, identity, FILE));
     }
     // A power loss empties a file that was copied and never synced. The logs say what else it took.
     DurableFiles.createDirectories(directory);

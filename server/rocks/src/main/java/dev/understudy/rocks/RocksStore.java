@@ -7,6 +7,7 @@ import dev.understudy.state.DiskStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -106,7 +107,7 @@ public final class RocksStore implements DiskStore {
       if (!failure.isDamage()) {
         throw failure;
       }
-      startOver();
+      startOver(List.of());
       return failure.getMessage();
     }
   }
@@ -140,10 +141,17 @@ public final class RocksStore implements DiskStore {
   }
 
   @Override
-  public void startOver() {
+  public void startOver(List<Range> kept) {
+    Path fresh = directory.resolveSibling(directory.getFileName() + "-mended");
+    if (!kept.isEmpty()) {
+      StoreCopy.make(db(), kept, fresh, tuning());
+    }
     closeDatabase();
     try {
       Directories.setAside(directory);
+      if (!kept.isEmpty()) {
+        Files.move(fresh, directory);
+      }
     } catch (IOException e) {
       throw new Failure(false, e);
     }

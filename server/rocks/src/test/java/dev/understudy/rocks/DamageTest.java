@@ -66,7 +66,7 @@ class DamageTest {
   }
 
   @Test
-  void damageThatOnlyACompactionFindsReplacesTheStore() throws IOException {
+  void damageThatOnlyACompactionFindsCostsOnlyItsOwnPartition() throws IOException {
     try (EngineRig rig = filledAndCrashed()) {
       flipBit(largest(".sst"), 0.4);
       rig.start();
@@ -79,8 +79,16 @@ class DamageTest {
             () -> rig.durable.index() == flushed || !rig.damage.isEmpty(), Duration.ofDays(30));
       }
       rig.world.runFor(Duration.ofSeconds(1));
-      assertTrue(rig.damage.get(0).startsWith("the disk store is damaged"));
+      assertEquals(1, rig.damage.size());
       assertTrue(Files.isDirectory(parent.resolve("store-damaged-1")));
+
+      long applied = neighbour.appliedIndex();
+      neighbour.checkpoint();
+      rig.world.await(() -> rig.durable.index() == applied, Duration.ofDays(30));
+      rig.crash();
+      rig.start();
+      assertEquals(Position.EMPTY, rig.durable);
+      assertEquals(applied, rig.engine.attach(2, Position.EMPTY).appliedIndex());
     }
   }
 

@@ -9,6 +9,7 @@ import dev.understudy.api.Rows;
 import dev.understudy.emulator.World;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,7 +56,7 @@ class ReadAheadTest {
           store.readAhead(Rows.key(row), Rows.key(5000), row % 2 == 0, 1000);
         }
         assertArrayEquals(Rows.key(2), store.get(Rows.key(1)));
-        store.startOver();
+        store.startOver(List.of());
       }
     }
   }

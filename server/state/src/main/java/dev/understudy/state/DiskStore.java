@@ -4,6 +4,7 @@ import dev.understudy.api.Rows;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,10 +47,13 @@ public interface DiskStore extends AutoCloseable {
   Load load();
 
   /**
-   * Sets aside a store whose writes fail as damaged, and starts empty. Open views may then only be
-   * closed.
+   * Sets aside a store whose writes fail as damaged, and starts one with only those ranges of it,
+   * which must be readable. Open views may then only be closed.
    */
-  void startOver();
+  void startOver(List<Range> kept);
+
+  /** The keys with {@code from <= key < to}. */
+  record Range(byte[] from, byte[] to) {}
 
   /**
    * Tries to take writes again after they have failed, keeping every batch. It may block until the

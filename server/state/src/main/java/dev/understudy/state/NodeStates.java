@@ -65,8 +65,16 @@ public final class NodeStates implements NodeState {
     NodeStates states = new NodeStates(env, switchboard, log, service, settings, stores, observer);
     Consumer<TreeMap<Integer, Position>> opened =
         found -> {
-          states.reconcile(found);
-          env.atEndOfTurn(() -> ready.accept(states));
+          Runnable goOn =
+              () -> {
+                states.reconcile(found);
+                env.atEndOfTurn(() -> ready.accept(states));
+              };
+          if (stores == null) {
+            goOn.run();
+          } else {
+            StoreChoice.claimDisk(env, !found.isEmpty() && log.partitions().isEmpty(), goOn);
+          }
         };
     StoreChoice.confirm(env, stores != null, () -> states.engine.open(opened));
   }

@@ -32,6 +32,23 @@ public final class StoreChoice {
         .anyMatch(file -> Pack.numberOf(file) >= 0 || CheckpointName.parse(file) != null)) {
       refuse(env, "as checkpoints of the memory store", "memory");
     } else {
+      then.run();
+    }
+  }
+
+  /**
+   * Marks the directory as one of a disk store, unless that store is a stranger's: it has states,
+   * and nothing beside it does. A state does not say of which cluster it is.
+   */
+  static void claimDisk(Environment env, boolean hasStatesWithoutLog, Runnable then) {
+    if (isDisk(env.disk().filesAtStart().keySet())) {
+      then.run();
+    } else if (hasStatesWithoutLog) {
+      env.halt(
+          "This directory has a disk store but none of the files that belong beside it, so it may"
+              + " be another cluster's. Empty the directory wholly, with its folders, or put those"
+              + " files back.");
+    } else {
       // If this fails, the next start tries again.
       DiskFile file = env.disk().open(DISK, Lane.BULK);
       file.sync(unused -> env.disk().syncDirectory(Lane.BULK, ignored -> {}));

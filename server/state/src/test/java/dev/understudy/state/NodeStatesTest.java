@@ -215,4 +215,19 @@ class NodeStatesTest {
     assertEquals(100, rig.states.partition(0).appliedIndex());
     rig.assertExact(0);
   }
+
+  @Test
+  void aDiskStoreThatIsLeftInAnEmptiedDirectoryIsRefusedAtEveryStart() {
+    StateRig rig = new StateRig(world, Kind.DISK);
+    rig.add(0, 100);
+    rig.checkpoint(0);
+    rig.machine.kill();
+    rig.machine.drive().list().keySet().stream()
+        .filter(name -> !name.startsWith("store"))
+        .forEach(rig.machine.drive()::delete);
+    for (int start = 0; start < 2; start++) {
+      rig.start();
+      assertTrue(String.valueOf(rig.machine.haltReason()).contains("may be another cluster's"));
+    }
+  }
 }

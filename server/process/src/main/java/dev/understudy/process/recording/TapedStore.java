@@ -168,8 +168,8 @@ final class TapedStore implements DiskStore {
   }
 
   @Override
-  public void startOver() {
-    attempt(() -> world.get().startOver());
+  public void startOver(List<Range> kept) {
+    attempt(() -> world.get().startOver(kept));
   }
 
   @Override

@@ -112,7 +112,7 @@ public final class DiskEngine implements Engine {
         throw failure;
       }
       damageAtOpening = failure.getMessage();
-      writeBack.startOver();
+      writeBack.startOver(List.of());
       found.clear();
     }
     for (int area : List.copyOf(found.keySet())) {
@@ -230,18 +230,20 @@ public final class DiskEngine implements Engine {
     recovering = true;
     if (failure.isDamage()) {
       storeLife++;
-      for (DiskState state : List.copyOf(states.values())) {
-        state.onDamaged("the disk store is damaged: " + failure.getMessage());
-      }
-      mend(writeBack::startOver);
+      env.log(
+          Environment.Level.ALARM,
+          "The disk store is damaged, and is made anew from what can be read: "
+              + failure.getMessage());
+      List<StoredPartition> all = states.values().stream().map(DiskState::stored).toList();
+      mend(() -> writeBack.startOver(all), () -> all.forEach(each -> each.state.reportAnyDamage()));
     } else {
       env.reached("disk store takes no writes");
-      env.schedule(RETRY_NANOS, () -> mend(writeBack::resume));
+      env.schedule(RETRY_NANOS, () -> mend(writeBack::resume, () -> {}));
     }
   }
 
   /** Waits for the calls that run aside, which may be reading the store. */
-  private void mend(Runnable work) {
+  private void mend(Runnable work, Runnable then) {
     queue.add(
         () -> {
           boolean alone = !queue.hasCallsAside();
@@ -252,8 +254,10 @@ public final class DiskEngine implements Engine {
         },
         done -> {
           recovering = !done;
-          if (!done) {
-            env.schedule(RETRY_NANOS, () -> mend(work));
+          if (done) {
+            then.run();
+          } else {
+            env.schedule(RETRY_NANOS, () -> mend(work, then));
           }
         });
   }

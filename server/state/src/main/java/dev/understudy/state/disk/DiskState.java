@@ -7,6 +7,7 @@ import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,19 @@ final class DiskState implements LiveState {
     calls = new StoreCalls(engine.callHost, partition, stored.track, stored);
     appliedIndex = position.index();
     durable = position;
+  }
+
+  /** For the worker only. */
+  StoredPartition stored() {
+    return stored;
+  }
+
+  /** Tells of damage that the worker has found outside any call. */
+  void reportAnyDamage() {
+    engine.queue.add(
+        stored.track,
+        () -> Optional.ofNullable(stored.damage()),
+        found -> found.ifPresent(this::onDamaged));
   }
 
   int area() {

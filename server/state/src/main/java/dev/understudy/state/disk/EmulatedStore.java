@@ -331,12 +331,19 @@ public final class EmulatedStore implements DiskStore {
   }
 
   @Override
-  public void startOver() {
+  public void startOver(List<Range> kept) {
     faults.mendBlocks();
+    List<Change> copied = new ArrayList<>();
+    for (Range range : kept) {
+      rows.subMap(range.from(), range.to())
+          .forEach((key, value) -> copied.add(new Change(PUT, key, value)));
+    }
     if (!rows.isEmpty()) {
       unflushed.add(new Change(DELETE_RANGE, rows.firstKey(), DiskStore.after(rows.lastKey())));
       rows.clear();
     }
+    copied.forEach(this::apply);
+    unflushed.addAll(copied);
   }
 
   @Override

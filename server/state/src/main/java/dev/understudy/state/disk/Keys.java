@@ -2,9 +2,11 @@ package dev.understudy.state.disk;
 
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.state.DiskStore;
 import dev.understudy.state.machine.Position;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The keys of the disk store. Each starts with a kind and an area: a state's position, its request
@@ -39,6 +41,14 @@ final class Keys {
   /** Sorts after all rows of lower areas, and before all of this one. */
   static byte[] beforeRows(int area) {
     return prefix('r', area, 0).array();
+  }
+
+  /** All keys of an area. */
+  static List<DiskStore.Range> rangesOf(int area) {
+    return List.of(
+        new DiskStore.Range(ids(area), ids(area + 1)),
+        new DiskStore.Range(position(area), position(area + 1)),
+        new DiskStore.Range(beforeRows(area), beforeRows(area + 1)));
   }
 
   /** What the keys of all rows of a group start with. */

@@ -2,8 +2,10 @@ package dev.understudy.state.disk;
 
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.machine.Position;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -224,12 +226,25 @@ final class WriteBack {
     }
   }
 
-  /** Replaces a damaged store with an empty one. Every partition has been erased. */
-  void startOver() {
+  /**
+   * Replaces a damaged store with one that has each of those partitions whose rows can all be read.
+   * The others are marked as damaged. Replicas take the same writes, so they all compact, and meet
+   * their own bad blocks, at about the same time.
+   */
+  void startOver(List<StoredPartition> partitions) {
+    List<DiskStore.Range> kept = new ArrayList<>();
+    for (StoredPartition partition : partitions) {
+      List<DiskStore.Range> ranges = Keys.rangesOf(partition.area);
+      try {
+        ranges.forEach(range -> store.scan(range.from(), range.to(), false, (key, value) -> true));
+        kept.addAll(ranges);
+      } catch (DiskStore.Failure unreadable) {
+        partition.onFailure(unreadable);
+      }
+    }
     erasures++;
-    store.startOver();
-    toErase.clear();
-    failure = null;
+    store.startOver(kept);
+    retry();
   }
 
   private void charge(StoredPartition partition, long bytes) {
