@@ -74,7 +74,7 @@ final class Leadership implements NodeLinks.Listener {
 
   /** Acts on the complaints heard as a follower, and speaks to those nodes first. */
   private void takeOver() {
-    List<NodeLink> open = links.all();
+    List<NodeLink> open = links.all().stream().filter(this::agrees).toList();
     for (NodeLink link : open) {
       NodeView view = registered(link);
       if (view != null
@@ -86,6 +86,16 @@ final class Leadership implements NodeLinks.Listener {
       }
     }
     pusher.introduce(open);
+  }
+
+  /** Weighs what a node knows of the managers' versions. */
+  private boolean agrees(NodeLink link) {
+    if (state.hasForgotten(link.knownVersion())) {
+      planner.onAccused();
+      return false;
+    }
+    planner.onAgrees(link.life().node());
+    return true;
   }
 
   Operations operations() {
@@ -137,6 +147,11 @@ final class Leadership implements NodeLinks.Listener {
 
   @Override
   public void onMessage(NodeLink link, ReportMessage message) {
+    if (message instanceof ReportMessage.Ping
+        ? !agrees(link)
+        : state.hasForgotten(link.knownVersion())) {
+      return;
+    }
     NodeView view = registered(link);
     if (message instanceof ReportMessage.Create create) {
       ClusterPlan.decode(create.plan()).ifPresent(planner::create);
@@ -182,7 +197,8 @@ final class Leadership implements NodeLinks.Listener {
       pusher.introduce(link);
     } else if (message instanceof ReportMessage.Complaints complaints) {
       onComplaints(view, complaints.suspicions(), agenda.now());
-    } else if (message instanceof ReportMessage.Confirm confirm) {
+    } else if (message instanceof ReportMessage.Confirm confirm
+        && !planner.mayHaveBeenSucceeded(view)) {
       planner.afterFreshCommit(
           () ->
               link.send(
@@ -230,6 +246,7 @@ final class Leadership implements NodeLinks.Listener {
             link.send(
                 new ReportMessage.Reported(
                     raft.term(),
+                    state.version(),
                     report.sequence(),
                     judges.vitals().intervalNanos(view) / 1_000_000,
                     fleet.views().size(),

@@ -10,6 +10,7 @@ import dev.understudy.manager.link.NodeLinks;
 import dev.understudy.manager.serve.RouteServer;
 import dev.understudy.manager.serve.StatusView;
 import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.Doubts;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.state.Outcomes;
@@ -25,6 +26,7 @@ import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.raft.Footing;
 import dev.understudy.raft.Raft;
 import dev.understudy.raft.Replicated;
 import dev.understudy.raft.Seat;
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 public final class Manager {
   private static final long FOUNDING_PERIOD_NANOS = 100_000_000L;
   private static final long HANDOVER_NANOS = 1_500_000_000L;
+
+  private static final long RECORD_STOP_NANOS = 2_000_000_000L;
 
   /** Time for a deposed leader's last messages to leave before its process does. */
   private static final long LINGER_NANOS = 50_000_000L;
@@ -63,6 +67,7 @@ public final class Manager {
 
   private @Nullable Leadership leadership;
   private long messages;
+  private boolean stopping;
 
   private Manager(Environment env, ManagerOptions options, Observer observer) {
     this.env = env;
@@ -153,11 +158,19 @@ public final class Manager {
     return view.status(messages);
   }
 
-  /** Hands over the leadership, if it has it, and calls back within two seconds. */
+  /** Hands over the leadership, if it has it, and calls back within four seconds. */
   public void leave(Runnable mayStop) {
     leavers.add(mayStop);
     boolean handingOver = leadership != null && raft.transferLeadership(Raft.ANY);
-    env.schedule(handingOver ? HANDOVER_NANOS : 0, this::releaseLeavers);
+    env.schedule(handingOver ? HANDOVER_NANOS : 0, this::recordStop);
+  }
+
+  private void recordStop() {
+    if (!stopping) {
+      stopping = true;
+      raft.recordStop(this::releaseLeavers);
+    }
+    env.schedule(RECORD_STOP_NANOS, this::releaseLeavers);
   }
 
   private void releaseLeavers() {
@@ -254,9 +267,20 @@ public final class Manager {
       Outcomes batch = Outcomes.decode(command);
       state.apply(term, index, batch);
       dropped = state.isLaidOut() ? null : dropped;
-      if (leadership != null) {
+      if (batch.doubtsConfirmed) {
+        env.reached("manager: a node knows of forgotten decisions");
+        env.log(Environment.Level.ALARM, Rebuilds.FORGOTTEN);
+        stopLeading();
+      } else if (leadership != null) {
         leadership.onApplied(index, batch);
       }
+    }
+
+    @Override
+    public byte[] doubt(Footing footing) {
+      Outcomes batch = new Outcomes();
+      batch.doubt = new Doubts.Raised(env.wallMillis(), footing == Footing.DOUBTED);
+      return batch.encode();
     }
 
     @Override
@@ -285,8 +309,10 @@ public final class Manager {
     @Override
     public void onLeading(long term) {
       stopLeading();
-      leadership = new Leadership(env, options, state, raft, links, Manager.this::status);
-      links.listen(leadership);
+      if (!state.doubts().areConfirmed()) {
+        leadership = new Leadership(env, options, state, raft, links, Manager.this::status);
+        links.listen(leadership);
+      }
     }
 
     @Override
@@ -298,7 +324,7 @@ public final class Manager {
     public void onDeposed() {
       stopLeading();
       if (!leavers.isEmpty()) {
-        env.schedule(LINGER_NANOS, Manager.this::releaseLeavers);
+        env.schedule(LINGER_NANOS, Manager.this::recordStop);
       }
     }
   }

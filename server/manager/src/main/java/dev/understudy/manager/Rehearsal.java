@@ -101,7 +101,7 @@ final class Rehearsal implements ClusterState.Listener {
             new ReportMessage.Synced(
                 1, 1, index, false, PARTITIONS, addresses, new byte[0], List.of()),
             new ReportMessage.Ack(index),
-            new ReportMessage.Reported(1, 1, 1, NODES, addresses));
+            new ReportMessage.Reported(1, 1, 1, 1, NODES, addresses));
     for (int node = 0; node < EXCHANGES; node++) {
       Encoder out = new Encoder(256);
       messages.forEach(message -> ReportMessage.CODEC.encode(message, out));

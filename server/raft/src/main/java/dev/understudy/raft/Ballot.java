@@ -2,6 +2,7 @@ package dev.understudy.raft;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -41,6 +42,19 @@ final class Ballot {
   boolean isWon(Membership membership, List<Long> writtenOff) {
     return membership.isMajority(seat -> hasVoted(seat, true))
         || isUnanimous(membership, writtenOff);
+  }
+
+  /** Of an election that is won. */
+  Footing footing(Membership membership) {
+    if (membership.isMajority(seat -> hasVoted(seat, true))) {
+      return Footing.SURE;
+    }
+    return membership.isMajority(
+            seat ->
+                hasVoted(seat, false)
+                    && Objects.requireNonNull(votes.get(seat.id())).from.vouched())
+        ? Footing.VOUCHED
+        : Footing.DOUBTED;
   }
 
   /** The runs whose acknowledgements count in this term even while they are doubted. */

@@ -266,7 +266,10 @@ final class Election {
     } else {
       phase = Phase.IDLE;
       failures = 0;
-      replica.lead(env.nanos() - stoodAtNanos, ballot.electors(membership, replica.writtenOff()));
+      replica.lead(
+          env.nanos() - stoodAtNanos,
+          ballot.electors(membership, replica.writtenOff()),
+          ballot.footing(membership));
     }
   }
 

@@ -17,8 +17,16 @@ record Envelope(Sender from, RaftMessage message) {
    *
    * @param cluster 0 if it has joined none
    * @param sure see {@link Trust}
+   * @param vouched see {@link Trust#isVouchedFor}
    */
-  record Sender(long cluster, long epoch, int id, Address address, DiskMark mark, boolean sure) {
+  record Sender(
+      long cluster,
+      long epoch,
+      int id,
+      Address address,
+      DiskMark mark,
+      boolean sure,
+      boolean vouched) {
     long disk() {
       return mark.disk();
     }
@@ -29,7 +37,11 @@ record Envelope(Sender from, RaftMessage message) {
   }
 
   private void encode(Encoder out) {
-    out.putLong(from.cluster).putVar(from.epoch).putVar(from.id).putBoolean(from.sure);
+    out.putLong(from.cluster)
+        .putVar(from.epoch)
+        .putVar(from.id)
+        .putBoolean(from.sure)
+        .putBoolean(from.vouched);
     out.putLong(from.mark.disk()).putLong(from.mark.boot()).putVar(from.mark.sequence());
     ADDRESS.encode(from.address, out);
     RaftMessage.CODEC.encode(message, out);
@@ -40,8 +52,9 @@ record Envelope(Sender from, RaftMessage message) {
     long epoch = in.getVar();
     int id = in.getVarInt();
     boolean sure = in.getBoolean();
+    boolean vouched = in.getBoolean();
     DiskMark mark = new DiskMark(in.getLong(), in.getLong(), in.getVar());
-    Sender from = new Sender(cluster, epoch, id, ADDRESS.decode(in), mark, sure);
+    Sender from = new Sender(cluster, epoch, id, ADDRESS.decode(in), mark, sure, vouched);
     return new Envelope(from, RaftMessage.CODEC.decode(in));
   }
 

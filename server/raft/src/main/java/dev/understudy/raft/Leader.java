@@ -41,16 +41,21 @@ final class Leader {
    *
    * @param electionNanos tells how slow the links are, and the first answers may be as slow
    * @param electors see {@link Ballot#electors}
+   * @param doubt a command without which nothing of this term may commit, and so confirm anyone
    */
-  Leader(Replica replica, long electionNanos, Set<Long> electors) {
+  Leader(Replica replica, long electionNanos, Set<Long> electors, byte @Nullable [] doubt) {
     this.electors = electors;
     this.replica = replica;
     this.log = replica.log;
-    this.firstIndex = log.lastIndex() + 1;
+
     this.quorumTicks = QUORUM_TICKS + Math.min(electionNanos / Replica.TICK_NANOS, QUORUM_TICKS);
     matchFeedsToSeats();
-    // No limit applies to this entry, since a full backlog can commit only behind it.
+    // No limit applies to these entries, since a full backlog can commit only behind them.
     appendEmpty();
+    if (doubt != null) {
+      LogEntry.cut(replica.term(), doubt, replica.limits.pieceBytes()).forEach(this::append);
+    }
+    this.firstIndex = log.lastIndex();
   }
 
   long firstIndex() {

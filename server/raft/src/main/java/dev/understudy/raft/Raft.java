@@ -67,6 +67,9 @@ public interface Raft {
    */
   void writeOff(int id);
 
+  /** Records that this run ends as planned, and calls back unless the disk hangs. */
+  void recordStop(Runnable then);
+
   /** Leaves a cluster that holds nothing, if it is in one, and creates none during this run. */
   void abandon();
 

@@ -130,6 +130,15 @@ final class RaftNode implements Raft {
   }
 
   @Override
+  public void recordStop(Runnable then) {
+    if (replica == null) {
+      then.run();
+    } else {
+      replica.trust.recordStop(then);
+    }
+  }
+
+  @Override
   public void abandon() {
     if (replica != null) {
       replica.abandon();

@@ -33,12 +33,19 @@ final class Replica implements Links.Listener {
   private final RaftOptions options;
   final Founding founding;
   private final Runnable notifySoon;
+  private final Replicated state;
   private @Nullable Leader leader;
   private long announcedSequence;
   private long ticks;
   private long warnedOfCluster;
   private long abandonedCluster;
   private boolean startingOver;
+
+  /**
+   * Until there is a leader. Whoever writes a manager off is told that this is safe only if no
+   * other was restored.
+   */
+  private boolean operatorVouches;
 
   /** What a replica is given by the node that hosts it. */
   record Host(
@@ -54,6 +61,7 @@ final class Replica implements Links.Listener {
     this.limits = host.limits;
     this.options = host.options;
     this.applier = host.applier;
+    this.state = host.state;
     this.notifySoon = notifySoon;
     this.boot = Recovery.newId(env);
     this.log = recovered.log();
@@ -153,9 +161,12 @@ final class Replica implements Links.Listener {
     }
   }
 
-  void lead(long electionNanos, Set<Long> electors) {
+  void lead(long electionNanos, Set<Long> electors, Footing byVotes) {
+    Footing footing = byVotes == Footing.DOUBTED && operatorVouches ? Footing.VOUCHED : byVotes;
     env.log(Environment.Level.INFO, "manager " + id() + " leads term " + term());
-    leader = new Leader(this, electionNanos, electors);
+    leader =
+        new Leader(
+            this, electionNanos, electors, footing == Footing.SURE ? null : state.doubt(footing));
   }
 
   void stepDown(String reason) {
@@ -176,6 +187,9 @@ final class Replica implements Links.Listener {
   }
 
   void writeOff(List<Long> disks) {
+    if (!writtenOff().containsAll(disks)) {
+      operatorVouches = true;
+    }
     storage.setLineage(storage.lineage().writingOff(disks));
   }
 
@@ -258,7 +272,8 @@ final class Replica implements Links.Listener {
   @Override
   public Envelope.Sender self() {
     DiskMark mark = new DiskMark(disk(), boot, storage.syncedSequence());
-    return new Envelope.Sender(cluster(), epoch(), id(), options.address(), mark, trust.isSure());
+    return new Envelope.Sender(
+        cluster(), epoch(), id(), options.address(), mark, trust.isSure(), trust.isVouchedFor());
   }
 
   @Override
@@ -391,6 +406,7 @@ final class Replica implements Links.Listener {
     if (startingOver) {
       return;
     }
+    operatorVouches &= !isLed();
     election.onTick();
     roll.tick();
     if (ticks++ % PROBE_EVERY_TICKS == 0

@@ -1,6 +1,7 @@
 package dev.understudy.raft;
 
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state that the managers replicate, and the events that its owner hears of. No method is
@@ -28,6 +29,11 @@ public interface Replicated {
 
   /** The cluster's id is known. Comes before any state, and with 0 after {@link Raft#abandon}. */
   default void onCluster(long cluster) {}
+
+  /** The command, if any, with which a term opens that sure voters did not elect. */
+  default byte @Nullable [] doubt(Footing footing) {
+    return null;
+  }
 
   /** This manager leads, and has applied every command of earlier terms. */
   default void onLeading(long term) {}

@@ -1,5 +1,6 @@
 package dev.understudy.raft;
 
+import dev.understudy.env.Disk;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
 import java.util.Set;
@@ -16,12 +17,17 @@ import java.util.TreeSet;
 final class Trust {
   private static final int MAX_WITNESSES = 1000;
 
+  /** An empty file, followed by the run that stopped cleanly. The next run's log outdates it. */
+  private static final String STOPPED = "raft-stopped-";
+
   private final Replica replica;
   private final DiskMark recovered;
   private final Set<Integer> witnesses = new TreeSet<>();
 
   /** The disk id that it is sure of, or 0. */
   private long sureOfDisk;
+
+  private boolean stoppedCleanly;
 
   /**
    * What a run leaves in memory that a reboot clears, and that no image of the disk carries.
@@ -42,6 +48,12 @@ final class Trust {
 
   /** Weighs what the last run left. It must come before this run writes anything. */
   void readProof() {
+    for (String name : replica.env.disk().filesAtStart().keySet()) {
+      if (name.startsWith(STOPPED) && !name.endsWith(NewFile.TEMPORARY_SUFFIX)) {
+        stoppedCleanly |= name.equals(STOPPED + Long.toHexString(recovered.boot()));
+        replica.env.disk().delete(name, Disk.Lane.BULK, failure -> {});
+      }
+    }
     byte[] left = replica.env.bootMemory().atStart();
     if (left.length == 0) {
       return;
@@ -63,6 +75,32 @@ final class Trust {
 
   boolean isSure() {
     return sureOfDisk == replica.disk();
+  }
+
+  /**
+   * Whether it is sure, or at least its last stop was clean. That gives it no vote, as an image can
+   * carry the record of a stop too.
+   */
+  boolean isVouchedFor() {
+    return stoppedCleanly || isSure();
+  }
+
+  /** Calls back when the record is durable, or cannot be made. */
+  void recordStop(Runnable then) {
+    if (!isVouchedFor()) {
+      then.run();
+      return;
+    }
+    new NewFile(
+            replica.env,
+            STOPPED + Long.toHexString(replica.boot),
+            Disk.Lane.LOG,
+            failure -> then.run())
+        .commit(
+            file -> {
+              file.close();
+              then.run();
+            });
   }
 
   /** Comes after each sync, and before anything that rests on it is acknowledged. */

@@ -32,6 +32,13 @@ final class Circumstances implements Conditions {
   private final Map<Host, Long> failedNanos = new HashMap<>();
   private final Set<Host> working = new HashSet<>();
   private final List<Hindrance> hindrances = new ArrayList<>();
+
+  /**
+   * The nodes that doubted managers have yet to hear, and since when each has been in their reach.
+   */
+  private final Map<Integer, Long> unheard = new HashMap<>();
+
+  private int doubts;
   private List<Integer> majorities = List.of();
   private List<IntPredicate> managed = List.of();
   private long leaderFailedNanos = -1;
@@ -105,11 +112,31 @@ final class Circumstances implements Conditions {
         now.stream()
             .<IntPredicate>map(set -> node -> managers.reaches(cluster.machine(node), set))
             .toList();
+    noteWhoIsHeard();
     checkers.backInTime().look(this, changed, world.nanos());
     changed = false;
     for (int client = 0; client < cluster.clients.size(); client++) {
       noteHindrances(client);
     }
+  }
+
+  private void noteWhoIsHeard() {
+    if (doubts != managers.doubts()) {
+      doubts = managers.doubts();
+      nodes.forEach(node -> unheard.put(node, Long.MAX_VALUE));
+    }
+    changed |= !unheard.isEmpty();
+    unheard.replaceAll(
+        (node, since) ->
+            works(node) && managed.stream().anyMatch(each -> each.test(node))
+                ? Math.min(since, world.nanos())
+                : Long.MAX_VALUE);
+    unheard.values().removeIf(since -> since <= world.nanos() - ManagerDisks.CATCH_UP_NANOS);
+  }
+
+  @Override
+  public boolean isUnheard(int node) {
+    return unheard.getOrDefault(node, 0L) == Long.MAX_VALUE;
   }
 
   /** Says whether that has changed. */

@@ -43,6 +43,9 @@ final class Host {
   /** Whether its disk has ever given it a reason to stop. */
   boolean mayHalt;
 
+  /** Whether its last stop was a planned one that ran to its end, with no fault in its way. */
+  boolean stoppedCleanly;
+
   private final World world;
   private final Program program;
   private final Consumer<Boolean> onRunning;
@@ -132,7 +135,13 @@ final class Host {
     Runnable onLeft =
         () -> {
           if (--staying[0] == 0) {
-            world.after(Duration.ZERO, stop);
+            world.after(
+                Duration.ZERO,
+                () -> {
+                  boolean clean = life == leavingLife && healthySince() <= askedAt;
+                  stop.run();
+                  stoppedCleanly |= clean;
+                });
           }
         };
     for (int loop = 0; loop < loops.size(); loop++) {
@@ -234,6 +243,7 @@ final class Host {
   }
 
   private void stop(Consumer<Machine> how) {
+    stoppedCleanly &= !isRunning();
     life++;
 
     loops.forEach(how);

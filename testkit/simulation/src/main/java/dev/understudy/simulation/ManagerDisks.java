@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  */
 final class ManagerDisks {
   /** A manager that has been this long with a majority that can decide has caught up with it. */
-  private static final long CATCH_UP_NANOS = 5_000_000_000L;
+  static final long CATCH_UP_NANOS = 5_000_000_000L;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -28,6 +28,11 @@ final class ManagerDisks {
   private int rebooted;
 
   private int harmed;
+
+  /** Those that are harmed, or have rebooted without a clean stop. */
+  private int unvouched;
+
+  private int doubts;
 
   private int restored;
 
@@ -47,11 +52,25 @@ final class ManagerDisks {
   void onBootMemoryLost(int id) {
     rebooted |= 1 << id;
     withMajoritySince[id] = NEVER;
+    if (!managers.get(id).stoppedCleanly) {
+      onUnvouched(id);
+    }
+  }
+
+  private void onUnvouched(int id) {
+    unvouched |= 1 << id;
+    doubts += isMajority(everyone & ~unvouched & ~unseated()) ? 0 : 1;
+  }
+
+  /** How often too few managers were left to vouch that the group runs on no old images. */
+  int doubts() {
+    return doubts;
   }
 
   void onHarm(int id, Monitor.Harm harm) {
     harmed |= 1 << id;
     harmedNanos = world.nanos();
+    onUnvouched(id);
     restored |= harm == Monitor.Harm.RESTORED ? 1 << id : 0;
     everLostHalf |= haveLostHalf();
     damaged |= harm == Monitor.Harm.DAMAGED ? 1 << id : 0;
@@ -121,10 +140,14 @@ final class ManagerDisks {
     }
     for (int id = 0; id < managers.size(); id++) {
       int bit = 1 << id;
+      if ((rebooted & ~unvouched & bit) != 0 && !managers.get(id).stoppedCleanly) {
+        onUnvouched(id);
+      }
       boolean led = (working & bit) != 0 && !majorities.isEmpty() && areLinked(working);
       withMajoritySince[id] = led ? Math.min(withMajoritySince[id], world.nanos()) : NEVER;
       if (withMajoritySince[id] <= world.nanos() - CATCH_UP_NANOS) {
         rebooted &= ~bit;
+        unvouched &= ~bit;
         harmed &= ~bit;
         restored &= ~bit;
         damaged &= managers.get(id).life() > damagedLives[id] ? ~bit : everyone;

@@ -145,7 +145,7 @@ class VerdictsTest {
   }
 
   @Test
-  void managersRestoredFromAnOldImageAdoptWhatTheNodesHold() {
+  void managersRestoredFromAnOldImageGoOnFromWhatTheNodesHold() {
     try (Story story = new Story(1)) {
       List<Drive.Snapshot> images =
           story.managers().stream().map(m -> m.drive().snapshot()).toList();
@@ -158,7 +158,7 @@ class VerdictsTest {
         story.cluster.managers.get(id).hold(machine -> machine.rollback(image));
       }
       story.cluster.managers.forEach(Host::release);
-      story.awaitEvent(logged(Level.ALARM, "adopted a version of partition 0"));
+      story.awaitEvent(logged(Level.ALARM, "restored from old images"));
       story.start(stale);
       story.awaitWhole(3);
       story.stop(story.primary(), Machine::powerLoss);

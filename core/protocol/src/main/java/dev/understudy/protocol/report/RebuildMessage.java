@@ -43,6 +43,7 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
    * Ends a node's answer.
    *
    * @param askedEpoch from the {@link Recall}
+   * @param knownVersion as in {@link ReportMessage.Ping}
    * @param led whether it obeys a leader
    * @param earlierBoots as in {@link ReportMessage.Register}
    * @param held the partitions of which it has anything
@@ -52,6 +53,7 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
       long askedEpoch,
       long epoch,
       long syncedVersion,
+      long knownVersion,
       boolean led,
       List<Mark> earlierBoots,
       int rack,

@@ -34,8 +34,12 @@ public sealed interface ReportMessage {
   /** When to come, and about how many nodes share the managers. */
   record Appointment(long waitMillis, int fleetSize) implements ReportMessage {}
 
-  /** A node's first message on a connection, and a rare keep-alive. */
-  record Ping(long syncedVersion) implements ReportMessage {}
+  /**
+   * A node's first message on a connection, and a rare keep-alive.
+   *
+   * @param knownVersion the highest version that its disk or this boot has heard of
+   */
+  record Ping(long syncedVersion, long knownVersion) implements ReportMessage {}
 
   /** A follower's answer to a {@link Ping} or {@link Report}, with the managers that it knows. */
   record NotLeader(List<NodeAddress> managers) implements ReportMessage {}
@@ -136,7 +140,12 @@ public sealed interface ReportMessage {
 
   /** The report's damage is committed. The managers' ids stand in the node field. */
   record Reported(
-      long raftTerm, long sequence, long intervalMillis, int fleetSize, List<NodeAddress> managers)
+      long raftTerm,
+      long version,
+      long sequence,
+      long intervalMillis,
+      int fleetSize,
+      List<NodeAddress> managers)
       implements FromLeader {}
 
   /** All of the node's complaints. They go to every manager, and lapse unless they are repeated. */

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /**
  * One partition's next configuration, while a batch is being decided. A node changes its role only
- * by {@link #admit}, {@link #drop}, {@link #lose} and {@link #forgetFormers}.
+ * by {@link #admit}, {@link #drop}, {@link #lose} {@link #reinstate} and {@link #forgetFormers}.
  */
 final class Draft {
   /**
@@ -43,6 +43,7 @@ final class Draft {
   private final List<Member> formers;
   private final List<Integer> filling;
   private final List<Integer> vouchers;
+  private final List<Member> displaced;
   private final List<Integer> lost = new ArrayList<>(0);
   private List<EntryId> doubtedOpenings;
   private List<Config.Gap> gaps;
@@ -70,6 +71,7 @@ final class Draft {
     successor = base.successor();
     solo = base.solo();
     outgoing = notes.outgoing();
+    displaced = new ArrayList<>(notes.displaced());
   }
 
   Member primary() {
@@ -152,6 +154,7 @@ final class Draft {
    */
   void admit(List<Member> lives, Proposal.Basis basis) {
     vouchers.clear();
+    displaced.clear();
     Facts.those(members, each -> Member.on(each.node(), lives) == null).forEach(this::drop);
     members.clear();
     members.addAll(lives);
@@ -183,8 +186,32 @@ final class Draft {
     vouchers.add(member.node());
   }
 
+  /** Loses a node that has started with another disk, and notes a member whose own may return. */
+  void displace(int node) {
+    Member member = isFilling(node) ? null : Member.on(node, members);
+    member = member == null ? Member.on(node, displaced) : member;
+    lose(node);
+    if (member != null) {
+      displaced.add(member);
+    }
+  }
+
+  /** Gives a displaced member its place again, in a new term, if that life has its disk. */
+  void reinstate(Member life) {
+    Member member = Member.on(life.node(), displaced);
+    if (member != null && member.sameDisk(life)) {
+      displaced.remove(member);
+      forget(life.node());
+      removeLearner(life.node());
+      members.add(member);
+      members.sort(Comparator.comparingInt(Member::node));
+      vacate();
+    }
+  }
+
   /** Takes a node's vote, and any role that rests on its disk (rule 2). */
   void lose(int node) {
+    displaced.removeIf(each -> each.node() == node);
     Member member = Member.on(node, members);
     if (member != null) {
       retire(member);
@@ -218,6 +245,7 @@ final class Draft {
                         Stream.concat(gap.waived().stream(), givenUp.stream()).distinct().toList()))
             .toList();
     learners.clear();
+    displaced.clear();
     forget(source.node());
     members.add(source);
     floor = kept;
@@ -274,7 +302,8 @@ final class Draft {
   }
 
   Notes notes() {
-    return new Notes(partition, outgoing);
+    boolean outrun = displaced.isEmpty() || config().allowsCommits();
+    return new Notes(partition, outgoing, outrun ? List.of() : List.copyOf(displaced));
   }
 
   Config config() {

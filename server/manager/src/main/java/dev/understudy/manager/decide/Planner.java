@@ -22,6 +22,7 @@ import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.raft.Raft;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -80,6 +81,7 @@ public final class Planner {
   private final CopySlots slots;
   private final Balancer balancer;
   private final Tally tally;
+  private final Holds holds;
   private final Map<Integer, Proposal> proposed = new LinkedHashMap<>();
 
   /** Proposals for which no write waits. A restarted fleet makes one for each partition. */
@@ -94,6 +96,7 @@ public final class Planner {
   private long commitNanos;
   private long marksStoredNanos;
   private boolean marksDue;
+  private boolean accused;
   private Gathering gathering = Gathering.NOT_BEGUN;
 
   /** The short wait before a slow commit, for what would otherwise need the next one. */
@@ -147,6 +150,7 @@ public final class Planner {
     repairs = new Repairs(facts, slots, policy);
     balancer = new Balancer(facts, handovers, repairs);
     tally = new Tally(agenda);
+    holds = new Holds(state, agenda);
     for (int partition : state.isLaidOut() ? state.unsettled() : new int[0]) {
       slots.track(new Draft(state.config(partition), state.notes(partition)));
       agenda.review(partition);
@@ -204,8 +208,34 @@ public final class Planner {
     submit(
         round -> {
           views.forEach(view -> Overrides.writeOff(view, round, agenda));
+          views.forEach(view -> release(view.node(), round));
           round.afterCommit.add(then);
         });
+  }
+
+  /** Takes a node's word that it knows of nothing that the managers have forgotten. */
+  public void onAgrees(int node) {
+    if (holds.awaits(node)) {
+      submit(round -> release(node, round));
+    }
+  }
+
+  /** Ends this group's decisions, since a node knows of some that it has forgotten. */
+  public void onAccused() {
+    accused = true;
+    agenda.wake();
+  }
+
+  /** Whether a partition that it leads may have a later configuration than the managers know. */
+  public boolean mayHaveBeenSucceeded(NodeView view) {
+    return state.doubts().awaitsAnyone()
+        && Arrays.stream(view.entry().partitions())
+            .anyMatch(
+                each -> state.config(each).primary().node() == view.node() && holds.isHeld(each));
+  }
+
+  private void release(int node, Round round) {
+    holds.release(node, round).forEach(each -> proposed.putIfAbsent(each.partition(), each));
   }
 
   /** Calls back after a commit that starts from now on, which only a true leader can make. */
@@ -317,6 +347,11 @@ public final class Planner {
     }
     gathering = Gathering.NOT_BEGUN;
     Round round = new Round(state);
+    if (accused) {
+      round.batch.doubtsConfirmed = true;
+      commit(round);
+      return;
+    }
     // Proposals go first, so that what is learnt of their subjects in this batch has the last word.
     take(proposed, MAX_REVIEWS, round);
     take(admissions, Math.max(MIN_ADMISSIONS, MAX_REVIEWS - agenda.urgentWork()), round);
@@ -351,7 +386,9 @@ public final class Planner {
     while (each.hasNext() && round.drafts.size() < limit) {
       Proposal proposal = each.next();
       each.remove();
-      if (state.config(proposal.partition()).version() == proposal.version()) {
+      if (holds.isHeld(proposal.partition())) {
+        holds.park(proposal);
+      } else if (state.config(proposal.partition()).version() == proposal.version()) {
         Draft draft = round.draft(proposal.partition());
         if (registrar.hasWaiting()) {
           standIns.withdrawOffer(draft);
@@ -420,6 +457,9 @@ public final class Planner {
     agenda.did(Work.DECISION);
     if (isSuspended(draft.partition)) {
       draft.vacate();
+      track(draft);
+      return;
+    } else if (holds.isHeld(draft.partition)) {
       track(draft);
       return;
     }

@@ -5,6 +5,7 @@ import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
+import dev.understudy.manager.state.KnownDisk;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
@@ -16,6 +17,7 @@ import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.service.Schemas;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -128,7 +130,7 @@ final class Registrar {
             form.rack(),
             form.address(),
             form.earlierBoots(),
-            provenBoots(view, form),
+            provenBoots(lastOnDisk(view, life), form),
             schema,
             Health.UP,
             draining);
@@ -182,29 +184,46 @@ final class Registrar {
             .allMatch(each -> facts.isAlive(each) && fleet.isInTouch(facts.view(each)));
   }
 
+  /** The last boot that registered with that life's disk, and its mark. */
+  private @Nullable KnownDisk lastOnDisk(@Nullable NodeView view, Member life) {
+    return view != null && view.life().sameDisk(life)
+        ? new KnownDisk(view.record(), view.markPosition())
+        : state.replacedDisk(life);
+  }
+
   /** A proof counts only if it is of the last boot that was registered (rule 2). */
-  private static List<Long> provenBoots(@Nullable NodeView view, ReportMessage.Register form) {
-    if (view == null || !form.provenBoots().contains(view.life().boot())) {
+  private static List<Long> provenBoots(@Nullable KnownDisk last, ReportMessage.Register form) {
+    if (last == null || !form.provenBoots().contains(last.record().life().boot())) {
       return List.of();
     }
-    List<Long> chain = new ArrayList<>(view.record().provenBoots());
-    chain.add(view.life().boot());
+    List<Long> chain = new ArrayList<>(last.record().provenBoots());
+    chain.add(last.record().life().boot());
     return List.copyOf(chain.subList(Math.max(0, chain.size() - MAX_PROVEN_BOOTS), chain.size()));
   }
 
   private void judgeDisk(NodeView view, NodeRecord now, ReportMessage.Register form, Round round) {
     Agenda agenda = facts.agenda;
     int node = view.node();
-    if (!view.life().sameDisk(now.life())) {
-      agenda.note(Event.Kind.DISK_REPLACED, node, view.name() + " restarted with another disk");
+    KnownDisk last = lastOnDisk(view, now.life());
+    boolean replaced = !view.life().sameDisk(now.life());
+    if (replaced) {
+      String which = last == null ? " restarted with another disk" : " has an earlier disk again";
+      agenda.note(Event.Kind.DISK_REPLACED, node, view.name() + which);
+      Arrays.stream(view.entry().partitions()).forEach(each -> round.draft(each).displace(node));
+    }
+    if (last == null) {
+      return;
     } else if (form.behindProof()
-        || BootHistory.isRolledBack(view.record(), view.markPosition(), now.earlierBoots())) {
+        || BootHistory.isRolledBack(last.record(), last.markPosition(), now.earlierBoots())) {
       agenda.reached("manager: a registration shows a rolled-back disk");
       agenda.note(
           Event.Kind.DISK_ROLLED_BACK, node, view.name() + " restarted with less than it synced");
     } else if (form.lostUnknownPartitions()) {
       agenda.note(Event.Kind.DISK_DAMAGED, node, view.name() + " restarted with a damaged log");
     } else {
+      if (replaced) {
+        reinstate(view, now.life(), form, round);
+      }
       String how =
           now.provenBoots().isEmpty() ? " restarted, with no proof of its disk" : " restarted";
       agenda.note(Event.Kind.NODE_RESTARTED, node, view.name() + how);
@@ -215,6 +234,13 @@ final class Registrar {
     for (int partition : view.entry().partitions()) {
       round.draft(partition).lose(node);
     }
+  }
+
+  private void reinstate(NodeView view, Member life, ReportMessage.Register form, Round round) {
+    facts.agenda.reached("manager: a replaced disk returns");
+    Arrays.stream(view.entry().partitions())
+        .filter(each -> Collections.binarySearch(form.held(), each) >= 0)
+        .forEach(each -> round.draft(each).reinstate(life));
   }
 
   void onDamage(NodeView view, List<Integer> partitions, Round round) {

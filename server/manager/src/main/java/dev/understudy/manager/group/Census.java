@@ -18,6 +18,7 @@ import dev.understudy.protocol.report.Charter;
 import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.service.Schemas;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +85,7 @@ final class Census {
   void remember(ClusterState memory) {
     if (memory.isLaidOut()) {
       remembered = memory;
+      highestTerm = Math.max(highestTerm, RebuiltState.raftTermOf(memory.version()));
       plan = remembered.plan();
       schema.offer(remembered.enabledSchema(), remembered.schemaVersion());
       remembered.entries().forEach(entry -> roster.add(entry.record().node()));
@@ -118,16 +121,22 @@ final class Census {
 
   private void consider(List<Config> configs) {
     for (Config config : configs) {
-      highest.merge(config.partition(), config, (a, b) -> a.version() >= b.version() ? a : b);
+      highest.merge(
+          config.partition(),
+          config,
+          BinaryOperator.maxBy(
+              Comparator.comparingLong(remembered.doubts()::rank)
+                  .thenComparingLong(Config::version)));
       highestTerm = Math.max(highestTerm, RebuiltState.raftTermOf(config.version()));
     }
   }
 
   void onInventory(Member life, RebuildMessage.Inventory inventory) {
-    highestTerm = Math.max(highestTerm, RebuiltState.raftTermOf(inventory.syncedVersion()));
+    highestTerm = Math.max(highestTerm, RebuiltState.raftTermOf(inventory.knownVersion()));
     onPromised(inventory.epoch());
     if (remembered.wasRemoved(life, inventory.syncedVersion() != 0)
-        && inventory.syncedVersion() <= remembered.version()) {
+        && inventory.syncedVersion() <= remembered.version()
+        && !remembered.hasForgotten(inventory.knownVersion())) {
       removed.add(life.node());
       return;
     }

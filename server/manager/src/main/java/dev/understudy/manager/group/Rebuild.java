@@ -85,8 +85,8 @@ final class Rebuild {
      * could.
      */
     UNASKED,
-    /** The manager that founded a new group has gone before this one got its vote. */
-    UNFINISHED;
+    /** No wait can mend the group: its founder has gone too soon, or it has forgotten decisions. */
+    UNAVOIDABLE;
 
     boolean isAsked() {
       return this == DRY_RUN || this == ORDER;
@@ -136,7 +136,7 @@ final class Rebuild {
         && switch (cause) {
           case DRY_RUN -> false;
           case ORDER -> otherIsOrdered && otherIsFirst;
-          case UNASKED, UNFINISHED -> otherIsOrdered || phase == Phase.SURVEY;
+          case UNASKED, UNAVOIDABLE -> otherIsOrdered || phase == Phase.SURVEY;
         };
   }
 
@@ -272,7 +272,7 @@ final class Rebuild {
       beginRound(census, 0);
     } else if (complete && census != null) {
       phase = Phase.FENCE;
-      wasLeaderless = raft.leader() == null;
+      wasLeaderless = raft.leader() == null && !self.state().get().doubts().areConfirmed();
       beginRound(census, nextEpoch(census));
     }
   }

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A manager's part in rebuilds: it coordinates one, or sends operators to the one that does. */
 public final class Rebuilds {
+  public static final String FORGOTTEN =
+      "the managers were restored from old images, and decide nothing until they have rebuilt themselves from the nodes";
+
   /** Longer than the pause between two repeats of an operator's command. */
   private static final long LAPSE_NANOS = 5_000_000_000L;
 
@@ -81,12 +84,17 @@ public final class Rebuilds {
       votedInEpoch = raft.epoch();
       lastSeats = seats();
     }
-    if (!(needsNodesEvidence() || isUnfinished()) || (own != null && !own.hasEnded())) {
+    if (!(needsNodesEvidence() || isBeyondMending()) || (own != null && !own.hasEnded())) {
       blackoutDueNanos = env.nanos() + BLACKOUT_PATIENCE_NANOS;
-    } else if (env.nanos() >= blackoutDueNanos && isUnfinished()) {
+    } else if (env.nanos() >= blackoutDueNanos && isBeyondMending()) {
       own =
           new Rebuild(
-              self, managers(), Rebuild.Cause.UNFINISHED, raft::isLeaderless, released, abandoned);
+              self,
+              managers(),
+              Rebuild.Cause.UNAVOIDABLE,
+              () -> raft.isLeaderless() || hasForgotten(),
+              released,
+              abandoned);
     } else if (env.nanos() >= blackoutDueNanos
         && self.links().all().stream().allMatch(link -> link.pingedVersion() == 0)) {
       own =
@@ -107,6 +115,14 @@ public final class Rebuilds {
   /** Without a log, those that it last sat with. */
   private List<Address> managers() {
     return raft.seats().isEmpty() ? lastSeats : seats();
+  }
+
+  private boolean isBeyondMending() {
+    return hasForgotten() || isUnfinished();
+  }
+
+  private boolean hasForgotten() {
+    return self.state().get().doubts().areConfirmed();
   }
 
   /** It has given up its vote for a new group, which has failed before giving it another. */
@@ -157,6 +173,9 @@ public final class Rebuilds {
       if (!isLed() && isEnlistedWithin(LAPSE_NANOS / 5)) {
         return new NotLeader(coordinator);
       }
+      if (hasForgotten()) {
+        return whileForgotten(request);
+      }
       boolean refused = isOutdated() && env.nanos() - outdatedSinceNanos >= LAPSE_NANOS;
       return refused && request instanceof AskStatus
           ? new Leaderless(REFUSED, List.of(), List.of())
@@ -167,6 +186,20 @@ public final class Rebuilds {
     return request instanceof WriteOff off
         ? writeOff(off, census)
         : new Leaderless(((Progress) own.reply()).text(), List.of(), census.awaitedMachines());
+  }
+
+  /** The coordinator answers for the rebuild that has begun by itself. */
+  private Reply whileForgotten(Request request) {
+    Census census = own == null ? null : own.census();
+    if (own == null || census == null || !own.isOverdue()) {
+      return new NotLeader(null);
+    }
+    return request instanceof WriteOff off
+        ? writeOff(off, census)
+        : new Leaderless(
+            FORGOTTEN + "; " + ((Progress) own.reply()).text(),
+            List.of(),
+            census.awaitedMachines());
   }
 
   /** Nodes that know only this manager must learn of the one that asks them. */
@@ -203,7 +236,7 @@ public final class Rebuilds {
   }
 
   private boolean isLed() {
-    return raft.leader() != null && !isOutdated();
+    return raft.leader() != null && !isOutdated() && !hasForgotten();
   }
 
   private void onEnlist(NodeLink link, RebuildMessage.Enlist enlist) {
@@ -262,7 +295,7 @@ public final class Rebuilds {
             self,
             order.managers(),
             cause,
-            () -> raft.isLeaderless() || isOutdated(),
+            () -> raft.isLeaderless() || isOutdated() || hasForgotten(),
             released,
             abandoned);
     return own.reply();

@@ -22,6 +22,7 @@ public final class NodeLink {
   private long toldEpoch;
   private @Nullable Charter toldCharter;
   long syncedVersion = -1;
+  long knownVersion;
   List<Suspicion> suspicions = List.of();
   long complainedNanos;
 
@@ -45,6 +46,11 @@ public final class NodeLink {
   /** The synced version in its last ping, or -1 before the first. */
   public long pingedVersion() {
     return syncedVersion;
+  }
+
+  /** From its last ping. */
+  public long knownVersion() {
+    return knownVersion;
   }
 
   /** Its latest complaints, which a follower keeps in case it comes to lead. */

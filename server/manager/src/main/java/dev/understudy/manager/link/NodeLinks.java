@@ -124,6 +124,7 @@ public final class NodeLinks {
           links.put(from.life(), from);
         }
         from.syncedVersion = ping.syncedVersion();
+        from.knownVersion = ping.knownVersion();
       } else if (message instanceof ReportMessage.Complaints complaints) {
         from.suspicions = complaints.suspicions();
         from.complainedNanos = env.nanos();

@@ -266,7 +266,10 @@ public final class Pusher implements Planner.Replies {
     queue.remove(view.node());
     fleet.expectAnswer(view);
     NodeLink link = fleet.link(view);
-    if (link == null || link.backlogBytes() > MAX_BACKLOG_BYTES) {
+    // A later version would take the place of the one with which it accuses.
+    if (link == null
+        || state.hasForgotten(link.knownVersion())
+        || link.backlogBytes() > MAX_BACKLOG_BYTES) {
       return;
     }
     outbox.used = true;

@@ -145,7 +145,15 @@ final class Recoveries {
         isRecovered(found, version),
         found.source().map(Member::node).orElse(NodeIds.NONE),
         found.best().lastIndex(),
-        found.loss());
+        found.loss() + displacement(found.config.partition()));
+  }
+
+  private String displacement(int partition) {
+    List<Integer> nodes = state.notes(partition).displaced().stream().map(Member::node).toList();
+    return nodes.isEmpty()
+        ? ""
+        : " Every write is on the disk that %s had before; if it was only not mounted, restart with it instead."
+            .formatted(Wait.names(nodes, " or "));
   }
 
   private boolean isRecovered(Inspection found, long version) {

@@ -117,7 +117,16 @@ public final class StatusView {
   }
 
   boolean isUnavailable(Config config) {
-    return !isLed(config) || (!isServing(config) && !Awaited.by(config, state).isNobody());
+    return !isLed(config)
+        || isStalledByDoubt(config)
+        || (!isServing(config) && !Awaited.by(config, state).isNobody());
+  }
+
+  /** Its writes wait for a dead member, which the managers may not drop. */
+  private boolean isStalledByDoubt(Config config) {
+    return state.doubts().awaitedBy(config).stream()
+        .anyMatch(
+            node -> config.member(node) != null && !state.entry(node).record().health().isAlive());
   }
 
   private Wait waitOf(Config config) {

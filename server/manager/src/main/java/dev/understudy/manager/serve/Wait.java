@@ -26,6 +26,10 @@ record Wait(Cause cause, List<Integer> absent) {
     /** The members that are here have only the end of the log. */
     STATE_ABSENT,
     MEMBERS_LOST,
+    /** The last members have started with other disks, and their own may come back. */
+    DISKS_REPLACED,
+    /** The managers may run on old images, which only an absent node can rule out. */
+    MANAGERS_DOUBTED,
     /** The managers' disks went together with a member's, which may have known later members. */
     MEMBERS_UNKNOWN,
     /** A node has turned up with a history that rebuilt managers did not know. */
@@ -38,12 +42,19 @@ record Wait(Cause cause, List<Integer> absent) {
     List<Integer> absent =
         config.nodes().stream().filter(node -> !isAlive(node, state)).sorted().toList();
     Awaited awaited = Awaited.by(config, state);
-    if (config.members().isEmpty()) {
+    List<Integer> displaced =
+        state.notes(config.partition()).displaced().stream().map(Member::node).toList();
+    List<Integer> unheard = state.doubts().awaitedBy(config);
+    if (config.members().isEmpty() && !displaced.isEmpty()) {
+      return new Wait(Cause.DISKS_REPLACED, displaced);
+    } else if (config.members().isEmpty()) {
       boolean rebuilt = RebuiltState.isUnledSinceRebuild(config);
       return new Wait(rebuilt ? Cause.MEMBERS_UNKNOWN : Cause.MEMBERS_LOST, List.of());
     } else if (!awaited.isNobody()) {
       boolean oneIsHere = config.members().stream().anyMatch(each -> isAlive(each.node(), state));
       return new Wait(oneIsHere ? Cause.DOUBTED : Cause.MEMBERS_ABSENT, awaited.all());
+    } else if (!unheard.isEmpty()) {
+      return new Wait(Cause.MANAGERS_DOUBTED, unheard);
     }
     List<Integer> holders =
         Stream.concat(config.members().stream(), config.formers().stream())
@@ -61,7 +72,9 @@ record Wait(Cause cause, List<Integer> absent) {
 
   /** Whether it is for answers that a takeover needs, which a write-off does without. */
   boolean isForEvidence() {
-    return cause == Cause.DOUBTED || cause == Cause.MEMBERS_ABSENT;
+    return cause == Cause.MANAGERS_DOUBTED
+        || cause == Cause.DOUBTED
+        || cause == Cause.MEMBERS_ABSENT;
   }
 
   String describe() {
@@ -69,7 +82,13 @@ record Wait(Cause cause, List<Integer> absent) {
     return switch (cause) {
       case DOUBTED ->
           "waiting for %s, which may hold later writes than the rebooted nodes that are up; if gone for good, run `understudy write-off %s`"
-              .formatted(names, machines(absent).count() > NAMED ? "--absent" : names(absent, " "));
+              .formatted(names, writeOffArguments());
+      case MANAGERS_DOUBTED ->
+          "waiting for %s, which may know of decisions that the rebooted managers have forgotten; if gone for good, run `understudy write-off %s`"
+              .formatted(names, writeOffArguments());
+      case DISKS_REPLACED ->
+          "no member has an intact copy, as %s started with an empty or other disk; if a volume was not mounted, restart its node with it, and only if all are gone for good run `understudy recover`"
+              .formatted(names);
       case MEMBERS_ABSENT ->
           "waiting for %s, as no member is up; if gone for good, run `understudy recover`"
               .formatted(names);
@@ -83,6 +102,10 @@ record Wait(Cause cause, List<Integer> absent) {
           "a node has returned with later writes than the managers knew of; start every other node that ran with it, or if one is gone for good, run `understudy recover`";
       case NO_PRIMARY -> "no node has taken over yet; if that lasts, run `understudy recover`";
     };
+  }
+
+  private String writeOffArguments() {
+    return machines(absent).count() > NAMED ? "--absent" : names(absent, " ");
   }
 
   /** The processes of some nodes, each once, or the first of many. */

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** The committed state and its indexes. Followers keep all of it, so they can lead at once. */
 public final class ClusterState {
   private static final int HISTORY_EVENTS = 5000;
+  private static final int KEPT_REPLACED_DISKS = 8;
   static final int INDEX_BITS = 40;
 
   private final LongSupplier clock;
@@ -40,6 +41,8 @@ public final class ClusterState {
   /** The last records of the nodes that an operator has removed, until they join anew. */
   final Map<Integer, NodeRecord> removed = new TreeMap<>();
 
+  final Map<Integer, List<KnownDisk>> replacedDisks = new TreeMap<>();
+  private final Doubts doubts = new Doubts();
   private final ArrayDeque<Event> history = new ArrayDeque<>();
   private final PartitionSet unsettled = new PartitionSet();
   private final PartitionSet underReplicated = new PartitionSet();
@@ -80,6 +83,9 @@ public final class ClusterState {
 
   /** Applies a committed command. */
   public void apply(long raftTerm, long raftIndex, Outcomes batch) {
+    if (batch.doubt != null && isLaidOut()) {
+      version = doubts.raise(batch.doubt, version, raftTerm, nodesInOrder.keySet());
+    }
     version =
         Math.max(raftTerm << INDEX_BITS | raftIndex, Math.max(version, batch.versionFloor) + 1);
     restore(batch);
@@ -114,6 +120,14 @@ public final class ClusterState {
     batch.notes.forEach(note -> notes.put(note.partition(), note));
     batch.configs.forEach(config -> putConfig(stamped(config)));
     batch.removedNodes.forEach(this::removeNode);
+    batch.replacedDisks.forEach(this::keep);
+    if (batch.savedDoubts != null) {
+      doubts.restore(batch.savedDoubts);
+    }
+    batch.heard.forEach(doubts::onHeard);
+    if (batch.doubtsConfirmed) {
+      doubts.confirm();
+    }
     batch.events.forEach(this::record);
     if (batch.totals != null) {
       finishRestoring(batch.totals);
@@ -146,6 +160,9 @@ public final class ClusterState {
       nodesInOrder.put(record.node(), entry);
       removed.remove(record.node());
     }
+    if (before != null && !before.life().sameDisk(record.life()) && !before.life().isLost()) {
+      keep(new KnownDisk(before, entry.markPosition));
+    }
     entry.record = record;
     if (before == null || !before.life().equals(record.life())) {
       entry.markPosition = 0;
@@ -160,6 +177,33 @@ public final class ClusterState {
     listener.onNode(entry, before);
   }
 
+  private void keep(KnownDisk disk) {
+    List<KnownDisk> disks =
+        replacedDisks.computeIfAbsent(disk.record().node(), unused -> new ArrayList<>());
+    disks.removeIf(each -> each.record().life().sameDisk(disk.record().life()));
+    disks.add(disk);
+    if (disks.size() > KEPT_REPLACED_DISKS) {
+      disks.remove(0);
+    }
+  }
+
+  /** What was known of that life's disk when another last took its place. */
+  public @Nullable KnownDisk replacedDisk(Member life) {
+    return replacedDisks.getOrDefault(life.node(), List.of()).stream()
+        .filter(each -> each.record().life().sameDisk(life))
+        .findFirst()
+        .orElse(null);
+  }
+
+  public Doubts doubts() {
+    return doubts;
+  }
+
+  /** Whether a node that knows of that version shows these managers to run on old images. */
+  public boolean hasForgotten(long knownVersion) {
+    return doubts.isForgotten(knownVersion, version);
+  }
+
   private void removeNode(int node) {
     NodeEntry entry = entry(node);
     if (entry.partitionCount() > 0) {
@@ -168,6 +212,8 @@ public final class ClusterState {
     nodes.remove(node);
     nodesInOrder.remove(node);
     removed.put(node, entry.record);
+    replacedDisks.remove(node);
+    doubts.onHeard(node);
     if (placement != null) {
       placement.setNode(node, entry.record.rack(), Placement.Use.DOWN);
     }

@@ -63,10 +63,10 @@ final class FirstFormat {
     Body old = BODY.decode(in);
     Map<Integer, List<Integer>> heirs = new HashMap<>();
     old.notes.forEach(note -> heirs.put(note.partition, note.heirs));
-    List<Notes> notes =
+    List<Outcomes.Outgoing> notes =
         old.notes.stream()
-            .map(note -> new Notes(note.partition, note.outgoing))
-            .filter(note -> !note.isEmpty())
+            .map(note -> new Outcomes.Outgoing(note.partition, note.outgoing))
+            .filter(note -> note.node() != NodeIds.NONE)
             .toList();
     return Outcomes.of(
         new Outcomes.Body(

@@ -1,18 +1,26 @@
 package dev.understudy.manager.state;
 
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import java.util.List;
 
 /**
  * What the managers remember of a partition beyond its configuration.
  *
  * @param outgoing the member that a learner is to replace, or {@link NodeIds#NONE}
+ * @param displaced the members that were lost only by starting with another disk, and without which
+ *     nothing can have been committed since
  */
-public record Notes(int partition, int outgoing) {
+public record Notes(int partition, int outgoing, List<Member> displaced) {
+  public Notes(int partition, int outgoing) {
+    this(partition, outgoing, List.of());
+  }
+
   public static Notes none(int partition) {
     return new Notes(partition, NodeIds.NONE);
   }
 
   public boolean isEmpty() {
-    return outgoing == NodeIds.NONE;
+    return outgoing == NodeIds.NONE && displaced.isEmpty();
   }
 }

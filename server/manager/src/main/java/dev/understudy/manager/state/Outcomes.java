@@ -45,6 +45,16 @@ public final class Outcomes {
   /** Versions up to this one were issued by managers that have since lost their memory. */
   public long versionFloor;
 
+  public Doubts.@Nullable Raised doubt;
+
+  /** Nodes that have known of nothing that the managers have forgotten, or are written off. */
+  public final List<Integer> heard = new ArrayList<>();
+
+  /** See {@link Doubts#areConfirmed}. */
+  public boolean doubtsConfirmed;
+
+  Doubts.@Nullable Saved savedDoubts;
+  final List<KnownDisk> replacedDisks = new ArrayList<>();
   @Nullable Totals totals;
 
   /**
@@ -60,6 +70,20 @@ public final class Outcomes {
       int placed,
       List<Long> lastChanges) {}
 
+  record Outgoing(int partition, int node) {}
+
+  /** What follows the configurations from format 3. */
+  private record Rest(
+      List<Notes> notes,
+      Doubts.@Nullable Raised doubt,
+      List<Integer> heard,
+      boolean doubtsConfirmed,
+      Doubts.@Nullable Saved savedDoubts,
+      List<KnownDisk> replacedDisks) {
+    static final Codec<Rest> CODEC = Records.codec(Rest.class);
+  }
+
+  /** Its notes are those of the formats before 3. */
   record Body(
       @Nullable ClusterPlan plan,
       List<byte[]> newSchemas,
@@ -68,7 +92,7 @@ public final class Outcomes {
       List<Integer> removedNodes,
       List<Mark> marks,
       @Nullable LayoutStep layout,
-      List<Notes> notes,
+      List<Outgoing> notes,
       List<Event> events,
       long versionFloor,
       @Nullable Totals totals) {}
@@ -83,6 +107,8 @@ public final class Outcomes {
     return plan == null
         && layout == null
         && versionFloor == 0
+        && heard.isEmpty()
+        && !doubtsConfirmed
         && enabledSchema.length == 0
         && nodes.isEmpty()
         && removedNodes.isEmpty()
@@ -102,12 +128,14 @@ public final class Outcomes {
             removedNodes,
             marks,
             layout,
-            notes,
+            List.of(),
             events,
             versionFloor,
             totals),
         out);
     ConfigList.CODEC.encode(configs, out);
+    Rest.CODEC.encode(
+        new Rest(notes, doubt, heard, doubtsConfirmed, savedDoubts, replacedDisks), out);
     return out.toBytes();
   }
 
@@ -120,7 +148,17 @@ public final class Outcomes {
       throw new MalformedException(
           "the managers' log has format " + format + ", and this build reads 1 to " + FORMAT);
     }
-    return of(BODY.decode(in), ConfigList.CODEC.decode(in));
+    Outcomes batch = of(BODY.decode(in), ConfigList.CODEC.decode(in));
+    if (format == FORMAT) {
+      Rest rest = Rest.CODEC.decode(in);
+      batch.notes.addAll(rest.notes());
+      batch.doubt = rest.doubt();
+      batch.heard.addAll(rest.heard());
+      batch.doubtsConfirmed = rest.doubtsConfirmed();
+      batch.savedDoubts = rest.savedDoubts();
+      batch.replacedDisks.addAll(rest.replacedDisks());
+    }
+    return batch;
   }
 
   static Outcomes of(Body body, List<Config> configs) {
@@ -132,7 +170,7 @@ public final class Outcomes {
     batch.removedNodes.addAll(body.removedNodes());
     batch.marks.addAll(body.marks());
     batch.layout = body.layout();
-    batch.notes.addAll(body.notes());
+    body.notes().forEach(note -> batch.notes.add(new Notes(note.partition(), note.node())));
     batch.events.addAll(body.events());
     batch.versionFloor = body.versionFloor();
     batch.totals = body.totals();

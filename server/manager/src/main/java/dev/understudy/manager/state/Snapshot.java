@@ -23,6 +23,9 @@ public final class Snapshot implements Iterator<byte[]> {
     first.enabledSchema = state.enabledSchema();
     first.events.addAll(state.history());
     state.removedNodes().forEach(first::addRemoved);
+    first.savedDoubts = state.doubts().save();
+    first.doubtsConfirmed = state.doubts().areConfirmed();
+    state.replacedDisks.values().forEach(first.replacedDisks::addAll);
     chunks.add(() -> first);
     addNodes(List.copyOf(state.entries()));
     addConfigs(

@@ -312,6 +312,7 @@ public final class Replicas implements Links.Listener {
   private void onRelayed(Configure news) {
     if (isNews(news.config())) {
       news.addresses().forEach(parts.managers()::learnAddress);
+      parts.managers().learnVersion(news.config().version());
       adopt(news.config());
     }
   }

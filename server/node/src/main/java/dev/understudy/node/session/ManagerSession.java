@@ -42,6 +42,7 @@ public final class ManagerSession implements Managers {
   private final Reporter reporter;
   private final FirstJoin firstJoin;
   private final Recollection recollection;
+  private final HeardVersion heard;
   private final Map<Integer, Address> addresses = new HashMap<>();
   private final List<Runnable> leavers = new ArrayList<>();
   private long syncedVersion;
@@ -64,14 +65,14 @@ public final class ManagerSession implements Managers {
     group =
         new ManagerGroup(
             env, address -> new ManagerLink(env, switchboard, address, new Conversation()));
-    reporter = new Reporter(env, log, state, group, node, () -> syncedVersion);
+    reporter = new Reporter(env, log, state, group, node, () -> syncedVersion, this::ping);
     petitions = new Petitions(env, group, () -> reporter.reportChange(UNSETTLED_REPORT_NANOS));
     verifications =
         new Verifications(
             env, group, proposal -> petitions.propose(proposal, Petitions.Urgency.ROUTINE));
     recollection =
-        new Recollection(
-            env, log, identity, node, group, () -> syncedVersion, this::askToBeInvited);
+        new Recollection(env, log, identity, node, group, this::ping, this::askToBeInvited);
+    heard = new HeardVersion(env);
     firstJoin = new FirstJoin(env, managers, group, this::askToBeInvited);
     confirmations = new Confirmations(env, group);
   }
@@ -92,7 +93,8 @@ public final class ManagerSession implements Managers {
         new ManagerSession(
             env, switchboard, log, state, new Identity(schema, rack, self), distinct, listener);
     switchboard.identify(log.cluster(), log.self());
-    new Arrival(
+    Arrival arrival =
+        new Arrival(
             env,
             switchboard,
             distinct,
@@ -100,8 +102,8 @@ public final class ManagerSession implements Managers {
               session.group.setFleetSize(appointment.fleetSize());
               distinct.forEach(session.group::add);
               session.insistOnRegistering();
-            })
-        .knock();
+            });
+    session.recollection.read(() -> session.heard.read(log, arrival::knock));
     return session;
   }
 
@@ -118,8 +120,12 @@ public final class ManagerSession implements Managers {
         });
   }
 
+  private ReportMessage.Ping ping() {
+    return new ReportMessage.Ping(syncedVersion, heard.get());
+  }
+
   private void askToBeInvited() {
-    group.all().forEach(link -> link.ask(new ReportMessage.Ping(syncedVersion)));
+    group.all().forEach(link -> link.ask(ping()));
   }
 
   @Override
@@ -202,6 +208,11 @@ public final class ManagerSession implements Managers {
   }
 
   @Override
+  public void learnVersion(long version) {
+    heard.raise(version);
+  }
+
+  @Override
   public void learnAddress(NodeAddress address) {
     addresses.putIfAbsent(address.node(), address.address());
   }
@@ -263,6 +274,7 @@ public final class ManagerSession implements Managers {
       return;
     }
     partitions = synced.partitions();
+    heard.raise(synced.toVersion());
     boolean gapless = synced.whole() || (registered && synced.fromVersion() <= syncedVersion);
     if (registered || synced.whole()) {
       // A deposed leader's delta may come late, and must not bring back an old address or schema.
@@ -316,7 +328,7 @@ public final class ManagerSession implements Managers {
     @Override
     public void onOpen(ManagerLink link) {
       delta = List.of();
-      link.ask(new ReportMessage.Ping(syncedVersion));
+      link.ask(ping());
       petitions.sendTo(link);
     }
 
@@ -332,6 +344,7 @@ public final class ManagerSession implements Managers {
           message instanceof ReportMessage.FromLeader word && group.onLeader(link, word.raftTerm());
       if (message instanceof ReportMessage.Reported answer) {
         reporter.onReported(answer);
+        heard.onReported(answer.raftTerm(), answer.version());
         group.follow(answer.managers());
         group.setFleetSize(answer.fleetSize());
       } else if (message instanceof ReportMessage.Configs part) {

@@ -62,6 +62,9 @@ public interface Managers {
   /** Remembers an address that a peer passed on, unless one is known. */
   void learnAddress(NodeAddress address);
 
+  /** A peer has passed on a configuration of that version. */
+  void learnVersion(long version);
+
   /** The node, as the conversation needs it. */
   interface Listener {
     /** The partitions with data on this disk, ascending. */

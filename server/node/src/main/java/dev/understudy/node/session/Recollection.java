@@ -8,7 +8,7 @@ import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Tells managers that are being rebuilt what this node stores, and then refuses the old ones. */
@@ -20,7 +20,7 @@ final class Recollection {
   private final Identity identity;
   private final Managers.Listener node;
   private final ManagerGroup group;
-  private final LongSupplier syncedVersion;
+  private final Supplier<ReportMessage.Ping> ping;
   private final Runnable onReleased;
   private final CharterFile charter;
   private long warnedInEpoch;
@@ -31,7 +31,7 @@ final class Recollection {
       Identity identity,
       Managers.Listener node,
       ManagerGroup group,
-      LongSupplier syncedVersion,
+      Supplier<ReportMessage.Ping> ping,
       Runnable onReleased) {
     this.onReleased = onReleased;
     this.env = env;
@@ -39,8 +39,13 @@ final class Recollection {
     this.identity = identity;
     this.node = node;
     this.group = group;
-    this.syncedVersion = syncedVersion;
+    this.ping = ping;
     this.charter = new CharterFile(env);
+  }
+
+  /** Must come before any manager is heard. */
+  void read(Runnable then) {
+    charter.read(then);
   }
 
   /** Managers of any earlier one are ignored. */
@@ -54,9 +59,7 @@ final class Recollection {
 
   /** Returns whether the message needs nothing more: it is of this matter, or must be ignored. */
   boolean takes(ManagerLink link, ReportMessage message) {
-    if (!charter.hasBeenRead()) {
-      return true;
-    } else if (message instanceof RebuildMessage.Recall recall) {
+    if (message instanceof RebuildMessage.Recall recall) {
       onRecall(link, recall);
     } else if (message instanceof RebuildMessage.Release release) {
       if (charter.promised().contains(release.epoch())) {
@@ -112,14 +115,13 @@ final class Recollection {
   private void answer(ManagerLink link, RebuildMessage.Recall recall) {
     if (group.hasLeader()) {
       // A leader that has gone silent is given up only when it owes an answer.
-      group
-          .leaderOrAll()
-          .forEach(leader -> leader.ask(new ReportMessage.Ping(syncedVersion.getAsLong())));
+      group.leaderOrAll().forEach(leader -> leader.ask(ping.get()));
     }
     List<Config> configs = new ArrayList<>();
     List<Integer> held = node.heldPartitions();
     List<Integer> intact = new ArrayList<>();
-    boolean rolledBack = syncedVersion.getAsLong() == 0 && log.isBehindProof();
+    ReportMessage.Ping versions = ping.get();
+    boolean rolledBack = versions.syncedVersion() == 0 && log.isBehindProof();
     for (int partition : held) {
       byte[] note = log.partition(partition).note();
       if (note.length > 0) {
@@ -137,7 +139,8 @@ final class Recollection {
         new RebuildMessage.Inventory(
             recall.epoch(),
             epoch(),
-            syncedVersion.getAsLong(),
+            versions.syncedVersion(),
+            versions.knownVersion(),
             group.hasLeader(),
             log.earlierBoots(),
             identity.rack(),

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends status reports at the pace that the leader asks for, and repeats unanswered ones. */
@@ -26,6 +27,7 @@ final class Reporter {
   private final ManagerGroup group;
   private final Managers.Listener node;
   private final LongSupplier syncedVersion;
+  private final Supplier<ReportMessage.Ping> ping;
   private final StrainGauge gauge;
 
   /** Damaged partitions, each with the sequence of the first report that carries it. */
@@ -54,7 +56,9 @@ final class Reporter {
       NodeState state,
       ManagerGroup group,
       Managers.Listener node,
-      LongSupplier syncedVersion) {
+      LongSupplier syncedVersion,
+      Supplier<ReportMessage.Ping> ping) {
+    this.ping = ping;
     this.env = env;
     this.log = log;
     this.state = state;
@@ -179,7 +183,7 @@ final class Reporter {
       keptAliveNanos = env.nanos();
       ManagerLink link = group.next();
       if (!group.isLeader(link)) {
-        link.ask(new ReportMessage.Ping(syncedVersion.getAsLong()));
+        link.ask(ping.get());
       }
     }
   }

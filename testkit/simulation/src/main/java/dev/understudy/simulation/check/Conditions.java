@@ -19,6 +19,9 @@ public interface Conditions {
   /** For each majority of the managers that could decide now, the nodes that reach all of it. */
   List<IntPredicate> majorities();
 
+  /** Whether the managers have yet to hear the node since they could last have been restored. */
+  boolean isUnheard(int node);
+
   /** Whether a failure has to be got over on very slow disks, or through heavy packet loss. */
   boolean isHampered();
 

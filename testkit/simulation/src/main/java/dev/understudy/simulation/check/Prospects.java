@@ -4,6 +4,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -42,6 +43,10 @@ public final class Prospects {
   }
 
   Prospect of(Config config, Conditions conditions) {
+    if (conditions.isUnheard(config.primary().node())
+        || Arrays.stream(config.holderIds()).anyMatch(conditions::isUnheard)) {
+      return Prospect.NONE;
+    }
     Prospect best = Prospect.NONE;
     for (IntPredicate managed : conditions.majorities()) {
       for (Member leader : candidates(config)) {

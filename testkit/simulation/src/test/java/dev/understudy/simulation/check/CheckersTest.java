@@ -396,6 +396,11 @@ class CheckersTest {
   private record Outage(Set<Integer> down, IntPredicate reachesManagers, int restless)
       implements Conditions {
     @Override
+    public boolean isUnheard(int node) {
+      return false;
+    }
+
+    @Override
     public List<Integer> nodes() {
       return List.of(0, 1, 2, 3);
     }

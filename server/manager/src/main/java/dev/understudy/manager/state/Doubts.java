@@ -1,0 +1,121 @@
+package dev.understudy.manager.state;
+
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the managers cannot rule out after an election that sure voters did not win: that they run
+ * on old images. Their versions then leap over those that they may have issued and forgotten, and a
+ * node that knows one of these shows that they have.
+ */
+public final class Doubts {
+  /** Room for the changes of leader that an image may lack. */
+  private static final long LEAP_TERMS = 64;
+
+  private static final int KEPT_LEAPS = 64;
+
+  private final List<Leap> leaps = new ArrayList<>();
+  private final Set<Integer> unheard = new TreeSet<>();
+  private boolean confirmed;
+
+  /**
+   * Opens such a term.
+   *
+   * @param wallMillis sets two leaps from one image apart, and in order
+   * @param waits whether nothing may be built on a node until it has been heard
+   */
+  public record Raised(long wallMillis, boolean waits) {}
+
+  record Leap(long from, long to) {}
+
+  record Saved(List<Leap> leaps, List<Integer> unheard) {}
+
+  /** Returns the version to go on from. */
+  long raise(Raised raised, long from, long raftTerm, Collection<Integer> nodes) {
+    long term = Math.max(raftTerm, RebuiltState.raftTermOf(from)) + LEAP_TERMS;
+    long to = (term << ClusterState.INDEX_BITS) + Math.max(1, raised.wallMillis());
+    leaps.add(new Leap(from, to));
+    if (leaps.size() > KEPT_LEAPS) {
+      leaps.remove(0);
+    }
+    if (raised.waits()) {
+      unheard.addAll(nodes);
+    }
+    return to;
+  }
+
+  void onHeard(int node) {
+    unheard.remove(node);
+  }
+
+  void confirm() {
+    confirmed = true;
+  }
+
+  @Nullable Saved save() {
+    return leaps.isEmpty() ? null : new Saved(List.copyOf(leaps), List.copyOf(unheard));
+  }
+
+  void restore(Saved saved) {
+    leaps.addAll(saved.leaps());
+    unheard.addAll(saved.unheard());
+  }
+
+  /** Whether a node has shown that the managers have forgotten decisions. They make no more. */
+  public boolean areConfirmed() {
+    return confirmed;
+  }
+
+  boolean isForgotten(long known, long latest) {
+    return !leaps.isEmpty()
+        && (known > latest
+            || leaps.stream().anyMatch(leap -> leap.from < known && known < leap.to));
+  }
+
+  public boolean awaitsAnyone() {
+    return !unheard.isEmpty();
+  }
+
+  public boolean isUnheard(int node) {
+    return unheard.contains(node);
+  }
+
+  /**
+   * The unheard nodes that may know of a later configuration. As in a rebuild, any member, learner
+   * or primary may have gone on without the others.
+   */
+  public List<Integer> awaitedBy(Config config) {
+    if (unheard.isEmpty()) {
+      return List.of();
+    }
+    return Stream.concat(
+            Arrays.stream(config.holderIds()).boxed(), Stream.of(config.primary().node()))
+        .filter(node -> node != NodeIds.NONE && unheard.contains(node))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * Orders the configurations of a partition. One that has only been touched since a leap, and not
+   * led anew or admitted to, is as old as the image that it comes from.
+   */
+  public long rank(Config config) {
+    long term = config.primary().equals(Member.NOBODY) ? 0 : config.term();
+    long used = Math.max(term, Math.max(config.evidence().floor().term(), config.forcedAt()));
+    return leaps.stream()
+        .filter(leap -> used <= leap.from && config.version() >= leap.to)
+        .mapToLong(Leap::from)
+        .min()
+        .orElse(config.version());
+  }
+}

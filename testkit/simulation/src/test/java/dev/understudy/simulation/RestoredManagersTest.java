@@ -1,0 +1,164 @@
+package dev.understudy.simulation;
+
+import static dev.understudy.simulation.Seen.logged;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Drive;
+import dev.understudy.emulator.Machine;
+import dev.understudy.env.Environment.Level;
+import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Managers that have all rebooted may run on old images, and only the nodes can tell. */
+class RestoredManagersTest {
+  /** Two members keep their proofs or even run on, and the third has gone on without them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void membersThatAreSureByAnImageDoNotServeOldData(boolean onlyCutOff) {
+    try (Story story = new Story(1, "fleet.nodes", 5, "settings.copy_delay", "1s")) {
+      story.client.append("before");
+      story.run(ofSeconds(2));
+      List<Drive.Snapshot> images = images(story);
+      List<Integer> stale = List.of(story.primary(), story.backups().get(0));
+      List<Integer> rest = others(stale, 5);
+      for (int node : stale) {
+        if (onlyCutOff) {
+          story.node(node).isolate();
+        } else {
+          story.stop(node, Machine::kill);
+        }
+      }
+      story.client.append("after the image");
+      story.awaitWhole(3);
+      rest.forEach(node -> story.stop(node, Machine::kill));
+
+      restore(story, images);
+      for (int node : stale) {
+        if (onlyCutOff) {
+          story.node(node).rejoin();
+        } else {
+          story.start(node);
+        }
+      }
+      story.assertWaits(ofSeconds(20));
+      rest.forEach(story::start);
+      assertEquals(List.of("before", "after the image"), story.client.bodies());
+      assertTrue(story.count(logged(Level.ALARM, "restored from old images")) > 0);
+    }
+  }
+
+  /** The images carry the record of a clean stop, but the nodes have heard the managers since. */
+  @Test
+  void aColdImageIsFoundOutByNodesThatHeardALaterLeader() {
+    try (Story story = new Story(1, "fleet.nodes", 5)) {
+      story.client.append("before");
+      stopCleanly(story, story.cluster.managers);
+      List<Drive.Snapshot> images = images(story);
+      story.cluster.managers.forEach(Host::release);
+      story.run(ofSeconds(5));
+      List<Integer> stale = story.backups();
+      List<Integer> rest = others(stale, 5);
+      stale.forEach(node -> story.stop(node, Machine::kill));
+      story.client.append("after the image");
+      rest.forEach(node -> story.stop(node, Machine::kill));
+
+      restore(story, images);
+      stale.forEach(story::start);
+      story.assertWaits(ofSeconds(20));
+      String why = new StoryOperator(story).ask(new AskStatus(), Leaderless.class).explanation();
+      assertTrue(why.contains("restored from old images"), why);
+      rest.forEach(story::start);
+      assertEquals(List.of("before", "after the image"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void noVersionIsIssuedAgainAfterEverythingWasRestored() {
+    try (Story story = new Story(1)) {
+      List<Drive.Snapshot> images = images(story);
+      List<Drive.Snapshot> ofNodes = IntStream.range(0, 3).mapToObj(story::image).toList();
+      for (int round = 0; round < 3; round++) {
+        Host leader = story.cluster.managers.get(story.cluster.managerLeader());
+        leader.hold(Machine::kill);
+        story.run(ofSeconds(2));
+        leader.release();
+        story.run(ofSeconds(2));
+      }
+      story.stop(story.primary(), Machine::kill);
+      story.client.append("given up");
+      story.cluster.nodes.stream().filter(node -> !node.isRunning()).forEach(Host::release);
+      long issued = story.config().version();
+
+      story.leaveTheModel();
+      IntStream.range(0, 3).forEach(node -> story.rollBack(node, ofNodes.get(node)));
+      restore(story, images);
+      IntStream.range(0, 3).forEach(story::start);
+      story.await(() -> story.config().version() > issued);
+      story.client.append("anew");
+    }
+  }
+
+  @Test
+  void afterAPowerLossTheyWaitForAnAbsentMemberUntilItIsWrittenOff() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      int absent = story.backups().get(0);
+      story.cluster.managers.forEach(manager -> manager.hold(Machine::powerLoss));
+      story.stop(absent, Machine::powerLoss);
+      story.cluster.managers.forEach(Host::release);
+      story.run(ofSeconds(2));
+      story.assertWaits(ofSeconds(10));
+
+      StoryOperator operator = new StoryOperator(story);
+      String warnings = operator.status().warnings().toString();
+      assertTrue(warnings.contains("write-off node:" + absent), warnings);
+      operator.writeOff(absent);
+      assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void afterACleanRebootOfEverythingTheyGoOnWithoutAnAbsentMember() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      stopCleanly(story, story.cluster.managers);
+      stopCleanly(story, story.cluster.nodes);
+      story.cluster.managers.forEach(Host::release);
+      story.backups().forEach(story::start);
+
+      story.client.append("after");
+      assertEquals(List.of("before", "after"), story.client.bodies());
+    }
+  }
+
+  /** With a reboot. */
+  static void stopCleanly(Story story, List<Host> hosts) {
+    hosts.forEach(host -> host.leave(() -> {}, () -> {}));
+    story.await(() -> hosts.stream().noneMatch(Host::isRunning));
+    hosts.forEach(host -> host.loops.forEach(Machine::loseBootMemory));
+  }
+
+  private static List<Drive.Snapshot> images(Story story) {
+    return story.managers().stream().map(manager -> manager.drive().snapshot()).toList();
+  }
+
+  private static void restore(Story story, List<Drive.Snapshot> images) {
+    for (int id = 0; id < images.size(); id++) {
+      Drive.Snapshot image = images.get(id);
+      story.cluster.managers.get(id).mayHalt = true;
+      story.cluster.managers.get(id).hold(machine -> machine.rollback(image));
+    }
+    story.cluster.managers.forEach(Host::release);
+  }
+
+  private static List<Integer> others(List<Integer> nodes, int all) {
+    return IntStream.range(0, all).filter(node -> !nodes.contains(node)).boxed().toList();
+  }
+}
