@@ -33,6 +33,10 @@ final class Election {
   private final Replica replica;
   private final Environment env;
   private Ballot ballot = Ballot.forTrial();
+
+  /** The votes for this manager in the present term, until the term has a leader. */
+  private @Nullable Ballot candidacy;
+
   private Phase phase = Phase.IDLE;
   private @Nullable Timer timer;
   private long timerNanos;
@@ -59,11 +63,13 @@ final class Election {
   /** Ends any candidacy and any vote not yet sent, since the term has changed. */
   void onNewTerm() {
     phase = Phase.IDLE;
+    candidacy = null;
     owedVote = null;
   }
 
   void onHeardLeader(int leader) {
     phase = Phase.IDLE;
+    candidacy = null;
     failures = 0;
     excusedForPause = false;
     if (heardLeaderTerm == replica.term()) {
@@ -154,9 +160,13 @@ final class Election {
     if (!vote.granted()) {
       // Even from a trial. Otherwise the longer log and the higher term refuse each other for ever.
       replica.observeTerm(vote.term());
-    } else if (vote.trial()
-        ? phase == Phase.TRIAL && vote.term() == replica.term() + 1
-        : phase == Phase.STANDING && vote.term() == replica.term()) {
+    } else if (vote.trial() && phase == Phase.TRIAL && vote.term() == replica.term() + 1) {
+      ballot.add(from, vote.waived());
+      count();
+    } else if (!vote.trial() && candidacy != null && vote.term() == replica.term()) {
+      // Also during the next trial, or a vote from a slower disk than ours could always be late.
+      phase = Phase.STANDING;
+      ballot = candidacy;
       ballot.add(from, vote.waived());
       count();
     }
@@ -243,6 +253,7 @@ final class Election {
     phase = next;
     Ballot trial = phase == Phase.TRIAL || invited ? Ballot.forTrial() : ballot;
     ballot = phase == Phase.TRIAL ? trial : trial.forElection();
+    candidacy = phase == Phase.TRIAL ? candidacy : ballot;
     ballot.add(replica.self(), false);
     RaftLog log = replica.log;
     RaftMessage ask =
@@ -265,6 +276,7 @@ final class Election {
       stand(false);
     } else {
       phase = Phase.IDLE;
+      candidacy = null;
       failures = 0;
       replica.lead(
           env.nanos() - stoodAtNanos,

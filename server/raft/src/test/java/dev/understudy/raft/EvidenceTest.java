@@ -47,6 +47,17 @@ class EvidenceTest {
     assertTrue(group.commitsWithin(ofSeconds(1)));
   }
 
+  /** The candidates' own disks are quick, so they stop waiting before that vote is stored. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aVoteThatComesLateFromASlowDiskStillCounts(long seed) {
+    Group group = Group.running(seed, 3);
+    group.world.machines().forEach(Machine::powerLoss);
+    group.managers.forEach(Group.Manager::start);
+    group.get(0).machine.drive().slow(ofSeconds(2));
+    assertTrue(group.commitsWithin(ofSeconds(15)));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aRestoredManagerAndAStaleOneElectNobody(boolean reboot) {
