@@ -52,6 +52,13 @@ class SlowDisksTest {
     run(CLUSTER.formatted(rate, "'nodes'", syncMillis, 3 * syncMillis) + "reconfigurations = 0");
   }
 
+  /** The seeds decide how long after the first disk the last one recovers. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13})
+  void theFirstToRecoverDropsNobodyWhoIsInItsLastSlowSync(long seed) {
+    run(CLUSTER.formatted(200, "'nodes'", 5000, 15_000) + "reconfigurations = 0", seed);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {300, 800, 5000})
   void oneThatIsSlowIsGivenUpAndNotTakenBackMeanwhile(int syncMillis) {
@@ -117,7 +124,11 @@ class SlowDisksTest {
   }
 
   private static void run(String scenario) {
-    Report report = new Simulation(Scenario.parse(scenario), Subject.inbox(), 1).run().report();
+    run(scenario, 1);
+  }
+
+  private static void run(String scenario, long seed) {
+    Report report = new Simulation(Scenario.parse(scenario), Subject.inbox(), seed).run().report();
     assertTrue(report.ok(), report.toText());
   }
 }

@@ -20,6 +20,7 @@ final class DiskWatch {
 
   // These are in disk stalls.
   private static final int STORE_STALLS = 2;
+  private static final int RECOVERY_STALLS = 4;
   private static final int MOST_HABIT_STALLS = 8;
   private static final int HOPELESS_STALLS = 20;
 
@@ -44,6 +45,10 @@ final class DiskWatch {
   private long tookNanos;
   private long timings;
   private long recentLagNanos;
+
+  /** Until then, on the awake clock, a peer may be in a sync that began while all were slow. */
+  private long fadesAt;
+
   private long storeNanos;
   private long patienceNanos;
   private boolean missesAPeer;
@@ -87,7 +92,7 @@ final class DiskWatch {
     missesAPeer = waitNanos >= limitNanos && (missesAPeer || peers.size() < links.size());
     logStopped |= waitNanos >= patienceNanos && isLogOutdone(awake, peers);
     logStopped |= waitNanos >= (missesAPeer ? UNSEEN_PEER_STALLS : HOPELESS_STALLS) * limitNanos;
-    long fadedNanos = Math.min(recentLagNanos - tickNanos / 2, 2 * limitNanos);
+    long fadedNanos = Math.min(recentLagNanos - (awake < fadesAt ? 0 : tickNanos / 2), 2 * limitNanos);
     recentLagNanos = logStopped ? 0 : Math.max(news().lagNanos(), fadedNanos);
     // A wait that began before this node's own pause says nothing about its store.
     long stalledNanos = clock.justWoke() ? 0 : state.stalledNanos();
@@ -125,6 +130,9 @@ final class DiskWatch {
     if (waitNanos >= limitNanos && tookNanos < limitNanos / 2) {
       env.log(
           Environment.Level.WARN, "a change waited " + waitNanos / 1_000_000 + " ms for its sync");
+    }
+    if (waitNanos >= limitNanos) {
+      fadesAt = clock.awakeNanos() + RECOVERY_STALLS * limitNanos;
     }
     tookNanos = waitNanos;
     timings++;
