@@ -1,0 +1,42 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.understudy.emulator.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Where P4 gives way to P1. A rebooted machine cannot show that its disk is no old image, and the
+ * absent one may hold what such an image lacks. No disk is harmed here, and a majority is up.
+ */
+class RebootBesideAnAbsenceTest {
+  @Test
+  @ExpectedToFail(
+      value = "rebooted members wait for the absent one",
+      withExceptions = AssertionError.class)
+  void twoOfThreeMembersGoOnAfterAPowerLoss() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      List<Integer> returning = story.backups();
+      story.config().nodes().forEach(node -> story.stop(node, Machine::powerLoss));
+      returning.forEach(story::start);
+      assertEquals(2L, story.client.append("after"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rebooted managers wait for the absent one",
+      withExceptions = AssertionError.class)
+  void twoOfThreeManagersReplaceAPrimaryAfterAPowerLoss() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      story.cluster.managers.forEach(manager -> manager.hold(Machine::powerLoss));
+      story.stop(story.primary(), Machine::powerLoss);
+      story.cluster.managers.subList(0, 2).forEach(Host::release);
+      assertEquals(2L, story.client.append("after"));
+    }
+  }
+}
