@@ -18,6 +18,11 @@ public record Suspicion(int suspect, Reason reason, @Nullable Member life) {
     UNREACHABLE
   }
 
+  /** Whether the fault may lie in the network, and so on the complaining node's side of it. */
+  public boolean mayBeACut() {
+    return reason != Reason.DEAD && reason != Reason.DISK_STOPPED;
+  }
+
   /** Whether a few lost packets would explain it, so that it counts only among many. */
   public boolean isEarly() {
     return reason == Reason.UNREACHABLE;

@@ -157,6 +157,8 @@ final class Leadership implements NodeLinks.Listener {
       ClusterPlan.decode(create.plan()).ifPresent(planner::create);
     } else if (message instanceof ReportMessage.Register form) {
       planner.register(link, form);
+    } else if (message instanceof ReportMessage.Starting starting) {
+      planner.onStarting(starting.node());
     } else if (message instanceof ReportMessage.Ping) {
       pusher.greet(link);
     } else if (view == null && message instanceof ReportMessage.Report) {

@@ -13,6 +13,7 @@ import dev.understudy.node.link.PeerMessage.Health;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.session.ManagerSession;
 import dev.understudy.node.session.Managers;
+import dev.understudy.node.session.StartNotice;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.wire.Switchboard;
@@ -59,6 +60,7 @@ public final class Node {
       @Nullable List<? extends DiskStore> diskStores,
       Observer observer) {
     Node node = new Node(env, options, service, observer);
+    new StartNotice(env, options.node(), options.managers(), () -> node.running != null).schedule();
     SharedLog.open(
         env,
         options.node(),

@@ -20,8 +20,8 @@ final class Rebuilds {
   private static final long PATIENCE_NANOS = 2_000_000_000L;
   private static final int REPEATS_PER_WRITE_OFF = 6;
 
-  /** A leader may outlast its followers' disks for a moment. */
-  private static final int CONVINCING_REFUSALS = 6;
+  /** A leader may outlast its followers' disks by 4.8 s. */
+  private static final int CONVINCING_REFUSALS = 12;
 
   private final World world;
   private final Cluster cluster;

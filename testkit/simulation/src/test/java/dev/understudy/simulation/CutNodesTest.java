@@ -89,6 +89,20 @@ class CutNodesTest {
     }
   }
 
+  @Test
+  void aPrimaryThatWasBlamedForACutReturnsAsSoonAsItsSuccessorGivesWay() {
+    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.ballast", "20GB")) {
+      int last = story.primary();
+      story.stop(story.backups().get(0), Machine::kill);
+      story.client.append("before");
+      cut(story, last, story.standIn());
+      story.await(() -> story.primary() != last);
+      story.run(ofMillis(200));
+      assertEquals(last, story.primary());
+      assertEquals(2L, story.client.append("after"));
+    }
+  }
+
   private static void assertNamesTheCut(Story story) {
     List<String> warnings = new StoryOperator(story).status().warnings();
     assertTrue(

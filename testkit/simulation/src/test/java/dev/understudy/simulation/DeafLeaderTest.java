@@ -97,6 +97,40 @@ class DeafLeaderTest {
     }
   }
 
+  /** The leader still hears its majority when the two complain, and loses it only later. */
+  @ParameterizedTest
+  @ValueSource(longs = {100, 300, 450, 600, 3000, 10_000})
+  void nodesThatReachOnlyTheLeaderCannotHaveOneDroppedThatReachesTheRest(long laterMillis) {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      Machine leader = story.managers().get(story.cluster.managerLeader());
+      List<Machine> holders =
+          List.of(story.node(story.primary()), story.node(story.backups().get(0)));
+      List<Machine> healthy = List.of(story.node(story.backups().get(1)));
+      List<Machine> rest = new ArrayList<>(story.managers());
+      rest.remove(leader);
+      rest.add(story.client.machine);
+      story.world.cut(holders, healthy);
+      story.world.cut(List.of(leader), healthy);
+      story.world.cut(holders, rest);
+      story.world.after(
+          Duration.ofMillis(laterMillis), () -> story.world.cutOneWay(rest, List.of(leader)));
+      story.client.append("after");
+      assertEquals(List.of("before", "after"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void theirWordCountsInTheEndWhereNobodyElseHasOne() {
+    try (Story story = new Story(1)) {
+      List<Machine> followers = new ArrayList<>(story.managers());
+      followers.remove(story.cluster.managerLeader());
+      story.world.cut(story.nodes(), followers);
+      story.stop(story.primary(), Machine::powerLoss);
+      assertEquals(1L, story.client.append("saved"));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void aLeaderThatHearsNoMajorityDropsNobodyOnTheWordOfThoseCutOffWithIt(long seed) {

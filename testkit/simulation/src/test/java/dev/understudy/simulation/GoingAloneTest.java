@@ -6,10 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Config;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a partition may save writes on one machine (rule 1). */
 class GoingAloneTest {
@@ -22,6 +25,23 @@ class GoingAloneTest {
       story.managers().forEach(manager -> manager.drive().slow(ofMillis(50)));
       readFor(story, ofSeconds(12), ofMillis(10));
       assertWaitsAndGoesOnAlone(story);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, false", "60, true"})
+  void aMachineThatIsOpeningItsDiskIsWaitedForWhileThereIsTime(int seconds, boolean goesAlone) {
+    try (Story story = new Story(1)) {
+      story.client.append("on three disks");
+      int starting = story.backups().get(0);
+      story.backups().forEach(backup -> story.stop(backup, Machine::kill));
+      Drive disk = story.node(starting).drive();
+      story.start(starting);
+      story.await(story.node(starting)::isRunning);
+      disk.stall(true);
+      story.world.after(ofSeconds(seconds), () -> disk.stall(false));
+      assertEquals(2L, story.client.append("after"));
+      assertEquals(goesAlone, story.config().alone());
     }
   }
 

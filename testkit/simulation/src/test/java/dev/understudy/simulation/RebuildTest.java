@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Managers that have lost their disks are made again from what the nodes store. */
 class RebuildTest {
@@ -67,6 +68,26 @@ class RebuildTest {
       story.stop(story.primary(), Machine::powerLoss);
       story.client.append("after");
       assertEquals(List.of("before", "after"), story.client.bodies());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a manager that did not answer gets no seat until an operator adds it",
+      withExceptions = AssertionError.class)
+  void aManagerThatMissedTheRebuildIsSeatedWhenItReturns() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      wipeManagers(story, 3);
+      story.run(ofSeconds(3));
+      story.cluster.managers.get(2).hold(Machine::wipe);
+      story.run(ofSeconds(3));
+      new Command(story).run(true);
+      story.cluster.managers.get(2).release();
+      story.run(ofSeconds(15));
+      story.cluster.managers.get(story.cluster.managerLeader()).hold(Machine::kill);
+      story.stop(story.primary(), Machine::kill);
+      assertEquals(2L, story.client.append("after"));
     }
   }
 

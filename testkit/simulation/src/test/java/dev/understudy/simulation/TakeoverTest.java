@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.became;
 import static dev.understudy.simulation.Seen.copyReceived;
 import static dev.understudy.simulation.Seen.logged;
 import static dev.understudy.simulation.Seen.sent;
@@ -12,6 +13,7 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.node.link.PeerMessage.Fetch;
+import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.Config;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -132,6 +134,25 @@ class TakeoverTest {
       story.run(ofMillis(300));
       assertEquals(Config.Solo.TAKEN, story.config().solo());
       assertEquals(2L, write.result());
+    }
+  }
+
+  /** Only a try shows the managers that the stand-in has its copy by now. */
+  @Test
+  void aStandInReplacesAFormerThatTookOverAndCannotReachTheManagers() {
+    try (Story story =
+        new Story(1, "fleet.replicas", 2, "fleet.nodes", 4, "fleet.ballast", "100MB")) {
+      int last = story.primary();
+      int former = story.backups().get(0);
+      story.stop(former, Machine::kill);
+      story.client.append("before");
+      story.standIn();
+      story.stop(last, Machine::kill);
+      story.start(former);
+      story.awaitEvent(became(Activity.FENCING).on(story.node(former)));
+      story.world.cut(List.of(story.node(former)), story.managers());
+      story.client.append("after");
+      assertEquals(List.of("before", "after"), story.client.bodies());
     }
   }
 

@@ -153,6 +153,14 @@ public sealed interface ReportMessage {
     public static final long LAPSE_NANOS = 1_500_000_000L;
   }
 
+  /** A follower has new complaints, which shows the node that it reaches more than the leader. */
+  record Noted() implements ReportMessage {
+    /**
+     * A leader so young needs none. It may be in a large failover, and need its followers' time.
+     */
+    public static final long NEW_LEADER_NANOS = 500_000_000L;
+  }
+
   record Propose(Proposal proposal) implements ReportMessage, AboutPartition {
     @Override
     public int partition() {
@@ -168,6 +176,11 @@ public sealed interface ReportMessage {
 
   /** A commit that began after the question found no change for the node beyond that version. */
   record Confirmed(long askedNanos, long lastChange) implements ReportMessage {}
+
+  /** From a node that is slow to open its disk. It lapses unless it is repeated. */
+  record Starting(int node) implements ReportMessage {
+    public static final long LAPSE_NANOS = 3_000_000_000L;
+  }
 
   /** A leaving node has no role left that can be handed over. */
   record MayStop() implements ReportMessage {}
@@ -256,5 +269,7 @@ public sealed interface ReportMessage {
           .with(Confirmed.class)
           .with(RebuildMessage.Recount.class)
           .with(RebuildMessage.Memory.class)
-          .with(RebuildMessage.Witnessed.class);
+          .with(RebuildMessage.Witnessed.class)
+          .with(Starting.class)
+          .with(Noted.class);
 }

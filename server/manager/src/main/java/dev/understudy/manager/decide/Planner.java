@@ -77,6 +77,7 @@ public final class Planner {
   private final Dismissals dismissals;
   private final Handovers handovers;
   private final StandIns standIns;
+  private final Latecomers latecomers;
   private final Repairs repairs;
   private final CopySlots slots;
   private final Balancer balancer;
@@ -146,6 +147,7 @@ public final class Planner {
     dismissals = new Dismissals(facts);
     handovers = new Handovers(facts);
     standIns = new StandIns(facts, judges.suspicions());
+    latecomers = new Latecomers(facts);
     slots = new CopySlots(fleet, agenda, policy);
     repairs = new Repairs(facts, slots, policy);
     balancer = new Balancer(facts, handovers, repairs);
@@ -181,8 +183,13 @@ public final class Planner {
     registrar.enqueue(link, form);
   }
 
+  public void onStarting(int node) {
+    latecomers.onStarting(node);
+  }
+
   public void propose(Member proposer, Proposal proposal) {
-    if (proposals.isCurrent(proposer, proposal)) {
+    if (proposals.isCurrent(proposer, proposal)
+        && !latecomers.putsOff(proposal, commitNanos, () -> propose(proposer, proposal))) {
       boolean routine = proposal.isRoutineFor(state.config(proposal.partition()));
       (routine ? proposed : admissions).remove(proposal.partition());
       (routine ? admissions : proposed).put(proposal.partition(), proposal);

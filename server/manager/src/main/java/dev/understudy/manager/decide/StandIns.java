@@ -54,6 +54,10 @@ final class StandIns {
           learner -> learner.node() != draft.primary().node() && !isUsable(learner, draft));
       if (!isNamed(draft)) {
         name(draft);
+      } else if (draft.learners.stream()
+          .filter(each -> isElsewhere(each.node(), draft))
+          .allMatch(each -> hasFailed(each.node(), draft))) {
+        nameUntried(draft);
       }
     }
     if (draft.solo == Config.Solo.FORBIDDEN || draft.solo == Config.Solo.OFFERED) {
@@ -112,17 +116,34 @@ final class StandIns {
 
   private void name(Draft draft) {
     NodeView chosen = choose(draft);
-    if (chosen == null || failedNanos(chosen, draft) != 0) {
+    if (chosen == null || hasFailed(chosen.node(), draft)) {
       chosen = retry(draft, chosen);
     }
     if (chosen == null) {
       facts.agenda.reached("manager: no node can stand in");
       fleet.starve(draft.partition);
     } else {
-      facts.agenda.reached("manager: a stand-in is named");
-      draft.learners.add(
-          new Config.Learner(chosen.node(), chosen.life().disk(), draft.primary().node()));
+      add(chosen, draft);
     }
+  }
+
+  /** The primary's patience with a learner that keeps failing grows beyond P4's limit. */
+  private void nameUntried(Draft draft) {
+    NodeView chosen = choose(draft);
+    if (chosen == null || hasFailed(chosen.node(), draft)) {
+      fleet.starve(draft.partition);
+    } else {
+      add(chosen, draft);
+    }
+  }
+
+  private void add(NodeView view, Draft draft) {
+    facts.agenda.reached("manager: a stand-in is named");
+    draft.learners.add(new Config.Learner(view.node(), view.life().disk(), draft.primary().node()));
+  }
+
+  private boolean hasFailed(int node, Draft draft) {
+    return facts.failedToFollowNanos(draft, node) != 0;
   }
 
   /**

@@ -181,9 +181,10 @@ final class Succession {
    */
   private void replaceForCuts(Draft draft) {
     Member blamed = draft.primary();
-    replace(draft, each -> true, "manager: a primary that is cut off is replaced");
+    Predicate<Member> informed = each -> !isCutFromEverySureMember(each, draft);
+    replace(draft, informed, "manager: a primary that is cut off is replaced");
     if (!draft.hasNewTerm() && StandIns.isNeeded(draft)) {
-      List<Member> others = otherHolders(draft);
+      List<Member> others = Facts.those(otherHolders(draft), informed);
       if (!others.isEmpty()) {
         draft.appoint(facts.choosePrimary(draft, others), false);
       }
@@ -192,6 +193,17 @@ final class Succession {
     if (draft.hasNewTerm()) {
       facts.yields.onBlamed(draft, blamed.node());
     }
+  }
+
+  /** Such a node could not take over (rule 4), and would only keep a sure one from the role. */
+  private boolean isCutFromEverySureMember(Member life, Draft draft) {
+    List<Member> sure = Facts.those(draft.members(), facts::isSure);
+    return !sure.isEmpty() && !Facts.any(sure, each -> !facts.cuts.isCut(life.node(), each.node()));
+  }
+
+  /** Whether nothing can commit until the members have changed. */
+  private boolean isAtStandstill(Draft draft) {
+    return !draft.base.allowsCommits() || Facts.any(draft.members(), each -> isGone(each, draft));
   }
 
   /** Whether writes wait for a proposal that the primary cannot make. */
@@ -212,7 +224,12 @@ final class Succession {
                     && facts.mayLead(draft, each.node())
                     && facts.confirm(each, draft));
     if (able.isEmpty() && isUnableToPropose(draft)) {
-      able = Facts.those(otherHolders(draft), each -> draft.isIntactFormer(each.node()));
+      // One that was still copying may lack the state, so it is tried only with nothing to lose.
+      boolean anyHolder = isAtStandstill(draft);
+      able =
+          Facts.those(
+              otherHolders(draft),
+              each -> draft.isIntactFormer(each.node()) || (anyHolder && better.test(each)));
     }
     if (!able.isEmpty()) {
       facts.agenda.reached(branch);

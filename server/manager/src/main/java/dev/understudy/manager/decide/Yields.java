@@ -41,7 +41,11 @@ final class Yields {
       int yields,
       boolean hopeful,
       long lengthNanos,
-      long untilNanos) {}
+      long untilNanos) {
+    Pause ended() {
+      return new Pause(present, copies, yields, hopeful, lengthNanos, 0);
+    }
+  }
 
   Yields(Agenda agenda, Fleet fleet) {
     this.agenda = agenda;
@@ -53,6 +57,10 @@ final class Yields {
     boolean hopeful =
         unheard.stream().anyMatch(holder -> present.stream().anyMatch(holder::sameDisk));
     int node = draft.primary().node();
+    // One that was only blamed for its cuts is better than no primary.
+    byPartition
+        .getOrDefault(draft.partition, new HashMap<>())
+        .replaceAll((unused, pause) -> pause.yields == 0 ? pause.ended() : pause);
     pause(draft, node, 1, hopeful);
     boolean nobodyWhole =
         !Facts.any(
@@ -87,7 +95,10 @@ final class Yields {
   private void pause(Draft draft, int node, int newYields, boolean hopeful) {
     long longestNanos = hopeful ? LONGEST_HOPEFUL_NANOS : LONGEST_NANOS;
     Pause last = pauseOf(draft, node);
-    long length = last == null ? FIRST_NANOS : Math.min(2 * last.lengthNanos, longestNanos);
+    long length =
+        last == null || (last.yields == 0 && newYields > 0)
+            ? FIRST_NANOS
+            : Math.min(2 * last.lengthNanos, longestNanos);
     int yields = count(draft, node) + newYields;
     byPartition
         .computeIfAbsent(draft.partition, unused -> new HashMap<>())

@@ -12,10 +12,12 @@ import java.util.function.Consumer;
 /**
  * Moves the leadership to a manager that more nodes reach. A follower offers to lead when it hears
  * nodes that cannot reach the leader, and the leader accepts unless as many cannot reach that
- * follower. Nodes that wait for a decision outweigh all that do not.
+ * follower. Nodes that wait for a decision outweigh all that do not, and among them, those that
+ * reach a majority outweigh the rest, who would be out of reach after this leader.
  */
 public final class Hearing {
   private static final long WAITING_WEIGHT = 1 << 20;
+  private static final long WAITING_WITH_MAJORITY_WEIGHT = WAITING_WEIGHT << 20;
   private static final long FIRST_PATIENCE_NANOS = 100_000_000L;
   private static final long HANDOVER_NANOS = 800_000_000L;
   private static final long OFFER_EVERY_NANOS = 400_000_000L;
@@ -57,6 +59,14 @@ public final class Hearing {
       }
       weighAfter(patienceNanos());
     }
+  }
+
+  /** Whether there is a leader that is no longer new. */
+  public boolean isLeaderSettled() {
+    Long changedNanos = leaderChangesNanos.peekLast();
+    return raft.leader() != null
+        && (changedNanos == null
+            || env.nanos() - changedNanos >= ReportMessage.Noted.NEW_LEADER_NANOS);
   }
 
   public void onReach(int node, ReportMessage.Reach reach) {
@@ -110,8 +120,17 @@ public final class Hearing {
     return byNode.values().stream()
         .filter(said -> !said.reach.managers().contains(manager))
         .filter(said -> now - said.sinceNanos >= forNanos)
-        .mapToLong(said -> said.reach.waiting() ? WAITING_WEIGHT : 1)
+        .mapToLong(said -> weightOf(said.reach))
         .sum();
+  }
+
+  private long weightOf(ReportMessage.Reach reach) {
+    if (!reach.waiting()) {
+      return 1;
+    }
+    return 2 * reach.managers().size() > raft.seats().size()
+        ? WAITING_WITH_MAJORITY_WEIGHT
+        : WAITING_WEIGHT;
   }
 
   private long patienceNanos() {

@@ -4,6 +4,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -31,6 +33,7 @@ public final class NodeLinks {
   private final Environment env;
   private final IntSupplier fleetSize;
   private final LongSupplier epoch;
+  private final BooleanSupplier isLeaderSettled;
   private long nextArrivalNanos;
   private final Supplier<List<NodeAddress>> managers;
   private final Observer observer;
@@ -51,11 +54,13 @@ public final class NodeLinks {
       Supplier<List<NodeAddress>> managers,
       IntSupplier fleetSize,
       LongSupplier epoch,
+      BooleanSupplier isLeaderSettled,
       BiConsumer<NodeLink, ReportMessage.ForGroup> group,
       Observer observer) {
     this.group = group;
     this.fleetSize = fleetSize;
     this.epoch = epoch;
+    this.isLeaderSettled = isLeaderSettled;
     this.env = env;
     this.managers = managers;
     this.observer = observer;
@@ -101,6 +106,7 @@ public final class NodeLinks {
   /** Such a node goes on serving where this manager counts on it to stop. */
   private final class Handler implements Channel.Handler<ReportMessage> {
     private @Nullable NodeLink link;
+    private List<Suspicion> noted = List.of();
 
     @Override
     public void onOpen(Channel<ReportMessage> channel, Hello hello) {
@@ -126,6 +132,7 @@ public final class NodeLinks {
         from.syncedVersion = ping.syncedVersion();
         from.knownVersion = ping.knownVersion();
       } else if (message instanceof ReportMessage.Complaints complaints) {
+        note(from, complaints.suspicions());
         from.suspicions = complaints.suspicions();
         from.complainedNanos = env.nanos();
       }
@@ -133,6 +140,17 @@ public final class NodeLinks {
         leader.onMessage(from, message);
       } else if (message instanceof ReportMessage.Ping || message instanceof ReportMessage.Report) {
         from.send(new ReportMessage.NotLeader(managers.get()));
+      }
+    }
+
+    private void note(NodeLink from, List<Suspicion> suspicions) {
+      if (leader == null && isLeaderSettled.getAsBoolean()) {
+        if (!noted.containsAll(suspicions)) {
+          from.send(new ReportMessage.Noted());
+        }
+        noted = suspicions;
+      } else {
+        noted = List.of();
       }
     }
 

@@ -10,6 +10,7 @@ import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.Policy;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.Judges;
+import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
@@ -22,10 +23,13 @@ import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.operations.Event;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -122,6 +126,52 @@ class DecisionsTest {
     }
   }
 
+  @Test
+  void theOnlyPossibleStandInIsTriedAgainSoonHoweverOftenItHasFailed() {
+    try (Table table = new Table("up down down up")) {
+      for (int failures = 0; failures < 12; failures++) {
+        table.runFor(Duration.ofSeconds(3));
+        assertEquals("0 leads [0, 1, 2], dismissed [1, 2], learners [3]", table.decide());
+        table.drop(3);
+      }
+    }
+  }
+
+  /** Its primary waits longer for it each time, in the end for over 15 s. */
+  @Test
+  void aStandInThatHasFailedBeforeKeepsOutNoNodeThatComesUp() {
+    try (Table table = new Table("up down down up down")) {
+      table.decide();
+      table.drop(3);
+      table.runFor(Duration.ofSeconds(1));
+      table.fleet.judge(table.fleet.view(4), Health.UP, Event.Kind.NODE_BACK, "is back");
+      assertEquals("0 leads [0, 1, 2], dismissed [1, 2], learners [3, 4]", table.decide());
+    }
+  }
+
+  /** Rebooted members could take over only by hearing the primary. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      up up       rebooted up | 1 leads [1, 2], vouchers [0]
+      up rebooted rebooted up | 0 leads [0, 1, 2], dismissed [1, 2], learners [3]
+      """)
+  void afterThePrimaryIsCutFromBothBackups(String nodes, String decision) {
+    try (Table table = new Table(nodes)) {
+      table.runFor(Duration.ofSeconds(1));
+      List<Suspicion> complaints =
+          Stream.of(1, 2)
+              .map(table.fleet::view)
+              .map(view -> new Suspicion(view.node(), Suspicion.Reason.SILENT, view.life()))
+              .toList();
+      table.judges.suspicions().onComplaints(table.fleet.view(0), complaints, table.env.nanos());
+      table.runFor(Duration.ofMillis(500));
+      assertEquals(decision, table.decide());
+    }
+  }
+
   private static Member firstLife(int node) {
     return new Member(node, 100 + node, 1);
   }
@@ -132,6 +182,7 @@ class DecisionsTest {
     final Environment env = world.add("manager").start();
     final ClusterState state = new ClusterState(env::nanos, this);
     final Fleet fleet;
+    final Judges judges;
     final Planner planner;
     private long index;
 
@@ -163,7 +214,8 @@ class DecisionsTest {
       state.apply(1, ++index, failure);
       Agenda agenda = new Agenda(env);
       fleet = new Fleet(state, agenda, life -> null, 1);
-      planner = new Planner(state, agenda, Judges.of(fleet), this::commit, Policy.DEFAULTS, this);
+      judges = Judges.of(fleet);
+      planner = new Planner(state, agenda, judges, this::commit, Policy.DEFAULTS, this);
       for (int node = 0; node < nodes.size(); node++) {
         if (nodes.get(node) != Node.QUIET && nodes.get(node) != Node.DOWN) {
           fleet.onHeard(fleet.view(node));
@@ -182,6 +234,27 @@ class DecisionsTest {
           0,
           how == Node.DOWN ? Health.DOWN : Health.UP,
           false);
+    }
+
+    /** The live nodes answer whatever they are asked meanwhile. */
+    void runFor(Duration time) {
+      Duration step = Duration.ofMillis(100);
+      for (long steps = time.dividedBy(step); steps > 0; steps--) {
+        for (NodeView view : fleet.views()) {
+          if (view.health().isAlive()) {
+            fleet.onHeard(view);
+            fleet.onAnswer(view, state.config(0).version());
+          }
+        }
+        world.runFor(step);
+      }
+    }
+
+    void drop(int node) {
+      List<Member> subjects = List.of(firstLife(node));
+      planner.propose(
+          firstLife(0),
+          new Proposal(0, state.config(0).version(), Proposal.Kind.DROP, subjects, null));
     }
 
     String decide() {

@@ -92,7 +92,8 @@ final class DiskWatch {
     missesAPeer = waitNanos >= limitNanos && (missesAPeer || peers.size() < links.size());
     logStopped |= waitNanos >= patienceNanos && isLogOutdone(awake, peers);
     logStopped |= waitNanos >= (missesAPeer ? UNSEEN_PEER_STALLS : HOPELESS_STALLS) * limitNanos;
-    long fadedNanos = Math.min(recentLagNanos - (awake < fadesAt ? 0 : tickNanos / 2), 2 * limitNanos);
+    long fadedNanos =
+        Math.min(recentLagNanos - (awake < fadesAt ? 0 : tickNanos / 2), 2 * limitNanos);
     recentLagNanos = logStopped ? 0 : Math.max(news().lagNanos(), fadedNanos);
     // A wait that began before this node's own pause says nothing about its store.
     long stalledNanos = clock.justWoke() ? 0 : state.stalledNanos();

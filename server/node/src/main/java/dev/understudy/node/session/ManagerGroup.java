@@ -98,6 +98,15 @@ final class ManagerGroup {
     return links;
   }
 
+  /**
+   * Whether enough other managers have spoken since that time to make a majority with the leader.
+   */
+  boolean hearsMajoritySince(long nanos) {
+    long others =
+        links.stream().filter(each -> each != leader && each.heardNanos() >= nanos).count();
+    return others >= (links.size() - 1) / 2;
+  }
+
   /** Each link in turn. */
   ManagerLink next() {
     turn = (turn + 1) % links.size();

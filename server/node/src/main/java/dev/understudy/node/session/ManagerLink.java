@@ -35,6 +35,7 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
 
   private long pauseNanos = FIRST_PAUSE_NANOS;
   private long dialledNanos;
+  private long heardNanos;
   private long failedDials;
   private boolean lost;
 
@@ -107,6 +108,11 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
         && Math.min(channel.unacknowledgedNanos(), env.nanos() - sentNanos) >= UNACKNOWLEDGED_NANOS;
   }
 
+  /** When the manager last said anything, or 0. */
+  long heardNanos() {
+    return heardNanos;
+  }
+
   /** The cluster that the manager was in at the last greeting, or 0. */
   long cluster() {
     return cluster;
@@ -135,7 +141,8 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
   /** Sends those complaints that this manager understands, unless it has just had them. */
   void complain(List<Suspicion> suspicions) {
     // A follower keeps them too, and acts on them if it comes to lead.
-    if (suspicions.equals(complained) && env.nanos() - complainedNanos < listener.lullNanos()) {
+    if (suspicions.equals(complained)
+        && (suspicions.isEmpty() || env.nanos() - complainedNanos < listener.lullNanos())) {
       return;
     }
     complained = suspicions;
@@ -174,6 +181,7 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
   @Override
   public void onMessage(Channel<ReportMessage> from, ReportMessage message) {
     cancelTimer();
+    heardNanos = env.nanos();
     pauseNanos = FIRST_PAUSE_NANOS;
     if (message instanceof RebuildMessage.Epoch told) {
       epoch = told.epoch();

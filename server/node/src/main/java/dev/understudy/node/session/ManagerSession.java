@@ -365,6 +365,8 @@ public final class ManagerSession implements Managers {
         }
       } else if (message instanceof ReportMessage.Confirmed confirmed) {
         confirmations.onConfirmed(confirmed, syncedVersion);
+      } else if (message instanceof ReportMessage.Noted) {
+        petitions.onNoted();
       } else if (message instanceof ReportMessage.MayStop) {
         releaseLeavers();
       } else if (message instanceof ReportMessage.Resume resume) {
@@ -376,7 +378,7 @@ public final class ManagerSession implements Managers {
         env.halt("the managers refused this node: " + rejected.reason());
       }
       if (newLeader) {
-        petitions.sendTo(link);
+        petitions.onNewLeader(link);
         if (!(message instanceof ReportMessage.Reported)) {
           reporter.onNewLeader();
         }

@@ -16,12 +16,20 @@ final class Petitions {
   private static final long FIRST_REPEAT_NANOS = 100_000_000L;
   private static final long LAST_REPEAT_NANOS = ReportMessage.Complaints.LAPSE_NANOS / 3;
 
+  /** Time for the leadership to move, if a node that reaches more managers asks for that. */
+  private static final long UNBACKED_NANOS = 5_000_000_000L;
+
   private final Environment env;
   private final ManagerGroup group;
   private final Runnable onUnsettled;
   private final Map<Integer, Pending> proposals = new TreeMap<>();
   private List<Suspicion> suspicions = List.of();
+
+  /** The suspects of whose silence the leader is not told yet, each with the time of the news. */
+  private final Map<Integer, Long> withheld = new TreeMap<>();
+
   private @Nullable Timer timer;
+  private long trustedUntilNanos;
   private long admissionsRepeatedNanos;
   private long repeatNanos = FIRST_REPEAT_NANOS;
 
@@ -42,17 +50,69 @@ final class Petitions {
 
   void suspect(List<Suspicion> replacement) {
     if (!replacement.equals(suspicions)) {
+      List<Integer> known = silentAmong(suspicions);
+      List<Integer> silent = silentAmong(replacement);
       suspicions = List.copyOf(replacement);
-      group.allUrgently().forEach(link -> link.complain(suspicions));
+      withheld.keySet().retainAll(silent);
+      silent.stream()
+          .filter(suspect -> !known.contains(suspect) && env.nanos() >= trustedUntilNanos)
+          .forEach(suspect -> withheld.put(suspect, env.nanos()));
+      releaseBacked();
+      group.allUrgently().forEach(this::complain);
       repeatSoon();
     }
+  }
+
+  private static List<Integer> silentAmong(List<Suspicion> all) {
+    return all.stream().filter(Suspicion::mayBeACut).map(Suspicion::suspect).toList();
+  }
+
+  /** It has had the complaints whole as a follower. */
+  void onNewLeader(ManagerLink link) {
+    withheld.clear();
+    trustedUntilNanos = env.nanos() + ReportMessage.Noted.NEW_LEADER_NANOS;
+    sendTo(link);
+  }
+
+  /** A follower has answered a complaint. */
+  void onNoted() {
+    if (releaseBacked()) {
+      group.leaderOrAll().forEach(this::complain);
+    }
+  }
+
+  /**
+   * A node that reaches the leader but no majority may be on the small side of a split. On its word
+   * the leader would drop the members that its successor can reach, and that cannot be undone.
+   */
+  private boolean releaseBacked() {
+    return !withheld.isEmpty()
+        && withheld
+            .values()
+            .removeIf(
+                since -> group.hearsMajoritySince(since) || env.nanos() - since >= UNBACKED_NANOS);
+  }
+
+  private void complain(ManagerLink link) {
+    link.complain(suspicions.stream().filter(each -> !isWithheld(each.suspect(), link)).toList());
+  }
+
+  private void send(ManagerLink link, Proposal proposal) {
+    if (proposal.kind() != Proposal.Kind.DROP
+        || proposal.subjects().stream().noneMatch(each -> isWithheld(each.node(), link))) {
+      link.send(new ReportMessage.Propose(proposal));
+    }
+  }
+
+  private boolean isWithheld(int suspect, ManagerLink link) {
+    return withheld.containsKey(suspect) && group.isLeader(link);
   }
 
   void propose(Proposal proposal, Urgency urgency) {
     Pending before = proposals.get(proposal.partition());
     if (before == null || !before.proposal().equals(proposal)) {
       proposals.put(proposal.partition(), new Pending(proposal, urgency, env.nanos()));
-      group.leaderOrAll().forEach(link -> link.send(new ReportMessage.Propose(proposal)));
+      group.leaderOrAll().forEach(link -> send(link, proposal));
       repeatSoon();
     }
   }
@@ -61,16 +121,16 @@ final class Petitions {
     proposals.remove(partition);
   }
 
-  /** Tells a manager that has just been reached, or has just been found to lead. */
+  /** Tells a manager that has just been reached. */
   void sendTo(ManagerLink link) {
     send(link, proposals.values());
   }
 
   private void send(ManagerLink link, Collection<Pending> chosen) {
     if (!suspicions.isEmpty()) {
-      link.complain(suspicions);
+      complain(link);
     }
-    chosen.forEach(pending -> link.send(new ReportMessage.Propose(pending.proposal())));
+    chosen.forEach(pending -> send(link, pending.proposal()));
   }
 
   private void repeatSoon() {
@@ -90,6 +150,7 @@ final class Petitions {
       return;
     }
     group.reach().checkWhileWaiting();
+    releaseBacked();
     // One proposal is enough to find a new leader, which then gets the rest. Repeating them all
     // would bury a leader that is merely busy.
     // Admissions can wait, and after a restart every node of the fleet has some.

@@ -19,6 +19,10 @@ final class PackScan {
   private final List<Pack> found = new ArrayList<>();
   private Consumer<List<Pack>> then = unused -> {};
   private int unreadHeads;
+  private int syncs;
+
+  /** The syncs under way, with that of the directory, which starts last. */
+  private int unfinished = 1;
 
   PackScan(Environment env, Packs packs) {
     this.env = env;
@@ -36,16 +40,8 @@ final class PackScan {
   }
 
   private void finish() {
-    // The lane completes this after all the syncs and deletions.
-    env.disk()
-        .syncDirectory(
-            Lane.BULK,
-            failure -> {
-              haltOn(failure);
-              if (failure == null) {
-                then.accept(found);
-              }
-            });
+    // The lane completes this after all the deletions.
+    env.disk().syncDirectory(Lane.BULK, this::onStepDone);
   }
 
   private void visit(String name, long bytes) {
@@ -93,8 +89,11 @@ final class PackScan {
     if (pack.listed.isEmpty()) {
       packs.deleteUnsynced(pack);
     } else {
-      DiskFile file = env.disk().open(pack.name, Lane.BULK);
-      file.sync(this::haltOn);
+      // The log's lane is idle until the node has registered, and on a slow disk a partition may
+      // be waiting for that.
+      DiskFile file = env.disk().open(pack.name, syncs++ % 2 == 0 ? Lane.LOG : Lane.BULK);
+      unfinished++;
+      file.sync(this::onStepDone);
       file.close();
     }
   }
@@ -105,9 +104,11 @@ final class PackScan {
     }
   }
 
-  private void haltOn(@Nullable IOException failure) {
+  private void onStepDone(@Nullable IOException failure) {
     if (failure != null) {
       env.halt("The checkpoints cannot be synced: " + failure.getMessage());
+    } else if (--unfinished == 0) {
+      then.accept(found);
     }
   }
 }
