@@ -19,11 +19,13 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.bouncycastle.asn1.x509.Extension;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class TlsTest {
@@ -112,5 +114,32 @@ class TlsTest {
     Loops.on(env, () -> Loops.echo(env));
     String ending = next(dial(Tls.load(keys, Rights.CLIENT)).endings);
     assertTrue(ending.contains("no server's certificate"), ending);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only new connections use new keys",
+      withExceptions = AssertionError.class)
+  void aConnectionEndsOnceItsAuthorityIsNoLongerTrusted() throws Exception {
+    Path old = keys("old", Duration.ofDays(1));
+    Tls server = Tls.load(old, Rights.SERVER);
+    RealEnvironment env = loops.start(loops.options(address, null, new Security(server, false)));
+    Loops.on(env, () -> Loops.echo(env));
+    Path copy = Files.createDirectory(scratch.resolve("copy"));
+    for (String file : List.of("ca.pem", "client.pem", "client.key")) {
+      Files.copy(old.resolve(file), copy.resolve(file));
+    }
+    Loops.Heard holder = dial(Tls.load(copy, Rights.CLIENT));
+    next(holder.frames);
+
+    Instant oldEnd = server.expiries().get("ca.pem");
+    Path fresh = keys("fresh", Duration.ofDays(2));
+    for (String file : List.of("server.pem", "server.key", "ca.pem")) {
+      Files.copy(fresh.resolve(file), old.resolve(file), REPLACE_EXISTING);
+    }
+    while (server.expiries().get("ca.pem").equals(oldEnd)) {
+      Thread.sleep(50);
+    }
+    assertNotNull(holder.endings.poll(3, TimeUnit.SECONDS));
   }
 }

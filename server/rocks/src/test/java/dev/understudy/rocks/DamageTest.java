@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flipped bits in RocksDB's files give no wrong answer, and do not keep the node from starting. */
 class DamageTest {
@@ -89,6 +90,30 @@ class DamageTest {
       rig.start();
       assertEquals(Position.EMPTY, rig.durable);
       assertEquals(applied, rig.engine.attach(2, Position.EMPTY).appliedIndex());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RocksDB takes it for an earlier list, and deletes the later tables as leftovers",
+      withExceptions = AssertionError.class)
+  void tablesWhoseListIsCutShortAreNotDeleted() throws IOException {
+    filledAndCrashed().close();
+    Path table = largest(".sst").getFileName();
+    Path whole = parent.resolve("store");
+    String list = Files.readString(whole.resolve("CURRENT")).strip();
+    byte[] bytes = Files.readAllBytes(whole.resolve(list));
+    for (int length = bytes.length - 1; length > 0; length -= 16) {
+      Path store = Files.createDirectory(parent.resolve("cut-" + length));
+      for (String name : List.of("CURRENT", table.toString())) {
+        Files.copy(whole.resolve(name), store.resolve(name));
+      }
+      Files.write(store.resolve(list), Arrays.copyOf(bytes, length));
+      new EngineRig(EngineRig.Kind.ROCKS, store).close();
+      assertTrue(
+          Files.exists(store.resolve(table))
+              || Files.exists(Path.of(store + "-damaged-1").resolve(table)),
+          "cut to " + length);
     }
   }
 

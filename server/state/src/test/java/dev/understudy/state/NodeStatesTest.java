@@ -17,6 +17,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeStatesTest {
   private final World world = new World(1);
@@ -229,5 +230,24 @@ class NodeStatesTest {
       rig.start();
       assertTrue(String.valueOf(rig.machine.haltReason()).contains("may be another cluster's"));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a store does not name its cluster",
+      withExceptions = AssertionError.class)
+  void aDiskStoreThatWasSwappedForAnotherClustersIsNotUsed() {
+    StateRig stranger = new StateRig(world, Kind.DISK);
+    stranger.log.join(2, 0, () -> {});
+    stranger.add(0, 100);
+    stranger.checkpoint(0);
+    StateRig rig = new StateRig(world, Kind.DISK);
+    rig.log.join(1, 0, () -> {});
+    rig.add(0, 10);
+    rig.checkpoint(0);
+    rig.machine.kill();
+    rig.machine.drive().write("store-journal", stranger.machine.drive().read("store-journal"));
+    rig.start();
+    assertTrue(!rig.machine.isRunning() || rig.states.partition(0).appliedIndex() != 100);
   }
 }

@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.env.Rights;
 import dev.understudy.protocol.Member;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HelloTest {
   @Test
@@ -56,5 +58,16 @@ class HelloTest {
     for (Hello.Purpose purpose : Hello.Purpose.values()) {
       assertEquals(purpose.isOpenTo(Rights.CLIENT), purpose.isOpenTo(Rights.GATEWAY));
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "they share one certificate", withExceptions = AssertionError.class)
+  void aNodesCertificateCannotSpeakForAManager() {
+    assertFalse(
+        Stream.of(Rights.values())
+            .filter(role -> role != Rights.ALL)
+            .anyMatch(
+                role ->
+                    Hello.Purpose.REPLICATION.isOpenTo(role) && Hello.Purpose.RAFT.isOpenTo(role)));
   }
 }
