@@ -65,6 +65,7 @@ final class SimExploration {
       long seeds,
       long excusedLosses,
       long undecided,
+      long unread,
       List<Saved> failures,
       Map<String, Long> coverage,
       List<String> neverReached,
@@ -106,6 +107,7 @@ final class SimExploration {
             findings.seeds(),
             coverage.getOrDefault(Result.EXCUSED_LOSS, 0L),
             coverage.getOrDefault(Result.UNDECIDED, 0L),
+            coverage.getOrDefault(Result.UNREAD, 0L),
             failures,
             coverage,
             never,
@@ -186,6 +188,8 @@ final class SimExploration {
         + summary.excusedLosses()
         + ", undecided: "
         + summary.undecided()
+        + ", not all read back: "
+        + summary.unread()
         + ", in "
         + summary.wallS()
         + " s";

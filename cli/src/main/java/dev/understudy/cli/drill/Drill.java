@@ -21,6 +21,7 @@ import dev.understudy.workload.load.Part;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Fleet;
 import dev.understudy.workload.scenario.ProcessId;
+import dev.understudy.workload.scenario.ReportNumbers;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -120,9 +121,12 @@ public final class Drill {
         load.preload();
         long startNanos = System.nanoTime();
         injector.start(startNanos + scenario.workload().warmupNanos(), watch);
-        Report report = load.run(startNanos, watch, history);
+        load.run(startNanos, watch);
+        // A fault that fires later may meet no request.
+        int unfired = injector.unfiredFaults();
+        Report report = load.finish(watch, history);
         warnIfStarved();
-        return report.with("seed", seed).withViolations(injector.violations());
+        return report.with(ReportNumbers.UNFIRED_FAULTS, unfired).with("seed", seed).withViolations(injector.violations());
       }
     }
   }

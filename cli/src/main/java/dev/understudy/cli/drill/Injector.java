@@ -33,6 +33,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -53,6 +54,7 @@ final class Injector implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("timetable", true));
   private final List<String> failures = new CopyOnWriteArrayList<>();
   private final Object oneReplacementAtATime = new Object();
+  private final AtomicInteger fired = new AtomicInteger();
   private volatile boolean closed;
 
   /** A fault on one machine, and its undo. */
@@ -104,6 +106,7 @@ final class Injector implements AutoCloseable {
       at(
           zeroNanos + fault.atNanos(),
           () -> {
+            fired.incrementAndGet();
             watch.onFault();
             fire(fault, targets, zeroNanos);
           });
@@ -279,6 +282,10 @@ final class Injector implements AutoCloseable {
   private static void tell(long zeroNanos, String event) {
     System.err.printf(
         Locale.ROOT, "%6.1f s  >>> %s%n", (System.nanoTime() - zeroNanos) / 1e9, event);
+  }
+
+  int unfiredFaults() {
+    return scenario.faults().size() - fired.get();
   }
 
   /** What went wrong with the drill itself, and the processes that stopped unbidden. */

@@ -50,11 +50,6 @@ public final class BoundService implements Service {
     return description;
   }
 
-  /** Whether the service asks for a write's time or randomness. */
-  public boolean usesContext() {
-    return factory.usesContext();
-  }
-
   @Override
   public boolean usesStore() {
     return factory.usesStore();
@@ -62,7 +57,12 @@ public final class BoundService implements Service {
 
   @Override
   public StateMachine open(Store store) {
-    return new Machine(store);
+    return open(store, () -> {});
+  }
+
+  /** The same, and tells whenever a write asks for its time or randomness. */
+  public StateMachine open(Store store, Runnable onContextUsed) {
+    return new Machine(store, onContextUsed);
   }
 
   @Override
@@ -104,8 +104,8 @@ public final class BoundService implements Service {
     private final @Nullable WriteContext context;
     private final Object instance;
 
-    Machine(Store store) {
-      WriteContext offered = new WriteContext();
+    Machine(Store store, Runnable onContextUsed) {
+      WriteContext offered = new WriteContext(onContextUsed);
       instance = factory.create(store, offered);
       context = factory.usesContext() ? offered : null;
     }

@@ -10,10 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The time and randomness of the write that is being applied, as the primary logged them. */
 final class WriteContext implements RandomGenerator {
+  private final Runnable onUse;
   private boolean writing;
   private long wallMillis;
   private long seed;
   private @Nullable SplittableRandom random;
+
+  WriteContext(Runnable onUse) {
+    this.onUse = onUse;
+  }
 
   void begin(long loggedMillis, long loggedSeed) {
     writing = true;
@@ -43,6 +48,7 @@ final class WriteContext implements RandomGenerator {
     if (!writing) {
       throw new Misuse("only a @Write method may use the clock or random numbers");
     }
+    onUse.run();
   }
 
   private final class LoggedClock extends Clock {

@@ -13,6 +13,7 @@ import dev.understudy.service.StateMachine;
 import dev.understudy.service.Versions;
 import dev.understudy.service.WrappedService;
 import dev.understudy.simulation.check.SameEffects;
+import dev.understudy.simulation.clock.ShiftedCopy;
 import dev.understudy.workload.check.Reruns;
 import dev.understudy.workload.history.Request;
 import dev.understudy.workload.scenario.Fault;
@@ -83,9 +84,14 @@ final class Deployment implements Reruns {
     return effects == null
         ? versions.get(version)
         : effects.watched(
-            new WrappedService(versions.get(version), store -> recorded(version, store)),
+            new WrappedService(versions.get(version), store -> recorded(version, store, machine)),
             machine.name(),
             machine::tell);
+  }
+
+  /** Every other node, as in {@code node:3} and {@code node:3.1}. */
+  private static boolean hasOtherClock(Machine machine) {
+    return machine.name().matches("node:[0-9]*[13579](\\..*)?");
   }
 
   /** Only an entry that was applied counts: a deposed primary may have run the same id in vain. */
@@ -126,8 +132,10 @@ final class Deployment implements Reruns {
     return effects != null;
   }
 
-  private StateMachine recorded(int version, Store store) {
-    return new ForwardingMachine(versions.get(version).open(store)) {
+  private StateMachine recorded(int version, Store store, Machine machine) {
+    BoundService service = versions.get(version);
+    return new ForwardingMachine(
+        (hasOtherClock(machine) ? ShiftedCopy.of(service) : service).open(store)) {
       @Override
       public byte[] write(byte[] command, long wallMillis, long seed) {
         bySeed.putIfAbsent(seed, new Inputs(wallMillis, seed, version));

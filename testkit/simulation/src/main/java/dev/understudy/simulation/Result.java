@@ -11,10 +11,13 @@ import dev.understudy.workload.report.Report;
  */
 public record Result(
     Report report, String firstRule, String firstViolation, long failedAtNanos, Coverage coverage) {
-  /** The one reason for which a run ends early and passes. The coverage counts such runs. */
+  /** The one reason for which a run ends early with no broken promise. The coverage counts such runs. */
   public static final String EXCUSED_LOSS =
       "a write was lost with every disk that had acknowledged it";
 
   /** The coverage counts the runs with a key for which the search for an order gave up. */
   public static final String UNDECIDED = "the history of some key was left undecided";
+
+  /** It also counts those that came to their end with keys that no client could read back. */
+  public static final String UNREAD = "some key could not be read back";
 }

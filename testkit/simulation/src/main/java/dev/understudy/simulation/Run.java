@@ -15,6 +15,7 @@ import dev.understudy.workload.load.Part;
 import dev.understudy.workload.report.Measurements;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Fault;
+import dev.understudy.workload.scenario.ReportNumbers;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Targets;
 import java.io.IOException;
@@ -55,6 +56,7 @@ final class Run implements Injector.Listener {
   private final Harms harms;
   private final Circumstances circumstances;
   private final Map<Fault, ArrayDeque<List<LongConsumer>>> drawnFaults = new HashMap<>();
+  private final List<Fault> unfired;
   private long reportedAt = startedAt;
   private long zero;
   private long disturbedAt;
@@ -63,6 +65,7 @@ final class Run implements Injector.Listener {
     this.options = options;
     this.world = world;
     scenario = options.scenario;
+    unfired = new ArrayList<>(scenario.faults());
     timeline = options.timeline == null ? null : new Timeline();
     service = options.subject.service(scenario);
     watch =
@@ -114,6 +117,7 @@ final class Run implements Injector.Listener {
     report =
         reach
             .addTo(report, disturbedAt)
+            .with(ReportNumbers.UNFIRED_FAULTS, unfired.size())
             .with("seed", options.seed)
             .with("trace_hash", HexFormat.of().toHexDigits(world.traceHash()))
             .with("events", world.events())
@@ -145,13 +149,16 @@ final class Run implements Injector.Listener {
     if (!Objects.equals(report.number("undecided_keys"), 0.0)) {
       coverage.count(Result.UNDECIDED, 1);
     }
+    if (finished && !Objects.equals(report.number(ReportNumbers.UNREAD_KEYS), 0.0)) {
+      coverage.count(Result.UNREAD, 1);
+    }
     if (options.weighs) {
       report = Scales.weigh(world, cluster, meter.addWorkTo(report));
     }
     if (violations.isEmpty()) {
       return new Result(
           report,
-          report.ok() ? "" : "history",
+          report.ok() ? "" : Objects.requireNonNullElse(report.failingGap(), "history"),
           report.ok() ? "" : report.violations().get(0),
           world.nanos() - zero,
           coverage);
@@ -275,6 +282,7 @@ final class Run implements Injector.Listener {
   public void onFault(Fault fault, List<Host> hit) {
     List<LongConsumer> ends = new ArrayList<>();
     String text = describe(fault);
+    unfired.remove(fault);
     for (Host host : hit) {
       watch.line(world.nanos(), host.name, -1, "FAULT " + text);
       if (timeline != null) {

@@ -5,6 +5,10 @@ import java.util.stream.Stream;
 
 /** The names of the numbers in a report, by how the parts of a load combine them. */
 public final class ReportNumbers {
+  public static final String UNDECIDED_KEYS = "undecided_keys";
+  public static final String UNREAD_KEYS = "unread_keys";
+  public static final String UNFIRED_FAULTS = "unfired_faults";
+
   public static final List<String> SUMMED =
       List.of(
           "acked_writes",
@@ -15,7 +19,8 @@ public final class ReportNumbers {
           "refused",
           "overloads",
           "requests_checked",
-          "undecided_keys");
+          UNDECIDED_KEYS,
+          UNREAD_KEYS);
 
   /** Every part of a load sees the same cluster, so these do not add up. */
   public static final List<String> OF_CLUSTER =
@@ -56,6 +61,7 @@ public final class ReportNumbers {
               OF_OVERLOADS,
               OF_CLUSTER,
               List.of(LONGEST, "write_p50_ms", "write_p99_ms", "write_p999_ms", "read_p99_ms"),
+              List.of(UNFIRED_FAULTS),
               OF_EMULATOR)
           .flatMap(List::stream)
           .toList();

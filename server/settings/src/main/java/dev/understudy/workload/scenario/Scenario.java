@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,13 @@ public record Scenario(
 
   public Scenario withSettings(Settings others) {
     return new Scenario(fleet, workload, others, bursts, faults, expect, origin);
+  }
+
+  /** Sets one line of {@code [expect]}. */
+  public Scenario withLimit(String name, double limit) {
+    Map<String, Double> limits = new LinkedHashMap<>(expect);
+    limits.put(name, limit);
+    return new Scenario(fleet, workload, settings, bursts, faults, limits, origin);
   }
 
   public Scenario withOrigin(Origin other) {

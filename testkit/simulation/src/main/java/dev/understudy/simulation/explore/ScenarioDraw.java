@@ -3,7 +3,9 @@ package dev.understudy.simulation.explore;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.workload.scenario.Burst;
 import dev.understudy.workload.scenario.Fault;
+import dev.understudy.workload.scenario.ReportNumbers;
 import dev.understudy.workload.scenario.Scenario;
+import dev.understudy.workload.scenario.ScenarioException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,6 +24,8 @@ final class ScenarioDraw {
   /** Several times what the busiest seeds take. A storm would otherwise exhaust the memory. */
   private static final long MOST_EVENTS = 2_000_000;
 
+  private static final double ANY_NUMBER = 1e9;
+
   private final Dice dice;
   private Scenario scenario;
 
@@ -36,10 +40,32 @@ final class ScenarioDraw {
    */
   static Scenario draw(long seed, @Nullable Scenario base, boolean inbox) {
     if (base == null || !base.origin().isReal()) {
-      return drawOn(seed, base, inbox);
+      if (base != null) {
+        requireFaultsInTime(base);
+      }
+      return withGapsAllowed(drawOn(seed, base, inbox));
     }
     Scenario varied = Variation.of(base, seed);
-    return seed % 4 == 0 ? drawOn(seed, varied.with("workload.rate", 100), inbox) : varied;
+    return withGapsAllowed(
+        seed % 4 == 0 ? drawOn(seed, varied.with("workload.rate", 100), inbox) : varied);
+  }
+
+  /**
+   * Drawn faults may leave a partition out of reach for good, or end a run in an excused loss. P4
+   * still fails a read-back that was owed its answer, and P1 sees a loss without one.
+   */
+  private static Scenario withGapsAllowed(Scenario drawn) {
+    return drawn
+        .withLimit(ReportNumbers.UNREAD_KEYS, ANY_NUMBER)
+        .withLimit(ReportNumbers.UNFIRED_FAULTS, drawn.faults().size());
+  }
+
+  /** A report cannot tell the file's faults from the drawn ones, which need not all fire. */
+  private static void requireFaultsInTime(Scenario base) {
+    if (!base.expect().containsKey(ReportNumbers.UNFIRED_FAULTS)
+        && base.faults().stream().anyMatch(fault -> fault.atNanos() > base.workload().durationNanos())) {
+      throw new ScenarioException("a fault comes after the workload's duration, and would never happen");
+    }
   }
 
   private static Scenario drawOn(long seed, @Nullable Scenario base, boolean inbox) {
@@ -86,14 +112,13 @@ final class ScenarioDraw {
       faults.sort(Comparator.comparingLong(Fault::atNanos));
     }
     // A file's limits are for its own faults. The promises hold under any.
-    Map<String, Double> expect = inbox && base == null ? Map.of("undecided_keys", 0.0) : Map.of();
     return new Scenario(
         drawn.fleet(),
         drawn.workload(),
         drawn.settings(),
         drawn.bursts(),
         faults,
-        expect,
+        Map.of(),
         drawn.origin());
   }
 

@@ -11,11 +11,13 @@ import dev.understudy.workload.history.Request;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -77,8 +79,28 @@ public final class Checker {
     Map<String, String> all = new TreeMap<>(history.settings());
     all.putAll(settings);
     Checker checker = new Checker(Services.bind(implementation, all), invariants);
-    return checker.check(
-        history, (requests, findings) -> Retries.merge(requests, schema, findings));
+    LongAdder unread = new LongAdder();
+    Verdict verdict =
+        checker.check(
+            history,
+            (requests, findings) -> {
+              List<Request> merged =
+                  Retries.merge(
+                      requests.stream().map(each -> NonFinite.restore(each, schema)).toList(),
+                      schema,
+                      findings);
+              unread.add(endsUnread(merged, schema) ? 1 : 0);
+              return merged;
+            });
+    return new Verdict(verdict.requests(), verdict.findings(), unread.sum());
+  }
+
+  /** A file does not say which of its reads are the read-back, but that comes last. */
+  private static boolean endsUnread(List<Request> requests, Schema schema) {
+    Request last = Collections.max(requests, Comparator.comparingLong(Request::startNanos));
+    return !last.answered()
+        && !schema.method(last.op()).write()
+        && requests.stream().anyMatch(each -> each.answered() && schema.method(each.op()).write());
   }
 
   public Verdict check(History history) {

@@ -88,12 +88,13 @@ final class ModelJudge implements Judge {
         new Timeline(
             answered.stream().mapToLong(step -> step.request.startNanos()).toArray(),
             answered.stream().mapToLong(step -> step.request.endNanos()).toArray());
-    Run empty = new Run(answered, unanswered, new Placed(timeline), new ModelStore());
+    Trial trial = new Trial(answered, unanswered);
+    Run empty = new Run(trial, new Placed(timeline), new ModelStore());
     empty.settle(service.open(empty.store), 0);
     OrderSearch<Run> search = new OrderSearch<>(empty, SPARE_WORK + 100L * requests.size());
     Finding finding =
         Finding.of(search.run(), () -> answered.get(search.furthest().placed.mostUrgent()).request);
-    if (finding != null && service.usesContext() && !reruns.isComplete()) {
+    if (finding != null && trial.usedContext && !reruns.isComplete()) {
       return new Finding(
           finding.key(),
           false,
@@ -103,8 +104,23 @@ final class ModelJudge implements Judge {
     return finding;
   }
 
+  /** What all the orders that are tried for one key share. */
+  private static final class Trial {
+    final List<Step> answered;
+    final List<Step> unanswered;
+
+    /** Unless some write asked for its time or randomness, no guess at them can have mattered. */
+    boolean usedContext;
+
+    Trial(List<Step> answered, List<Step> unanswered) {
+      this.answered = answered;
+      this.unanswered = unanswered;
+    }
+  }
+
   /** The service after some of the requests. */
   private final class Run extends Prefix<Run> {
+    private final Trial trial;
     private final List<Step> answered;
     private final List<Step> unanswered;
     private final ModelStore store;
@@ -115,10 +131,11 @@ final class ModelJudge implements Judge {
     /** The version that ran the last write. */
     private int version;
 
-    Run(List<Step> answered, List<Step> unanswered, Placed placed, ModelStore store) {
+    Run(Trial trial, Placed placed, ModelStore store) {
       super(placed);
-      this.answered = answered;
-      this.unanswered = unanswered;
+      this.trial = trial;
+      answered = trial.answered;
+      unanswered = trial.unanswered;
       this.store = store;
     }
 
@@ -156,7 +173,7 @@ final class ModelJudge implements Judge {
     }
 
     private @Nullable Run tryWrite(Step write, int number) {
-      Run run = new Run(answered, unanswered, new Placed(placed), store.copy());
+      Run run = new Run(trial, new Placed(placed), store.copy());
       run.heap = heap;
       Reruns.Inputs inputs = Objects.requireNonNullElse(write.inputs, GUESSED_INPUTS);
       if (inputs.version() < version && !service.usesStore()) {
@@ -186,7 +203,7 @@ final class ModelJudge implements Judge {
     }
 
     private StateMachine open(int wanted) {
-      StateMachine machine = versions.get(wanted).open(store);
+      StateMachine machine = versions.get(wanted).open(store, () -> trial.usedContext = true);
       try {
         machine.load(new DataInputStream(new ByteArrayInputStream(heap)));
       } catch (IOException impossible) {

@@ -10,12 +10,18 @@ import java.util.function.Predicate;
  * The outcome of checking a history.
  *
  * @param findings at most one for each key and rule, earliest first
+ * @param unreadKeys the written keys of a file whose last request is a read that got no answer
  */
-public record Verdict(long requests, List<Finding> findings) {
+public record Verdict(long requests, List<Finding> findings, long unreadKeys) {
   private static final int MOST_SHOWN = 20;
 
+  public Verdict(long requests, List<Finding> findings) {
+    this(requests, findings, 0);
+  }
+
+  /** Whether every key was checked to the end, and none breaks a promise. */
   public boolean ok() {
-    return findings.stream().noneMatch(Finding::certain);
+    return findings.isEmpty() && unreadKeys == 0;
   }
 
   /** The first few broken promises, and how many more there are. */
@@ -34,22 +40,22 @@ public record Verdict(long requests, List<Finding> findings) {
     return findings.stream().filter(finding -> !finding.certain()).count();
   }
 
-  /** The verdict on some of the keys. */
+  /** The same with the findings of only some of the keys. */
   public Verdict on(Predicate<String> keys) {
-    return new Verdict(requests, findings.stream().filter(each -> keys.test(each.key())).toList());
+    return new Verdict(requests, findings.stream().filter(each -> keys.test(each.key())).toList(), unreadKeys);
   }
 
   /** The verdict on two histories, each checked alone. */
   public Verdict plus(Verdict other) {
     List<Finding> both = new ArrayList<>(findings);
     both.addAll(other.findings);
-    return new Verdict(requests + other.requests, both);
+    return new Verdict(requests + other.requests, both, unreadKeys + other.unreadKeys);
   }
 
   public String toJson() {
     ObjectNode json = JsonNodeFactory.instance.objectNode().put("ok", ok());
     violations().forEach(json.putArray("violations")::add);
-    return json.put("requests_checked", requests).put("undecided_keys", undecidedKeys()).toString();
+    return json.put("requests_checked", requests).put("undecided_keys", undecidedKeys()).put("unread_keys", unreadKeys).toString();
   }
 
   public String toText() {
@@ -61,6 +67,9 @@ public record Verdict(long requests, List<Finding> findings) {
         .forEach(finding -> lines.add(finding.toString()));
     if (undecidedKeys() > 0) {
       lines.add("UNDECIDED: " + undecidedKeys() + " keys were only partly checked");
+    }
+    if (unreadKeys > 0) {
+      lines.add("UNREAD: the last read of " + unreadKeys + " written keys got no answer, so their writes may be lost");
     }
     lines.add((ok() ? "ok: " : "FAILED: ") + requests + " requests checked");
     return String.join("\n", lines);

@@ -30,6 +30,7 @@ final class Caller {
   final RequestLog log = new RequestLog(this::unpack);
   Measurements measurements = new Measurements();
   final Draw draw;
+  long keysReadBack;
 
   /** Other threads read these three for progress. */
   final AtomicLong ackedWrites = new AtomicLong();
@@ -72,6 +73,8 @@ final class Caller {
 
     /** Null if it gets the usual record. */
     @Nullable Recorder recorder;
+
+    @Nullable Runnable onAnswered;
 
     @Nullable Open older;
     @Nullable Open newer;
@@ -143,9 +146,23 @@ final class Caller {
   }
 
   void send(Call call, int user, boolean fills, long intended) {
-    Open request = new Open(call, user, fills, intended, clock.getAsLong());
+    send(call, new Open(call, user, fills, intended, clock.getAsLong()));
+  }
+
+  private void send(Call call, Open request) {
     RequestId id = start(call, request);
     request.begun = packRequest(call, request.start, id);
+  }
+
+  /** Sends the calls that show what one key holds at the end, and counts it once all are answered. */
+  void readBack(List<Call> calls, int user) {
+    int[] missing = {calls.size()};
+    keysReadBack += calls.isEmpty() ? 1 : 0;
+    for (Call call : calls) {
+      Open request = new Open(call, user, false, Long.MIN_VALUE, clock.getAsLong());
+      request.onAnswered = () -> keysReadBack += --missing[0] == 0 ? 1 : 0;
+      send(call, request);
+    }
   }
 
   /** Sends a write that is not measured, and that someone else records. */
@@ -212,6 +229,9 @@ final class Caller {
     count(request.method.write(), outcome, request.intended, now);
     if (request.fills && outcome == Outcome.OK) {
       draw.remember(request.user, request.method, body);
+    }
+    if (request.onAnswered != null && outcome == Outcome.OK) {
+      request.onAnswered.run();
     }
     byte[] answer = outcome == Outcome.OK ? body : NOTHING;
     if (request.recorder != null) {

@@ -13,6 +13,7 @@ import dev.understudy.workload.history.HistoryFile;
 import dev.understudy.workload.history.Request;
 import dev.understudy.workload.report.Measurements;
 import dev.understudy.workload.report.Report;
+import dev.understudy.workload.scenario.ReportNumbers;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.ScenarioException;
 import dev.understudy.workload.scenario.Traffic;
@@ -172,8 +173,16 @@ public final class Load {
     drivers.values().forEach(driver -> all.add(driver.caller.measurements));
     return report(all, lastRound)
         .with("requests_checked", checked.requests())
-        .with("undecided_keys", checked.undecidedKeys())
+        .with(ReportNumbers.UNDECIDED_KEYS, checked.undecidedKeys())
+        .with(ReportNumbers.UNREAD_KEYS, unreadKeys())
         .withViolations(checked.violations());
+  }
+
+  /** Those whose read-back got no answer, or was never sent. */
+  private long unreadKeys() {
+    long realKeys = realCalls.stream().map(each -> each.call().key).distinct().count();
+    long read = drivers.values().stream().mapToLong(driver -> driver.caller.keysReadBack).sum();
+    return Math.max(0, written.count() + realKeys - read);
   }
 
   /** A round's figures, without a verdict. */

@@ -181,15 +181,13 @@ public final class LoadDriver {
             pace,
             () -> {
               if (realKeys.hasNext()) {
-                realCalls.read(realKeys.next());
+                caller.readBack(load.workload.readBack(caller.draw.of(realKeys.next())), 0);
                 return true;
               } else if (!users.hasNext()) {
                 return false;
               }
               int user = users.next();
-              load.workload
-                  .readBack(caller.draw.of(user))
-                  .forEach(call -> caller.send(call, user, false, Long.MIN_VALUE));
+              caller.readBack(load.workload.readBack(caller.draw.of(user)), user);
               return true;
             },
             done)

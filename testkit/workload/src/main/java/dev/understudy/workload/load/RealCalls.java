@@ -69,7 +69,7 @@ final class RealCalls {
     return calls.stream().map(each -> each.call.key).distinct().iterator();
   }
 
-  void read(String key) {
+  private void read(String key) {
     load.workload
         .readBack(caller.draw.of(key))
         .forEach(call -> caller.send(call, 0, false, Long.MIN_VALUE));

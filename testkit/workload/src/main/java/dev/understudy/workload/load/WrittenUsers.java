@@ -20,6 +20,10 @@ final class WrittenUsers {
     }
   }
 
+  long count() {
+    return IntStream.range(0, words.length()).mapToLong(word -> Long.bitCount(words.get(word))).sum();
+  }
+
   /** One of several disjoint shares that together hold every user. */
   Iterator<Integer> share(int index, int shares) {
     return IntStream.iterate(index, word -> word < words.length(), word -> word + shares)

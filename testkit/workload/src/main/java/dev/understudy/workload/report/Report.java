@@ -82,13 +82,23 @@ public final class Report {
     return new Report(values, List.of(), expect, waits, mergeable);
   }
 
-  /** Whether every promise and expectation held. */
+  /** Whether every promise and expectation held, and the run checked all that it was meant to. */
   public boolean ok() {
     return violations().isEmpty();
   }
 
-  /** The broken promises, then the broken expectations. */
+  /** The broken promises, then the broken expectations; or else what the run left unchecked. */
   public List<String> violations() {
+    List<String> breaches = breaches();
+    return breaches.isEmpty() ? Gaps.describe(this::number, expect.keySet()) : breaches;
+  }
+
+  /** If it fails only for what it left unchecked, the name of the first such number. */
+  public @Nullable String failingGap() {
+    return breaches().isEmpty() ? Gaps.first(this::number, expect.keySet()) : null;
+  }
+
+  private List<String> breaches() {
     List<String> all = new ArrayList<>(broken);
     expect.forEach(
         (name, limit) -> {
@@ -104,6 +114,10 @@ public final class Report {
 
   /** A number by its name, or null if it is absent or null. */
   public @Nullable Double number(String name) {
+    return number(values, name);
+  }
+
+  private static @Nullable Double number(ObjectNode values, String name) {
     return values.path(name).isNumber() ? values.path(name).doubleValue() : null;
   }
 
@@ -176,8 +190,9 @@ public final class Report {
                         .formatted(
                             entry.getKey(),
                             entry.getValue().isNull() ? "-" : entry.getValue().asText())));
-    violations().forEach(violation -> text.append("BROKEN: ").append(violation).append('\n'));
-    if (values.path("undecided_keys").asLong() > 0) {
+    String label = failingGap() != null ? "" : "BROKEN: ";
+    violations().forEach(violation -> text.append(label).append(violation).append('\n'));
+    if (failingGap() == null && values.path("undecided_keys").asLong() > 0) {
       text.append(
           "UNDECIDED: " + values.get("undecided_keys") + " keys were only partly checked\n");
     }
@@ -196,7 +211,9 @@ public final class Report {
       JsonNode extra = values.path(FOR_MERGE);
       values.remove(List.of("ok", "violations", FOR_MERGE));
       if (extra.path("format").asInt() != 1) {
-        return new Report(values, violations, Map.of(), new Measurements(), false);
+        // Its limits are not in the text, but its gaps have been judged already.
+        return new Report(
+            values, violations, Gaps.allowing(name -> number(values, name)), new Measurements(), false);
       }
       Map<String, Double> expect = new LinkedHashMap<>();
       extra

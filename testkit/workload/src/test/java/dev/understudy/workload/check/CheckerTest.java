@@ -8,12 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
+import dev.understudy.api.Store;
 import dev.understudy.api.Write;
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.workload.history.Request;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +36,7 @@ class CheckerTest {
     long get(@Key long name);
   }
 
-  public static final class HeapCounter implements Counter, HeapState<Map<Long, Long>> {
+  public static class HeapCounter implements Counter, HeapState<Map<Long, Long>> {
     private Map<Long, Long> sums = new TreeMap<>();
 
     @Override
@@ -61,6 +63,36 @@ class CheckerTest {
     }
   }
 
+  /** Adds the time in place of 0. */
+  public static final class Stamps extends HeapCounter {
+    private final Clock clock;
+
+    public Stamps(Clock clock) {
+      this.clock = clock;
+    }
+
+    @Override
+    public void add(long name, long amount) {
+      super.add(name, amount == 0 ? clock.millis() : amount);
+    }
+  }
+
+  public record Figures(double mean, List<Float> ends, String note) {}
+
+  public interface Statistics {
+    @Read
+    Figures of(@Key long name);
+  }
+
+  public static final class NoSamples implements Statistics {
+    public NoSamples(Store unused) {}
+
+    @Override
+    public Figures of(long name) {
+      return new Figures(Double.NaN, List.of(Float.NEGATIVE_INFINITY), "NaN");
+    }
+  }
+
   private static String line(
       String id, String op, String args, int start, int end, String outcome) {
     return "{'client': 1, 'id': '%s', 'op': '%s', 'key': '7', 'args': [%s], 'start_ns': %d, 'end_ns': %d, 'outcome': %s}"
@@ -80,7 +112,48 @@ class CheckerTest {
       lines.add(
           line("", "get", "", 20 * lines.size(), 20 * lines.size() + 5, "'ok', 'result': " + read));
     }
-    return check(HeapCounter.class, NONE, lines.toArray(String[]::new)).ok();
+    return decided(check(HeapCounter.class, NONE, lines.toArray(String[]::new)));
+  }
+
+  /** True if it is ok, and false if a promise is certainly broken. */
+  private static boolean decided(Verdict verdict) {
+    assertEquals(verdict.violations().isEmpty(), verdict.ok(), verdict.toText());
+    return verdict.ok();
+  }
+
+  @Test
+  void aWrittenKeyWhoseLastReadGotNoAnswerIsNotOk() throws IOException {
+    String write = line("a", "add", "5", 0, 10, "'ok', 'result': null");
+    String unanswered = line("", "get", "", 20, 30, "'unknown'");
+    Verdict unread = check(HeapCounter.class, NONE, write, unanswered);
+    assertFalse(unread.ok());
+    assertEquals(List.of(), unread.violations());
+    assertEquals(1, unread.unreadKeys());
+
+    String answered = line("", "get", "", 40, 50, "'ok', 'result': 5");
+    assertTrue(check(HeapCounter.class, NONE, write, unanswered, answered).ok());
+  }
+
+  @Test
+  void aLossIsCertainUnlessAWriteUsedItsTime() throws IOException {
+    String read = line("", "get", "", 20, 30, "'ok', 'result': 1234");
+    Verdict plain =
+        check(Stamps.class, NONE, line("a", "add", "5", 0, 10, "'ok', 'result': null"), read);
+    assertEquals(1, plain.violations().size(), plain.toText());
+
+    Verdict stamped =
+        check(Stamps.class, NONE, line("a", "add", "0", 0, 10, "'ok', 'result': null"), read);
+    assertEquals(List.of(), stamped.violations());
+    assertEquals(1, stamped.undecidedKeys());
+    assertFalse(stamped.ok());
+  }
+
+  @Test
+  void numbersThatJsonHoldsAsTextAreNumbers() throws IOException {
+    String right = "'ok', 'result': {'mean': 'NaN', 'ends': ['-Infinity'], 'note': 'NaN'}";
+    assertTrue(decided(check(NoSamples.class, NONE, line("", "of", "", 0, 1, right))));
+    assertFalse(
+        decided(check(NoSamples.class, NONE, line("", "of", "", 0, 1, right.replace("-I", "I")))));
   }
 
   @Test
@@ -104,7 +177,7 @@ class CheckerTest {
   void anExceptionIsAResult() throws IOException {
     String threw = "'ok', 'error': 'java.lang.IllegalArgumentException: negative'";
     assertTrue(check(HeapCounter.class, NONE, line("a", "add", "-1", 0, 1, threw)).ok());
-    assertFalse(check(HeapCounter.class, NONE, line("a", "add", "1", 0, 1, threw)).ok());
+    assertFalse(decided(check(HeapCounter.class, NONE, line("a", "add", "1", 0, 1, threw))));
   }
 
   @Test
@@ -148,7 +221,7 @@ class CheckerTest {
       line("b", "append", "'y'", 2, 3, "'ok', 'result': 2"),
       line("", "unread", "", 4, 5, "'ok', 'result': 1")
     };
-    assertFalse(check(StoredInbox.class, NONE, lines).ok());
+    assertFalse(decided(check(StoredInbox.class, NONE, lines)));
     lines[0] = line("a", "append", "'x'", 0, 1, "'ok', 'result': 1, 'settings': {'keep': '1'}");
     assertTrue(check(StoredInbox.class, NONE, lines).ok());
   }
