@@ -126,7 +126,10 @@ public final class Drill {
         int unfired = injector.unfiredFaults();
         Report report = load.finish(watch, history);
         warnIfStarved();
-        return report.with(ReportNumbers.UNFIRED_FAULTS, unfired).with("seed", seed).withViolations(injector.violations());
+        return report
+            .with(ReportNumbers.UNFIRED_FAULTS, unfired)
+            .with("seed", seed)
+            .withViolations(injector.violations());
       }
     }
   }

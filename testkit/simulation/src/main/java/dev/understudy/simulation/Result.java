@@ -11,7 +11,10 @@ import dev.understudy.workload.report.Report;
  */
 public record Result(
     Report report, String firstRule, String firstViolation, long failedAtNanos, Coverage coverage) {
-  /** The one reason for which a run ends early with no broken promise. The coverage counts such runs. */
+  /**
+   * The one reason for which a run ends early with no broken promise. The coverage counts such
+   * runs.
+   */
   public static final String EXCUSED_LOSS =
       "a write was lost with every disk that had acknowledged it";
 

@@ -67,7 +67,15 @@ public class RealClockTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "millis", "nanos", "reference", "instant", "clock", "source", "local", "zoned", "date",
+        "millis",
+        "nanos",
+        "reference",
+        "instant",
+        "clock",
+        "source",
+        "local",
+        "zoned",
+        "date",
         "calendar"
       })
   void replicasDiffer(String source) {

@@ -9,7 +9,9 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
-/** Turns one class's calls of the real clock to {@link ShiftedTime}, and notes what code it uses. */
+/**
+ * Turns one class's calls of the real clock to {@link ShiftedTime}, and notes what code it uses.
+ */
 final class ClockCalls extends ClassVisitor {
   private static final String SHIFTED = Type.getInternalName(ShiftedTime.class);
   private static final String CLOCK = "Ljava/time/Clock;";
@@ -107,7 +109,8 @@ final class ClockCalls extends ClassVisitor {
       for (int i = 0; i < turned.length; i++) {
         if (turned[i] instanceof Handle method
             && ownerFor(method.getOwner(), method.getName(), method.getDesc()).equals(SHIFTED)) {
-          turned[i] = new Handle(method.getTag(), SHIFTED, method.getName(), method.getDesc(), false);
+          turned[i] =
+              new Handle(method.getTag(), SHIFTED, method.getName(), method.getDesc(), false);
         }
       }
       super.visitInvokeDynamicInsn(name, descriptor, bootstrap, turned);

@@ -1,4 +1,6 @@
-/** Shows a heap service another real time on some nodes, so that a use of it makes replicas differ. */
+/**
+ * Shows a heap service another real time on some nodes, so that a use of it makes replicas differ.
+ */
 @NullMarked
 package dev.understudy.simulation.clock;
 

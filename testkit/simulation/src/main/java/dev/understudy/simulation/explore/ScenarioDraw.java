@@ -63,8 +63,10 @@ final class ScenarioDraw {
   /** A report cannot tell the file's faults from the drawn ones, which need not all fire. */
   private static void requireFaultsInTime(Scenario base) {
     if (!base.expect().containsKey(ReportNumbers.UNFIRED_FAULTS)
-        && base.faults().stream().anyMatch(fault -> fault.atNanos() > base.workload().durationNanos())) {
-      throw new ScenarioException("a fault comes after the workload's duration, and would never happen");
+        && base.faults().stream()
+            .anyMatch(fault -> fault.atNanos() > base.workload().durationNanos())) {
+      throw new ScenarioException(
+          "a fault comes after the workload's duration, and would never happen");
     }
   }
 

@@ -42,7 +42,8 @@ public record Verdict(long requests, List<Finding> findings, long unreadKeys) {
 
   /** The same with the findings of only some of the keys. */
   public Verdict on(Predicate<String> keys) {
-    return new Verdict(requests, findings.stream().filter(each -> keys.test(each.key())).toList(), unreadKeys);
+    return new Verdict(
+        requests, findings.stream().filter(each -> keys.test(each.key())).toList(), unreadKeys);
   }
 
   /** The verdict on two histories, each checked alone. */
@@ -55,7 +56,10 @@ public record Verdict(long requests, List<Finding> findings, long unreadKeys) {
   public String toJson() {
     ObjectNode json = JsonNodeFactory.instance.objectNode().put("ok", ok());
     violations().forEach(json.putArray("violations")::add);
-    return json.put("requests_checked", requests).put("undecided_keys", undecidedKeys()).put("unread_keys", unreadKeys).toString();
+    return json.put("requests_checked", requests)
+        .put("undecided_keys", undecidedKeys())
+        .put("unread_keys", unreadKeys)
+        .toString();
   }
 
   public String toText() {
@@ -69,7 +73,10 @@ public record Verdict(long requests, List<Finding> findings, long unreadKeys) {
       lines.add("UNDECIDED: " + undecidedKeys() + " keys were only partly checked");
     }
     if (unreadKeys > 0) {
-      lines.add("UNREAD: the last read of " + unreadKeys + " written keys got no answer, so their writes may be lost");
+      lines.add(
+          "UNREAD: the last read of "
+              + unreadKeys
+              + " written keys got no answer, so their writes may be lost");
     }
     lines.add((ok() ? "ok: " : "FAILED: ") + requests + " requests checked");
     return String.join("\n", lines);

@@ -154,7 +154,9 @@ final class Caller {
     request.begun = packRequest(call, request.start, id);
   }
 
-  /** Sends the calls that show what one key holds at the end, and counts it once all are answered. */
+  /**
+   * Sends the calls that show what one key holds at the end, and counts it once all are answered.
+   */
   void readBack(List<Call> calls, int user) {
     int[] missing = {calls.size()};
     keysReadBack += calls.isEmpty() ? 1 : 0;

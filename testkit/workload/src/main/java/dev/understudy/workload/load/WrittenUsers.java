@@ -21,7 +21,9 @@ final class WrittenUsers {
   }
 
   long count() {
-    return IntStream.range(0, words.length()).mapToLong(word -> Long.bitCount(words.get(word))).sum();
+    return IntStream.range(0, words.length())
+        .mapToLong(word -> Long.bitCount(words.get(word)))
+        .sum();
   }
 
   /** One of several disjoint shares that together hold every user. */

@@ -30,7 +30,8 @@ final class Gaps {
 
   private Gaps() {}
 
-  private static Stream<Gap> failing(Function<String, @Nullable Double> numbers, Set<String> limited) {
+  private static Stream<Gap> failing(
+      Function<String, @Nullable Double> numbers, Set<String> limited) {
     return ALL.stream().filter(gap -> gap.in(numbers) > 0 && !limited.contains(gap.name));
   }
 
@@ -50,8 +51,7 @@ final class Gaps {
   /** The limits that allow just these gaps. */
   static Map<String, Double> allowing(Function<String, @Nullable Double> numbers) {
     Map<String, Double> limits = new LinkedHashMap<>();
-    failing(numbers, Set.of())
-        .forEach(gap -> limits.put(gap.name, (double) gap.in(numbers)));
+    failing(numbers, Set.of()).forEach(gap -> limits.put(gap.name, (double) gap.in(numbers)));
     return limits;
   }
 }

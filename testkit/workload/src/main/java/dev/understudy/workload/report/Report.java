@@ -213,7 +213,11 @@ public final class Report {
       if (extra.path("format").asInt() != 1) {
         // Its limits are not in the text, but its gaps have been judged already.
         return new Report(
-            values, violations, Gaps.allowing(name -> number(values, name)), new Measurements(), false);
+            values,
+            violations,
+            Gaps.allowing(name -> number(values, name)),
+            new Measurements(),
+            false);
       }
       Map<String, Double> expect = new LinkedHashMap<>();
       extra
