@@ -31,6 +31,9 @@ public interface NodeState {
   /** Whether the request ids of all partitions together take more than they may. */
   boolean hasTooManyIds();
 
+  /** How much they may take, with their results. */
+  long mostIdBytes();
+
   /** Whether applying is falling behind, though writes may not have to be refused yet. */
   boolean isBehind();
 

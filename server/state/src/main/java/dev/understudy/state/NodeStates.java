@@ -154,6 +154,11 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
+  public long mostIdBytes() {
+    return mostIdBytes;
+  }
+
+  @Override
   public boolean hasTooManyIds() {
     return idBytes.get() > mostIdBytes;
   }

@@ -7,6 +7,7 @@ import dev.understudy.client.Callback;
 import dev.understudy.client.Client;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.client.Outcome;
+import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.World;
@@ -24,6 +25,7 @@ import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.settings.Tuning;
+import dev.understudy.state.StateSettings;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Settings;
 import java.io.IOException;
@@ -39,6 +41,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Three nodes with one partition, each of which may run other code. A {@link Story} cannot show
@@ -52,6 +55,9 @@ final class HeapRig implements AutoCloseable {
 
   /** Each with the name of its process in front. */
   final List<String> alarms = new ArrayList<>();
+
+  /** For the nodes that start from now on. */
+  StateSettings state = Tuning.state(SETTINGS);
 
   private final Map<Integer, Node> running = new HashMap<>();
   private final BoundService contract;
@@ -112,8 +118,7 @@ final class HeapRig implements AutoCloseable {
       start(node, first);
     }
     operator = new Operator(world.add("operator").start(), managers);
-    client = Client.start(world.add("client").start(), managers, ClientSettings.DEFAULTS, () -> {});
-    await(client::isReady);
+    client = connect("client");
     awaitWhole();
   }
 
@@ -127,7 +132,7 @@ final class HeapRig implements AutoCloseable {
             managers,
             Tuning.timing(SETTINGS),
             Tuning.log(SETTINGS),
-            Tuning.state(SETTINGS));
+            state);
     running.put(node, Node.start(machine.start(), options, service, null, Observer.NONE));
   }
 
@@ -154,6 +159,32 @@ final class HeapRig implements AutoCloseable {
 
   /** Gives the result, what the service threw, or why the call was given up. */
   CompletableFuture<Object> send(String name, Object... arguments) {
+    return send(client, null, name, arguments);
+  }
+
+  CompletableFuture<Object> send(RequestId id, String name, Object... arguments) {
+    return send(client, id, name, arguments);
+  }
+
+  RequestId newId() {
+    return client.newId();
+  }
+
+  /** A call that does not queue behind the others. */
+  Object callFromNewClient(String name, Object... arguments) {
+    Client other = connect("client" + world.machines().size());
+    return await(send(other, null, name, arguments));
+  }
+
+  private Client connect(String name) {
+    Client made =
+        Client.start(world.add(name).start(), managers, ClientSettings.DEFAULTS, () -> {});
+    await(made::isReady);
+    return made;
+  }
+
+  private CompletableFuture<Object> send(
+      Client caller, @Nullable RequestId id, String name, Object[] arguments) {
     TypedMethod method = contract.contract().method(name);
     CompletableFuture<Object> answer = new CompletableFuture<>();
     Callback done =
@@ -167,10 +198,12 @@ final class HeapRig implements AutoCloseable {
             answer.complete(thrown.detail());
           }
         };
-    if (method.signature().write()) {
-      client.write(method.key(arguments), method.encode(arguments), done);
+    if (id != null) {
+      caller.write(id, method.key(arguments), method.encode(arguments), done);
+    } else if (method.signature().write()) {
+      caller.write(method.key(arguments), method.encode(arguments), done);
     } else {
-      client.read(method.key(arguments), method.encode(arguments), done);
+      caller.read(method.key(arguments), method.encode(arguments), done);
     }
     return answer;
   }

@@ -52,6 +52,7 @@ public final class Replicas implements Links.Listener {
   final List<Long> provenBoots;
   final Links links;
   final Admission admission = new Admission();
+  final LargeResults largeResults;
   final Warmer warmer = new Warmer();
   final Appends appends;
   final CatchUps catchUps;
@@ -96,6 +97,7 @@ public final class Replicas implements Links.Listener {
       IntConsumer onRouteChanged) {
     this.provenBoots = provenBoots;
     this.parts = parts;
+    largeResults = new LargeResults(parts.state());
     this.self = parts.log().self();
     this.bootNanos = bootNanos;
     this.registeredVersion = registeredVersion;

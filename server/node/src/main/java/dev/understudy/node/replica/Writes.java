@@ -82,13 +82,20 @@ final class Writes {
     Id id = waitedNanos >= SLOW_NANOS ? Id.of(request.write()) : null;
     Taken original = id == null ? null : takenWhileSlow.get(id);
     boolean stuck = waitedNanos > STUCK_PATIENCES * replica.node.links.patienceNanos();
+    LargeResults results = replica.node.largeResults;
+    int method = LargeResults.methodOf(request.write());
+    int expectedBytes = original == null ? results.expectedBytes(method) : 0;
     if ((original == null && (stuck || !primary.canTakeWrites()))
+        || !results.hasRoomFor(expectedBytes, now)
         || !primary.share.tryTake(weight)) {
       replica.node.refused++;
       caller.refuseForNow(request.tag());
       return;
     }
+    results.onTaken(expectedBytes, now);
     Taken taken = new Taken(caller, request, weight, now);
+    taken.method = method;
+    taken.expectedBytes = expectedBytes;
     if (original != null) {
       original.addRetry(taken);
       return;
@@ -258,6 +265,8 @@ final class Writes {
     private final long tag;
     private final int weight;
     private final long takenNanos;
+    private int method;
+    private int expectedBytes;
     private @Nullable Write write;
     private @Nullable Taken next;
     private @Nullable Id id;
@@ -308,6 +317,10 @@ final class Writes {
     @Override
     public void accept(Status outcome, byte[] body) {
       primary.share.giveBack(weight);
+      replica.node.largeResults.onEnded(expectedBytes);
+      if (outcome == Status.OK) {
+        replica.node.largeResults.onResult(method, body.length);
+      }
       replica.node.writes++;
       caller.answer(tag, outcome, body);
       if (retries != null) {
@@ -317,6 +330,7 @@ final class Writes {
 
     void redirect(Status reason) {
       primary.share.giveBack(weight);
+      replica.node.largeResults.onEnded(expectedBytes);
       caller.redirect(tag, replica.partition, reason);
       if (retries != null) {
         retries.forEach(retry -> retry.redirect(reason));

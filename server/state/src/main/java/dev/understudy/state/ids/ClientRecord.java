@@ -38,6 +38,7 @@ final class ClientRecord {
   private static final int DROPPED = -1;
 
   private static final int LARGE_RESULT_BYTES = 1024;
+  private static final int LARGE_RECORD_BYTES = 64 << 10;
 
   private ClientRecord() {}
 
@@ -196,7 +197,8 @@ final class ClientRecord {
 
   /** The record, in a smaller array if most of its own is unused. */
   static byte[] trim(byte[] record) {
-    return record.length > 8 * weight(record) ? repack(record, 0) : record;
+    int mostSlack = weight(record) > LARGE_RECORD_BYTES ? 2 : 8;
+    return record.length > mostSlack * weight(record) ? repack(record, 0) : record;
   }
 
   static void encode(byte[] record, Encoder out) {
@@ -222,15 +224,17 @@ final class ClientRecord {
     return record;
   }
 
-  /** Moves the results to the front of an array that has room for twice as many, and more. */
+  /** Moves the results to the front of an array that has room to spare. */
   private static byte[] repack(byte[] old, int more) {
     int head = getInt(old, HEAD);
     int live = getInt(old, TAIL) - head;
-    int wanted = HEADER + 2 * live + more;
+    // What is spare is not counted against the heap.
+    int spare = live > LARGE_RECORD_BYTES ? live / 8 : live;
+    int wanted = HEADER + live + spare + more;
     byte[] record = old;
     if (old.length < wanted || old.length > 4 * wanted + 4096 || more == 0) {
       // The JVM rounds an array up to eight bytes anyway.
-      record = new byte[(wanted + live + 7) & ~7];
+      record = new byte[(wanted + spare + 7) & ~7];
       System.arraycopy(old, 0, record, 0, HEADER);
     }
     moveToFront(old, head, live, record);

@@ -128,7 +128,9 @@ public final class RequestIds {
       boolean crowded = weight > CROWDED_BYTES;
       int window = windowMillis;
       sweep(window, entry.wallMillis());
-      long largeBytes = crowded && usesSecondRules() ? dropLargeResults() : 0;
+      // At the shortest window this frees the results of ids from the future, which cannot go.
+      boolean shortOfRoom = crowded || windowMillis <= SHORTEST_WINDOW_MILLIS;
+      long largeBytes = shortOfRoom && usesSecondRules() ? dropLargeResults() : 0;
       while (crowded
           && weight - largeBytes > CROWDED_BYTES / 4 * 3
           && window > SHORTEST_WINDOW_MILLIS) {
@@ -333,7 +335,9 @@ public final class RequestIds {
    * Drops the oldest of them, until they take little room. Returns the bytes of those that stay.
    */
   private long dropLargeResults() {
-    for (int age = windowMillis; ; age = Math.max(SHORTEST_WINDOW_MILLIS, age / 2)) {
+    for (int age = Math.max(SHORTEST_WINDOW_MILLIS, windowMillis);
+        ;
+        age = Math.max(SHORTEST_WINDOW_MILLIS, age / 2)) {
       long largeBytes = 0;
       weight = 0;
       for (int at = 0; at < table.length; at++) {

@@ -110,6 +110,16 @@ class PartitionIdsTest {
   }
 
   @Test
+  void aNodeThatIsShortOfHeapIsRidOfTheLargeResultsOfIdsFromTheFuture() {
+    machine.apply(Entry.opening(1, 1, wall, 2000));
+    Write ahead = new Write(++clients, 1, wall + HOUR, 0, new byte[1]);
+    offer(ahead, 0, 1_000_000);
+    offer(newWrite(), 2000, 8);
+    assertTrue(counted.get() < 10_000);
+    assertEquals(Kind.EXPIRED, offer(ahead, 0, 8));
+  }
+
+  @Test
   void theNodeCountsAResultAsSoonAsItIsKept() {
     open();
     offer(newWrite(), 0, 1_500_000);

@@ -1,0 +1,74 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.protocol.Write;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.state.NodeState;
+import org.agrona.collections.Int2IntHashMap;
+
+/**
+ * Slows the writes whose results would fill the heap. Every replica keeps a result for at least two
+ * seconds, so a shorter window alone bounds nothing. They are never stopped, since what fills the
+ * node may not be theirs, and other writes are not held up at all.
+ */
+final class LargeResults {
+  private static final int LARGE_BYTES = 1024;
+
+  /** The writes that are open may be expected to bring this part of the node's room for ids. */
+  private static final int OPEN_SHARE = 8;
+
+  /**
+   * A full node makes results at a pace that would fill its room in this time. Three replicas keep
+   * each, and the window takes some seconds to shrink, so that adds about the same again.
+   */
+  private static final double REFILL_NANOS = 24e9;
+
+  private final NodeState state;
+
+  /** A moving mean for each method that has had a large result. */
+  private final Int2IntHashMap usualBytes = new Int2IntHashMap(-1);
+
+  private long openBytes;
+  private long pausedUntilNanos;
+
+  LargeResults(NodeState state) {
+    this.state = state;
+  }
+
+  static int methodOf(Write write) {
+    return write.length() < Integer.BYTES
+        ? 0
+        : new Decoder(write.bytes(), write.offset(), Integer.BYTES).getInt();
+  }
+
+  /** What a write of that method is expected to return, or 0 if that is small. */
+  int expectedBytes(int method) {
+    int usual = usualBytes.get(method);
+    return usual > LARGE_BYTES ? usual : 0;
+  }
+
+  boolean hasRoomFor(int expectedBytes, long now) {
+    return expectedBytes == 0
+        || (openBytes < state.mostIdBytes() / OPEN_SHARE
+            && (now >= pausedUntilNanos || !state.hasTooManyIds()));
+  }
+
+  void onTaken(int expectedBytes, long now) {
+    openBytes += expectedBytes;
+    if (expectedBytes > 0 && state.hasTooManyIds()) {
+      pausedUntilNanos = now + (long) (REFILL_NANOS * expectedBytes / state.mostIdBytes());
+    }
+  }
+
+  void onEnded(int expectedBytes) {
+    openBytes -= expectedBytes;
+  }
+
+  void onResult(int method, int bytes) {
+    int usual = usualBytes.get(method);
+    if (usual >= 0) {
+      usualBytes.put(method, usual + (bytes - usual) / 8);
+    } else if (bytes > LARGE_BYTES) {
+      usualBytes.put(method, bytes);
+    }
+  }
+}
