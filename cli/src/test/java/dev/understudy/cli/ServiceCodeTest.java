@@ -1,5 +1,16 @@
 package dev.understudy.cli;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import dev.understudy.api.Key;
+import dev.understudy.api.Read;
+import dev.understudy.api.Write;
+import dev.understudy.api.ServiceException;
+import dev.understudy.client.Outcome;
+import dev.understudy.remote.Cluster;
+import dev.understudy.remote.CallFailedException;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,8 +23,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A user's code on one real node, when its files or its speed change under it. */
-class ServiceCodeTest {
+/** A user's code on one real node, when its files, its speed or its callers are not as they were. */
+@SuppressWarnings("SameNameButDifferent") // Versions of one service share their names.
+public class ServiceCodeTest {
   @TempDir private Path scratch;
 
   private String address = "";
@@ -137,5 +149,98 @@ class ServiceCodeTest {
     call("fail", "k").refuses(1, "it changed nothing");
 
     assertTrue(Integer.parseInt(call("runs", "k").exits(0)) < 8);
+  }
+
+  private static final String QUEUE =
+      """
+      import java.util.*;
+      enum Kind { TEXT, STICKER }
+      record Item(Kind kind, Optional<String> email) {}
+      interface Queue {
+        @Write void put(@Key String key, String kind);
+        @Write Item take(@Key String key);
+        @Read Item peek(@Key String key);
+      }
+      abstract class Base implements Queue {
+        abstract String get();
+        public Item take(String key) { Item item = peek(key); put(key, "TEXT"); return item; }
+        public Item peek(String key) { return new Item(Kind.valueOf(get()), Optional.of("a@b")); }
+      }
+      """;
+
+  private static final String ON_A_STORE =
+      """
+      public class Impl extends Base {
+        private final Store store;
+        public Impl(Store store) { this.store = store; }
+        public void put(String key, String kind) { store.rows("").put(Rows.key(0), Text.of(kind)); }
+        String get() { return new String(store.rows("").get(Rows.key(0))); }
+      }
+      """;
+
+  private static final String ON_THE_HEAP =
+      """
+      public class Impl extends Base implements HeapState<String> {
+        private String held = "";
+        public void put(String key, String kind) { held = kind; }
+        String get() { return held; }
+        public String save() { return held; }
+        public void load(String state) { held = state; }
+      }
+      """;
+
+  public enum Kind {
+    TEXT
+  }
+
+  public record Item(Kind kind) {}
+
+  /** As it was before the second kind and the second field. */
+  public interface Queue {
+    @Write
+    void put(@Key String key, String kind);
+
+    @Write
+    Item take(@Key String key);
+
+    @Read
+    Item peek(@Key String key);
+  }
+
+  public static final class Other {
+    public record Contact(Kind kind, Optional<String> phone) {}
+
+    public interface Queue {
+      @Read
+      Contact peek(@Key String key);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ON_A_STORE, ON_THE_HEAP})
+  void anOldClientsCallWhoseResultHasANewConstantHasNoEffect(String code) throws Exception {
+    start(QUEUE + code);
+    try (Cluster cluster = Cluster.connect(address)) {
+      Queue queue = cluster.service(Queue.class).blocking();
+      queue.put("k", "TEXT");
+      assertEquals(new Item(Kind.TEXT), queue.take("k"));
+      queue.put("k", "STICKER");
+
+      ServiceException dropped = assertThrows(ServiceException.class, () -> queue.take("k"));
+
+      assertTrue(dropped.wasDropped() && dropped.detail().contains("STICKER"), dropped.detail());
+      assertTrue(call("peek", "k").exits(0).contains("STICKER"));
+      assertEquals(
+          Outcome.REFUSED,
+          assertThrows(CallFailedException.class, () -> queue.peek("k")).outcome());
+    }
+  }
+
+  @Test
+  void aClientWhoseOptionalFieldIsAnotherIsRefused() throws Exception {
+    start(QUEUE + ON_A_STORE);
+    try (Cluster cluster = Cluster.connect(address)) {
+      assertThrows(IllegalArgumentException.class, () -> cluster.service(Other.Queue.class));
+    }
   }
 }

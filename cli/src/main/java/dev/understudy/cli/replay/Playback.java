@@ -129,10 +129,15 @@ public final class Playback {
       recorded.settingValues().forEach(service.settings()::putIfAbsent);
       BoundService given = service.bind();
       Schema own = given.description();
-      if (!Arrays.equals(
-          new Schema(own.name(), own.methods(), own.state(), own.settings(), recorded.versions())
-              .encode(),
-          setup.schema())) {
+      Schema expected =
+          new Schema(
+              own.name(),
+              own.methods(),
+              own.state(),
+              own.settings(),
+              recorded.versions(),
+              recorded.codecs() == null ? null : own.codecs());
+      if (!Arrays.equals(expected.encode(), setup.schema())) {
         throw new IllegalArgumentException(
             "%s was made with the service %s and the settings %s: give its jars with --classpath, and no other --service or --setting"
                 .formatted(player.file, recorded.name(), recorded.settingValues()));

@@ -1,5 +1,6 @@
 package dev.understudy.remote;
 
+import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.protocol.wire.Encoder;
@@ -63,16 +64,28 @@ public final class Remote<S> {
     }
     for (TypedMethod method : contract.methods()) {
       Signature theirs = hosted.counterpart(method.signature());
-      if (theirs != null && theirs.common(method.signature()) == null) {
+      if (theirs != null && !theirs.agreesWith(method.signature())) {
         throw new IllegalArgumentException(
             "the cluster has '%s', which is incompatible with '%s'"
                 .formatted(theirs, method.signature()));
       }
       Class<?> result = method.javaMethod().getReturnType();
       Object zero = result == void.class ? null : Array.get(Array.newInstance(result, 1), 0);
-      stubs.put(method.javaMethod(), new Stub(method, method::decode, zero));
+      TypedMethod sent = hosted.takesStatedResults() ? method.statingItsResults() : method;
+      stubs.put(method.javaMethod(), new Stub(sent, body -> decode(method, body), zero));
     }
     blocking = proxy(type, new Blocking(null));
+  }
+
+  /** A write gets here only if it ran without saying what it can read, as under another's id. */
+  private static @Nullable Object decode(TypedMethod method, byte[] result) {
+    try {
+      return method.decode(result);
+    } catch (MalformedException unknown) {
+      throw new CallFailedException(
+          method.signature().write() ? Outcome.UNKNOWN : Outcome.REFUSED,
+          "this client's version cannot read the result: " + unknown.getMessage());
+    }
   }
 
   /** The service, with methods that wait for their answer. */

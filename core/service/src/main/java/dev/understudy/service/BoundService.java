@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import java.util.List;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.Store;
 import dev.understudy.protocol.wire.Decoder;
@@ -35,7 +36,9 @@ public final class BoundService implements Service {
             contract.type().getSimpleName(),
             contract.methods().stream().map(TypedMethod::signature).toList(),
             state.shape(),
-            factory.choices());
+            factory.choices(),
+            List.of(),
+            factory.codecs());
   }
 
   public Class<?> implementation() {
@@ -69,7 +72,7 @@ public final class BoundService implements Service {
   public byte[] likelyGroup(byte[] bytes, int offset, int length) {
     try {
       Decoder command = new Decoder(bytes, offset, length);
-      return readMethod(command).signature().keyBytes(command);
+      return runnerOf(Heading.read(command)).signature().keyBytes(command);
     } catch (MalformedException unknown) {
       // Applying the command reports it.
       return new byte[0];
@@ -79,7 +82,7 @@ public final class BoundService implements Service {
   @Override
   public String methodOf(byte[] bytes, int offset, int length) {
     try {
-      return readMethod(new Decoder(bytes, offset, length)).signature().name();
+      return runnerOf(Heading.read(new Decoder(bytes, offset, length))).signature().name();
     } catch (MalformedException unknown) {
       return "an unknown method";
     }
@@ -95,18 +98,18 @@ public final class BoundService implements Service {
     return new SchemaGate(Schema.decode(enabledSchema), partitions);
   }
 
-  /** Reads a command up to its arguments. */
-  private TypedMethod readMethod(Decoder command) {
-    return runners[description.positionOf(command.getInt())];
+  private TypedMethod runnerOf(Heading heading) {
+    return runners[description.positionOf(heading)];
   }
 
   private final class Machine implements StateMachine {
     private final @Nullable WriteContext context;
+    private final RowGuard guard = new RowGuard();
     private final Object instance;
 
     Machine(Store store, Runnable onContextUsed) {
       WriteContext offered = new WriteContext(onContextUsed);
-      instance = factory.create(store, offered);
+      instance = factory.create(store, offered, guard);
       context = factory.usesContext() ? offered : null;
     }
 
@@ -120,7 +123,11 @@ public final class BoundService implements Service {
       if (context != null) {
         context.begin(wallMillis, seed);
       }
+      if (usesStore()) {
+        guard.beginWrite();
+      }
       byte[] result = run(new Decoder(bytes, offset, length));
+      guard.endWrite();
       if (context != null) {
         context.end();
       }
@@ -133,16 +140,20 @@ public final class BoundService implements Service {
     }
 
     private byte[] run(Decoder command) {
+      Heading heading;
       TypedMethod method;
       try {
-        method = readMethod(command);
+        heading = Heading.read(command);
+        method = runnerOf(heading);
       } catch (MalformedException unknown) {
         // Going on would skip a write that other replicas applied.
         throw new LinkageError(
             "the log calls a method that this version of " + description.name() + " lacks",
             unknown);
       }
-      return method.run(instance, command);
+      byte[] result = method.run(instance, command);
+      heading.requireReadable(result);
+      return result;
     }
 
     @Override

@@ -83,6 +83,6 @@ public final class Contract {
 
   /** The method that a command calls. */
   public TypedMethod methodOf(byte[] command) {
-    return methods.get(schema.positionOf(new Decoder(command).getInt()));
+    return methods.get(schema.positionOf(Heading.read(new Decoder(command))));
   }
 }

@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +26,13 @@ import org.jspecify.annotations.Nullable;
 final class Factory {
   private final Class<?> type;
   private final Invoker constructor;
-  private final List<BiFunction<Store, WriteContext, @Nullable Object>> sources = new ArrayList<>();
+  private final List<Function<Offers, @Nullable Object>> sources = new ArrayList<>();
   private final Map<String, Schema.Choice> choices = new TreeMap<>();
+  private final List<Shape> codecs = new ArrayList<>();
   private boolean usesStore;
   private boolean usesContext;
+
+  private record Offers(Store store, WriteContext context, RowGuard guard) {}
 
   Factory(Class<?> type, Map<String, String> settings) {
     this.type = type;
@@ -57,27 +60,28 @@ final class Factory {
     return candidates[0];
   }
 
-  private BiFunction<Store, WriteContext, @Nullable Object> sourceOf(
+  private Function<Offers, @Nullable Object> sourceOf(
       Parameter parameter, Map<String, String> settings) {
     Class<?> wanted = parameter.getType();
     Setting setting = parameter.getAnnotation(Setting.class);
     if (setting != null) {
       JavaType javaType = JavaTypes.of(parameter.getAnnotatedType());
       byte[] value = choose(setting, javaType.shape(), settings);
-      return (store, context) -> javaType.reader().read(new Decoder(value));
+      return offers -> javaType.reader().read(new Decoder(value));
     } else if (wanted == Store.class) {
       usesStore = true;
-      return (store, context) -> store;
+      return Offers::store;
     } else if (wanted == Codec.class
         && parameter.getAnnotatedType() instanceof AnnotatedParameterizedType generic) {
-      ValueCodec codec = new ValueCodec(JavaTypes.of(generic.getAnnotatedActualTypeArguments()[0]));
-      return (store, context) -> codec;
+      JavaType stored = JavaTypes.ofCodec(generic.getAnnotatedActualTypeArguments()[0]);
+      codecs.add(stored.shape());
+      return offers -> new ValueCodec(stored, offers.guard);
     } else if (wanted == Clock.class || wanted == InstantSource.class) {
       usesContext = true;
-      return (store, context) -> context.clock();
+      return offers -> offers.context.clock();
     } else if (wanted == RandomGenerator.class) {
       usesContext = true;
-      return (store, context) -> context;
+      return Offers::context;
     }
     throw mistake(
         "asks for a "
@@ -124,8 +128,13 @@ final class Factory {
     return List.copyOf(choices.values());
   }
 
-  Object create(Store store, WriteContext context) {
-    Object[] arguments = sources.stream().map(source -> source.apply(store, context)).toArray();
+  List<Shape> codecs() {
+    return codecs.stream().distinct().toList();
+  }
+
+  Object create(Store store, WriteContext context, RowGuard guard) {
+    Offers offers = new Offers(store, context, guard);
+    Object[] arguments = sources.stream().map(source -> source.apply(offers)).toArray();
     return Objects.requireNonNull(constructor.invokeUnchecked(null, arguments));
   }
 }

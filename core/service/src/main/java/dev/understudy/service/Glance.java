@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.wire.Decoder;
 import org.jspecify.annotations.Nullable;
@@ -8,9 +9,13 @@ import org.jspecify.annotations.Nullable;
 public final class Glance {
   private Glance() {}
 
-  /** The {@link Signature#id} that a command names, or 0 if it is too short to name one. */
+  /** The {@link Signature#id} that a command names, or 0 if it names none. */
   public static int methodOf(byte[] command) {
-    return command.length < Integer.BYTES ? 0 : new Decoder(command).getInt();
+    try {
+      return Heading.read(new Decoder(command)).methodId();
+    } catch (MalformedException none) {
+      return 0;
+    }
   }
 
   /** What the method threw, or null if it returned. */

@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import java.util.LinkedHashMap;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Shape.Kind;
@@ -35,16 +36,19 @@ final class JavaTypes {
   private static final List<Class<?>> MAPS =
       List.of(Map.class, SortedMap.class, NavigableMap.class, TreeMap.class);
 
-  private static final JavaTypes COMPUTED = new JavaTypes(Scalars::write);
-  private static final JavaTypes ARGUMENTS = new JavaTypes(Scalars::writeArgument);
+  private static final JavaTypes COMPUTED = new JavaTypes(Scalars::write, false);
+  private static final JavaTypes ARGUMENTS = new JavaTypes(Scalars::writeArgument, false);
+  private static final JavaTypes STORED = new JavaTypes(Scalars::write, true);
 
   private final ScalarWriter scalars;
+  private final boolean keepsOrderOfConstants;
 
   private interface ScalarWriter {
     void write(Kind kind, Object value, Encoder out);
   }
 
-  private JavaTypes(ScalarWriter scalars) {
+  private JavaTypes(ScalarWriter scalars, boolean keepsOrderOfConstants) {
+    this.keepsOrderOfConstants = keepsOrderOfConstants;
     this.scalars = scalars;
   }
 
@@ -56,6 +60,11 @@ final class JavaTypes {
   /** The same for what callers send, which has limits. */
   static JavaType ofArgument(AnnotatedType type) {
     return ARGUMENTS.of(type, 0);
+  }
+
+  /** The same for rows, whose shape lists constants in the order by which sets are written. */
+  static JavaType ofCodec(AnnotatedType type) {
+    return STORED.of(type, 0);
   }
 
   private JavaType of(AnnotatedType type, int depth) {
@@ -138,8 +147,8 @@ final class JavaTypes {
         Optional.empty());
   }
 
-  private static JavaType enumeration(Class<?> type) {
-    Map<String, Object> constants = new TreeMap<>();
+  private JavaType enumeration(Class<?> type) {
+    Map<String, Object> constants = keepsOrderOfConstants ? new LinkedHashMap<>() : new TreeMap<>();
     for (Object constant : type.getEnumConstants()) {
       constants.put(((Enum<?>) constant).name(), constant);
     }

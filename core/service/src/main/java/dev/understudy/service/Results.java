@@ -54,10 +54,14 @@ final class Results {
     return in.position();
   }
 
+  static boolean wasReturned(byte[] result) {
+    return result[0] == RETURNED;
+  }
+
   /** The same result, as releases that could not send half a surrogate pair gave it. */
   static byte[] asEarlierReleases(Shape shape, byte[] result) {
     try {
-      if (result[0] == RETURNED) {
+      if (wasReturned(result)) {
         shape.walk(open(result), Results::requireWhole);
       }
       return result;

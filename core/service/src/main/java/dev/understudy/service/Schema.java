@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import java.util.stream.Stream;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
@@ -19,17 +20,27 @@ import org.jspecify.annotations.Nullable;
  * @param versions of a heap service's code: the one to run, then any others that a node keeps. A
  *     store service has one: a node's own, or in the enabled schema the first that any node had.
  *     They are encoded last, where a client need not know of them.
+ * @param codecs the shapes of the service's codecs, or null if an earlier release made the schema.
+ *     They are encoded among the versions, in whole longs, so that its clients pass over them.
  */
 public record Schema(
-    String name, List<Signature> methods, Shape state, List<Choice> settings, List<Long> versions) {
+    String name, List<Signature> methods, Shape state, List<Choice> settings, List<Long> versions, @Nullable List<Shape> codecs) {
   private static final int FORMAT = 1;
 
+  /** Ends the versions, as none of them would be this but by a chance of 2^-64. */
+  private static final long CODECS_FOLLOW = 0x31736365646f63L;
+
   public Schema(String name, List<Signature> methods, Shape state, List<Choice> settings) {
-    this(name, methods, state, settings, List.of());
+    this(name, methods, state, settings, List.of(), null);
   }
 
   Schema withVersions(List<Long> kept) {
-    return new Schema(name, methods, state, settings, List.copyOf(kept));
+    return new Schema(name, methods, state, settings, List.copyOf(kept), codecs);
+  }
+
+  /** Whether the nodes take commands from {@link TypedMethod#statingItsResults}. */
+  public boolean takesStatedResults() {
+    return codecs != null;
   }
 
   public boolean usesStore() {
@@ -61,12 +72,12 @@ public record Schema(
 
   /** The method that a command calls. */
   public Signature methodOf(byte[] command) {
-    return methods.get(positionOf(new Decoder(command).getInt()));
+    return methods.get(positionOf(Heading.read(new Decoder(command))));
   }
 
-  int positionOf(int id) {
+  int positionOf(Heading heading) {
     for (int i = 0; i < methods.size(); i++) {
-      if (methods.get(i).id() == id) {
+      if (methods.get(i).id() == heading.methodId()) {
         return i;
       }
     }
@@ -98,6 +109,14 @@ public record Schema(
       out.putString(choice.name()).putString(choice.value()).putBoolean(choice.isDefault());
     }
     versions.forEach(out::putLong);
+    if (codecs != null) {
+      int start = out.length();
+      out.putLong(CODECS_FOLLOW).putVar(codecs.size());
+      codecs.forEach(codec -> codec.encode(out));
+      while ((out.length() - start) % Long.BYTES != 0) {
+        out.putByte(0);
+      }
+    }
     return out.toBytes();
   }
 
@@ -129,10 +148,16 @@ public record Schema(
       settings.add(new Choice(in.getString(), in.getString(), in.getBoolean()));
     }
     List<Long> versions = new ArrayList<>();
-    while (in.remaining() > 0) {
-      versions.add(in.getLong());
+    List<Shape> codecs = null;
+    while (codecs == null && in.remaining() > 0) {
+      long next = in.getLong();
+      if (next == CODECS_FOLLOW) {
+        codecs = Stream.generate(() -> Shape.decode(in, 0)).limit(in.getCount()).toList();
+      } else {
+        versions.add(next);
+      }
     }
     return new Schema(
-        name, List.copyOf(methods), state, List.copyOf(settings), List.copyOf(versions));
+        name, List.copyOf(methods), state, List.copyOf(settings), List.copyOf(versions), codecs);
   }
 }

@@ -18,7 +18,7 @@ record SchemaGate(Schema enabled, int partitions) implements Service.Gate {
       byte[] bytes, int offset, int length, boolean write, int partition) {
     try {
       Decoder in = new Decoder(bytes, offset, length);
-      Signature method = enabled.methods().get(enabled.positionOf(in.getInt()));
+      Signature method = enabled.methods().get(enabled.positionOf(Heading.read(in)));
       if (method.write() != write) {
         return method.name() + " is a " + (method.write() ? "write" : "read");
       }
@@ -40,7 +40,7 @@ record SchemaGate(Schema enabled, int partitions) implements Service.Gate {
   /** Throws {@link MalformedException} if a command has anything that the schema lacks. */
   void requireKnown(byte[] bytes, int offset, int length) {
     Decoder in = new Decoder(bytes, offset, length);
-    checkArguments(enabled.methods().get(enabled.positionOf(in.getInt())), in, bytes);
+    checkArguments(enabled.methods().get(enabled.positionOf(Heading.read(in))), in, bytes);
   }
 
   /** Returns the partition of the key. */

@@ -1,5 +1,7 @@
 package dev.understudy.service;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,7 +40,7 @@ public final class Schemas {
     }
     for (Signature needed : enabled.methods()) {
       Signature offered = node.counterpart(needed);
-      if (offered == null || !needed.equals(needed.common(offered))) {
+      if (offered == null || !needed.equals(needed.common(offered)) || needed.hasMovedParameter(offered)) {
         return "the cluster has '%s', but this node has %s.%s"
             .formatted(
                 needed, offered == null ? "no such method" : "'" + offered + "'", HOW_TO_EVOLVE);
@@ -47,6 +49,15 @@ public final class Schemas {
     if (!enabled.state().equals(enabled.state().common(node.state()))) {
       return "the cluster keeps %s, but this node keeps %s.%s"
           .formatted(describeState(enabled), describeState(node), HOW_TO_EVOLVE);
+    }
+    for (Shape stored : codecsOf(enabled)) {
+      if (codecsOf(node).stream().noneMatch(stored::isContinuedBy)) {
+        return ("the cluster may hold rows from a Codec of %s, but this node's codecs are %s. A new"
+                + " version may add optional fields at the end, and enum constants; it must keep"
+                + " the rest, and the order of the constants in a set or among a map's keys. For"
+                + " any other change, keep the old Codec in the constructor beside a new one.")
+            .formatted(stored, codecsOf(node));
+      }
     }
     for (Schema.Choice choice : enabled.settings()) {
       String value = node.settingValues().get(choice.name());
@@ -96,9 +107,11 @@ public final class Schemas {
       long kept = Schema.decode(enabledSchema).version();
       return commonWith(nodeSchemas, kept == Versions.UNNAMED ? first.version() : kept);
     }
+    Schema enabled = Schema.decode(enabledSchema);
     boolean isNew =
         named.stream().allMatch(schema -> schema.version() == first.version())
-            && Schema.decode(enabledSchema).version() != first.version();
+            && (enabled.version() != first.version()
+                || (enabled.codecs() == null && nodeSchemas.stream().allMatch(Schemas::namesCodecs)));
     return isNew ? first.withVersions(List.of(first.version())).encode() : enabledSchema;
   }
 
@@ -133,6 +146,31 @@ public final class Schemas {
     return Schema.decode(common).withVersions(List.of(version)).encode();
   }
 
+  private static boolean namesCodecs(byte[] schema) {
+    return Schema.decode(schema).codecs() != null;
+  }
+
+  private static List<Shape> codecsOf(Schema schema) {
+    return Objects.requireNonNullElse(schema.codecs(), List.of());
+  }
+
+  /** A codec has no name, so any of one node's may be a version of any of the other's. */
+  private static @Nullable List<Shape> commonCodecs(Schema one, Schema other) {
+    if (one.codecs() == null || other.codecs() == null) {
+      return null;
+    }
+    Set<Shape> shared = new LinkedHashSet<>();
+    for (Shape mine : codecsOf(one)) {
+      for (Shape theirs : codecsOf(other)) {
+        Shape both = mine.common(theirs);
+        if (both != null && both.isContinuedBy(theirs)) {
+          shared.add(both);
+        }
+      }
+    }
+    return List.copyOf(shared);
+  }
+
   private static String describeState(Schema schema) {
     return schema.usesStore() ? "its state in a Store" : "state " + schema.state();
   }
@@ -157,6 +195,6 @@ public final class Schemas {
         one.settings().stream()
             .filter(choice -> choice.value().equals(other.settingValues().get(choice.name())))
             .toList();
-    return new Schema(one.name(), methods, state, settings).encode();
+    return new Schema(one.name(), methods, state, settings, List.of(), commonCodecs(one, other)).encode();
   }
 }

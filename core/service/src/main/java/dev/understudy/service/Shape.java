@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import java.util.stream.IntStream;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
@@ -115,6 +116,37 @@ public record Shape(Kind kind, List<Field> parts) {
     return required(mine) <= shared.size() && required(theirs) <= shared.size() ? shared : null;
   }
 
+  /** Whether each place that both shapes have holds the same in both, optional ones included. */
+  boolean agreesWith(Shape other) {
+    return kind == other.kind && (kind == Kind.ENUM || partsAgree(parts, other.parts, true));
+  }
+
+  static boolean partsAgree(List<Field> mine, List<Field> theirs, boolean byName) {
+    return IntStream.range(0, Math.min(mine.size(), theirs.size()))
+        .allMatch(
+            i ->
+                mine.get(i).shape().agreesWith(theirs.get(i).shape())
+                    && (!byName || mine.get(i).name().equals(theirs.get(i).name())));
+  }
+
+  /** Whether a later shape holds every value of this one, and writes it in the same bytes. */
+  boolean isContinuedBy(Shape later) {
+    return equals(common(later)) && sortsLike(later);
+  }
+
+  private boolean sortsLike(Shape later) {
+    boolean sortsConstants = (kind == Kind.SET || kind == Kind.MAP) && part(0).kind == Kind.ENUM;
+    if (sortsConstants && !part(0).equals(later.part(0).common(part(0)))) {
+      return false;
+    }
+    return kind == Kind.ENUM
+        || IntStream.range(0, parts.size()).allMatch(i -> part(i).sortsLike(later.part(i)));
+  }
+
+  boolean hasConstants() {
+    return kind == Kind.ENUM || parts.stream().anyMatch(part -> part.shape().hasConstants());
+  }
+
   /** How many fields there are before the optional ones at the end. */
   static int required(List<Field> fields) {
     int count = fields.size();
@@ -135,6 +167,15 @@ public record Shape(Kind kind, List<Field> parts) {
    * @param scalars passes over each value that has no parts
    */
   void walk(Decoder in, BiConsumer<Kind, Decoder> scalars) {
+    walk(in, scalars, false);
+  }
+
+  /** The same, but passes over a record's later fields, as a reader does. */
+  void walkKnownFields(Decoder in) {
+    walk(in, Scalars::skip, true);
+  }
+
+  private void walk(Decoder in, BiConsumer<Kind, Decoder> scalars, boolean skipsLater) {
     switch (kind) {
       case ENUM -> {
         String name = in.getString();
@@ -145,18 +186,21 @@ public record Shape(Kind kind, List<Field> parts) {
       case RECORD -> {
         int end = Tuples.readEnd(in);
         for (int i = 0; i < parts.size() && Tuples.has(parts.get(i).shape(), in, end); i++) {
-          part(i).walk(in, scalars);
+          part(i).walk(in, scalars, skipsLater);
+        }
+        if (skipsLater) {
+          Tuples.skipRest(in, end);
         }
         Tuples.checkEnd(in, end);
       }
       case OPTIONAL -> {
         if (in.getBoolean()) {
-          part(0).walk(in, scalars);
+          part(0).walk(in, scalars, skipsLater);
         }
       }
       case LIST, SET, MAP -> {
         for (int left = in.getCount(); left > 0; left--) {
-          parts.forEach(part -> part.shape().walk(in, scalars));
+          parts.forEach(part -> part.shape().walk(in, scalars, skipsLater));
         }
       }
       default -> scalars.accept(kind, in);

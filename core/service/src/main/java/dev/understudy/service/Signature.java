@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import java.util.stream.IntStream;
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Decoder;
@@ -12,7 +13,7 @@ import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One method, apart from any Java class. A command is the method's id and then its arguments.
+ * One method, apart from any Java class. A command is a {@link Heading} and then its arguments.
  *
  * <p>A <i>plain</i> value is one that JSON can hold: null, Boolean, a Number, String, List, or a
  * Map by name. Bad arguments throw {@link IllegalArgumentException}, with a message for the user.
@@ -47,7 +48,7 @@ public record Signature(
   /** The command for plain arguments. Bytes may also be given as an array. */
   public byte[] encodePlain(List<?> arguments) {
     checkCount(arguments.size());
-    Encoder out = begin(new Encoder(64));
+    Encoder out = new Heading(id, null).write(new Encoder(64));
     Plain.writeFields(parameters, arguments, out);
     return finish(out);
   }
@@ -62,11 +63,6 @@ public record Signature(
     if (count > parameters.size() || count < requiredArguments()) {
       throw new IllegalArgumentException("wrong number of arguments (" + count + ") for " + this);
     }
-  }
-
-  Encoder begin(Encoder command) {
-    command.clear();
-    return command.putInt(id);
   }
 
   byte[] finish(Encoder command) {
@@ -125,12 +121,14 @@ public record Signature(
   }
 
   private static Decoder arguments(byte[] command) {
-    return new Decoder(command, Integer.BYTES, command.length - Integer.BYTES);
+    Decoder in = new Decoder(command);
+    Heading.read(in);
+    return in;
   }
 
   /** The calls that both versions of a method understand, or null if they are incompatible. */
   public @Nullable Signature common(Signature other) {
-    // Parameter names are kept only under javac's -parameters, so they cannot count.
+    // A parameter may be renamed, and has a name only under javac's -parameters.
     List<Field> shared = Shape.commonFields(parameters, other.parameters, false);
     Shape returned = result.common(other.result);
     if (shared == null || returned == null) {
@@ -139,6 +137,25 @@ public record Signature(
     return write == other.write && keyPosition == other.keyPosition
         ? new Signature(id, name, write, keyPosition, shared, returned)
         : null;
+  }
+
+  /** Whether a parameter's name stands in another place in the other version. */
+  boolean hasMovedParameter(Signature other) {
+    List<String> theirs = other.parameters.stream().map(Field::name).toList();
+    return IntStream.range(0, parameters.size())
+        .anyMatch(
+            mine -> {
+              int there = theirs.indexOf(parameters.get(mine).name());
+              return there >= 0 && there != mine;
+            });
+  }
+
+  /** Whether callers of one version and code of the other read all that both have alike. */
+  public boolean agreesWith(Signature other) {
+    return common(other) != null
+        && !hasMovedParameter(other)
+        && Shape.partsAgree(parameters, other.parameters, false)
+        && result.agreesWith(other.result);
   }
 
   @Override

@@ -24,6 +24,7 @@ public final class TypedMethod {
   private final JavaType[] parameters;
   private final JavaType result;
   private final Invoker invoker;
+  private final Heading heading;
 
   /**
    * Follows the results' size, so that a list is not copied each time that it doubles. A race does
@@ -53,6 +54,16 @@ public final class TypedMethod {
             List.copyOf(fields),
             result.shape());
     invoker = Invoker.of(method);
+    heading = new Heading(signature.id(), null);
+  }
+
+  private TypedMethod(TypedMethod declared, Heading heading) {
+    method = declared.method;
+    signature = declared.signature;
+    parameters = declared.parameters;
+    result = declared.result;
+    invoker = declared.invoker;
+    this.heading = heading;
   }
 
   private TypedMethod(TypedMethod declared, Method overload) {
@@ -60,6 +71,7 @@ public final class TypedMethod {
     signature = declared.signature;
     result = declared.result;
     invoker = Invoker.of(overload);
+    heading = declared.heading;
     parameters = declared.parameters.clone();
     for (int i = 0; i < parameters.length; i++) {
       if (overload.getParameterTypes()[i] == Text.class) {
@@ -72,6 +84,16 @@ public final class TypedMethod {
   TypedMethod runBy(Class<?> implementation) {
     Method overload = TextOverload.of(method, implementation);
     return overload == null ? this : new TypedMethod(this, overload);
+  }
+
+  /**
+   * This method with commands that say which results it can read, if it is a write whose result may
+   * come to hold a constant that it lacks. Such a call is then dropped.
+   */
+  public TypedMethod statingItsResults() {
+    return signature.write() && result.shape().hasConstants()
+        ? new TypedMethod(this, new Heading(signature.id(), result.shape()))
+        : this;
   }
 
   static boolean isMarked(Method method) {
@@ -134,7 +156,8 @@ public final class TypedMethod {
     if (arguments.length != parameters.length) {
       throw new IllegalArgumentException("wrong number of arguments for " + signature);
     }
-    JavaType.writeFields(parameters, arguments, signature.begin(scratch));
+    scratch.clear();
+    JavaType.writeFields(parameters, arguments, heading.write(scratch));
     return signature.finish(scratch);
   }
 

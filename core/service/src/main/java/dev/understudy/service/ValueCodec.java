@@ -7,9 +7,10 @@ import dev.understudy.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /** Offers a service the encoding that its calls have. */
-record ValueCodec(JavaType type) implements Codec<@Nullable Object> {
+record ValueCodec(JavaType type, RowGuard guard) implements Codec<@Nullable Object> {
   @Override
   public byte[] encode(@Nullable Object value) {
+    guard.beforeEncoding(type.shape());
     Encoder out = new Encoder(64);
     type.writer().write(value, out);
     return out.toBytes();
@@ -22,6 +23,7 @@ record ValueCodec(JavaType type) implements Codec<@Nullable Object> {
       Decoder in = new Decoder(bytes);
       Object value = type.reader().read(in);
       Tuples.checkEnd(in, bytes.length);
+      guard.onDecoded(type.shape(), bytes);
       return value;
     } catch (MalformedException bad) {
       throw new IllegalArgumentException(

@@ -63,20 +63,20 @@ public final class KeptVersions {
   }
 
   /**
-   * Keeps a class path, and returns the entries of the copy. One that holds the node's directory
-   * cannot be copied there, and is returned as it is.
+   * Keeps a class path, and returns a loader of the copy. One that holds the node's directory
+   * cannot be copied there, and is used in place.
    */
-  public static List<Path> copyOf(Path nodeDirectory, String className, List<Path> classpath)
+  public static LeashedLoader copyOf(Path nodeDirectory, String className, List<Path> classpath)
       throws IOException {
     if (classpath.stream().anyMatch(entry -> liesInside(nodeDirectory, entry))) {
-      return classpath;
+      return new LeashedLoader(classpath);
     }
     KeptVersions versions = new KeptVersions(nodeDirectory, Map.of());
     long version = versions.keep(className, Classpath.withReferenced(classpath));
     if (!versions.isIntact(version)) {
       throw new IOException("the files on --classpath changed while they were copied: start again");
     }
-    return versions.entriesOf(version);
+    return LeashedLoader.confinedTo(versions.entriesOf(version));
   }
 
   private static boolean liesInside(Path nodeDirectory, Path entry) {
@@ -148,7 +148,7 @@ public final class KeptVersions {
           homeOf(version) + " is missing or damaged. Copy it from another node's directory");
     }
     try {
-      Class<?> type = Class.forName(classOf(version), true, new LeashedLoader(entriesOf(version)));
+      Class<?> type = Class.forName(classOf(version), true, LeashedLoader.confinedTo(entriesOf(version)));
       return Services.bindWithThoseItHas(type, settings);
     } catch (IOException | ClassNotFoundException failure) {
       throw new IllegalStateException("cannot load " + homeOf(version) + ": " + failure, failure);

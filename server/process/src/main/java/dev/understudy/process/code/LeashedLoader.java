@@ -1,5 +1,10 @@
 package dev.understudy.process.code;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Enumeration;
+import java.io.UncheckedIOException;
 import dev.understudy.runtime.Leash;
 import dev.understudy.settings.OtherBuild;
 import java.io.IOException;
@@ -29,10 +34,52 @@ import org.objectweb.asm.Type;
 public final class LeashedLoader extends URLClassLoader {
   private static final int MAJOR_VERSION_OFFSET = 6;
 
+  private final boolean followsManifests;
+
   public LeashedLoader(List<Path> classpath) {
+    this(classpath, true);
+  }
+
+  /** For copies, whose manifests may name the files that they were copied from. */
+  static LeashedLoader confinedTo(List<Path> classpath) throws IOException {
+    List<Path> plain = new ArrayList<>();
+    for (Path entry : classpath) {
+      // The URLs of resources have no dots, and must start with those of the entries.
+      plain.add(entry.toRealPath());
+    }
+    return new LeashedLoader(plain, false);
+  }
+
+  private LeashedLoader(List<Path> classpath, boolean followsManifests) {
     super(
         classpath.stream().map(OtherBuild::url).toArray(URL[]::new),
         LeashedLoader.class.getClassLoader());
+    this.followsManifests = followsManifests;
+  }
+
+  @Override
+  public @Nullable URL findResource(String name) {
+    try {
+      return followsManifests
+          ? super.findResource(name)
+          : Collections.list(findResources(name)).stream().findFirst().orElse(null);
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    }
+  }
+
+  @Override
+  public Enumeration<URL> findResources(String name) throws IOException {
+    return Collections.enumeration(
+        Collections.list(super.findResources(name)).stream()
+            .filter(found -> followsManifests || isInAnEntry(found.toString()))
+            .toList());
+  }
+
+  private boolean isInAnEntry(String url) {
+    return Arrays.stream(getURLs())
+        .map(URL::toString)
+        .anyMatch(entry -> url.startsWith(entry.endsWith("/") ? entry : "jar:" + entry + "!/"));
   }
 
   @Override
@@ -41,12 +88,18 @@ public final class LeashedLoader extends URLClassLoader {
       if (file == null) {
         throw new ClassNotFoundException(name);
       }
-      byte[] leashed = leash(file.readAllBytes());
+      byte[] leashed = leashIfItFits(file.readAllBytes());
       return defineClass(name, leashed, 0, leashed.length);
-    } catch (MethodTooLargeException | ClassTooLargeException atTheJvmsLimit) {
-      return super.findClass(name);
     } catch (IOException unreadable) {
       throw new ClassNotFoundException(name, unreadable);
+    }
+  }
+
+  private static byte[] leashIfItFits(byte[] plain) {
+    try {
+      return leash(plain);
+    } catch (MethodTooLargeException | ClassTooLargeException atTheJvmsLimit) {
+      return plain;
     }
   }
 

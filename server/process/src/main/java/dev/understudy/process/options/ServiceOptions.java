@@ -71,7 +71,7 @@ public final class ServiceOptions {
   /** Binds the service for a node, from a copy of its code that no deployment replaces. */
   public BoundService bindCopyIn(Path nodeDirectory) throws IOException {
     if (className != null && isOnlyOnClasspath(className)) {
-      loader = new LeashedLoader(KeptVersions.copyOf(nodeDirectory, className, entries().toList()));
+      loader = KeptVersions.copyOf(nodeDirectory, className, entries().toList());
     }
     return bind();
   }

@@ -1,5 +1,6 @@
 package dev.understudy.state.work;
 
+import dev.understudy.service.VersionGap;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +79,7 @@ public abstract class Invocation {
 
   /** What a call did to fail, as in "overflowed its stack". */
   public static String causeOf(Throwable failure) {
-    if (failure instanceof Breach) {
+    if (failure instanceof Breach || failure instanceof VersionGap) {
       return String.valueOf(failure.getMessage());
     }
     return failure instanceof StackOverflowError ? "overflowed its stack" : "threw " + failure;

@@ -1,0 +1,45 @@
+package dev.understudy.service;
+
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What comes before a command's arguments.
+ *
+ * @param readable the results that the caller can read, if it says so. A later version may have
+ *     constants that it lacks.
+ */
+record Heading(int methodId, @Nullable Shape readable) {
+  /** Stands where a method's id would, and says that a shape comes before that. */
+  private static final int SHAPE_FOLLOWS = -1;
+
+  static Heading read(Decoder command) {
+    int first = command.getInt();
+    if (first != SHAPE_FOLLOWS) {
+      return new Heading(first, null);
+    }
+    Shape readable = Shape.decode(command, 0);
+    return new Heading(command.getInt(), readable);
+  }
+
+  Encoder write(Encoder command) {
+    if (readable != null) {
+      readable.encode(command.putInt(SHAPE_FOLLOWS));
+    }
+    return command.putInt(methodId);
+  }
+
+  /** Drops the call, rather than let it take effect with a result that its caller loses. */
+  void requireReadable(byte[] result) {
+    if (readable != null && Results.wasReturned(result)) {
+      try {
+        readable.walkKnownFields(Results.open(result));
+      } catch (MalformedException | IllegalArgumentException unknown) {
+        throw new VersionGap(
+            "had a result that its caller's version cannot read: " + unknown.getMessage());
+      }
+    }
+  }
+}

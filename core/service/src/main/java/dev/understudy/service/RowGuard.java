@@ -1,0 +1,45 @@
+package dev.understudy.service;
+
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Keeps an instance from rewriting a row without the fields that a later version gave it. Two
+ * versions run side by side during an upgrade.
+ */
+final class RowGuard {
+  /** The shapes with which the running write has read only part of a row. */
+  private final List<Shape> readInPart = new ArrayList<>(0);
+
+  private boolean isWriting;
+
+  void beginWrite() {
+    readInPart.clear();
+    isWriting = true;
+  }
+
+  void endWrite() {
+    isWriting = false;
+  }
+
+  void onDecoded(Shape shape, byte[] row) {
+    try {
+      if (isWriting) {
+        shape.walk(new Decoder(row), Scalars::skip);
+      }
+    } catch (MalformedException laterField) {
+      if (!readInPart.contains(shape)) {
+        readInPart.add(shape);
+      }
+    }
+  }
+
+  void beforeEncoding(Shape shape) {
+    if (isWriting && readInPart.contains(shape)) {
+      throw new VersionGap(
+          "would have rewritten a " + shape + " without the fields that a later version gave it");
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package dev.understudy.service;
+
+/** Drops a call that would lose what another version of the service has added. */
+public final class VersionGap extends Error {
+  private static final long serialVersionUID = 1;
+
+  /** Takes what the call did, as in "had a result that...". */
+  VersionGap(String what) {
+    super(what, null, false, false);
+  }
+}

@@ -1,0 +1,231 @@
+package dev.understudy.service;
+
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.api.Codec;
+import dev.understudy.api.Key;
+import dev.understudy.api.Store;
+import dev.understudy.api.Write;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A new version may not give old calls or old rows another meaning. */
+@SuppressWarnings({"SameNameButDifferent", "UnusedVariable"}) // Only the declarations count.
+class MeaningTest {
+  enum Tag {
+    WORK,
+    HOME
+  }
+
+  enum Reordered {
+    HOME,
+    WORK
+  }
+
+  enum Extended {
+    WORK,
+    PLAY,
+    HOME
+  }
+
+  record Row(String from, String to) {}
+
+  record Swapped(String to, String from) {}
+
+  record Noted(String from, String to, Optional<String> note) {}
+
+  interface Chat {
+    @Write
+    default void send(@Key String room, String from, String to) {}
+  }
+
+  static final class Swapping {
+    interface Chat {
+      @Write
+      default void send(@Key String room, String to, String from) {}
+    }
+
+    record Code(Store store) implements Chat {}
+  }
+
+  static final class Renaming {
+    interface Chat {
+      @Write
+      default void send(@Key String room, String sender, String to) {}
+    }
+
+    record Code(Store store) implements Chat {}
+  }
+
+  record Bare(Store store) implements Chat {}
+
+  record WithRow(Store store, Codec<Row> rows) implements Chat {}
+
+  record WithSwapped(Store store, Codec<Swapped> rows) implements Chat {}
+
+  record WithNoted(Store store, Codec<Long> counts, Codec<Noted> rows) implements Chat {}
+
+  record WithTags(Store store, Codec<Set<Tag>> tags, Codec<Tag> tag) implements Chat {}
+
+  record WithReordered(Store store, Codec<Set<Reordered>> tags, Codec<Tag> tag) implements Chat {}
+
+  record WithExtended(Store store, Codec<Set<Extended>> tags, Codec<Reordered> tag)
+      implements Chat {}
+
+  private static byte[] schemaOf(Class<?> code) {
+    return new NamedService(Services.bind(code), code.getName().length()).schema();
+  }
+
+  private static void assertRefused(String reason, Class<?> node, byte[] enabled) {
+    String objection = String.valueOf(Schemas.objection(schemaOf(node), enabled));
+    assertTrue(objection.contains(reason), objection);
+  }
+
+  @Test
+  void parametersMayBeRenamedButNotMoved() {
+    assertNull(Schemas.objection(schemaOf(Renaming.Code.class), schemaOf(Bare.class)));
+    assertRefused("string to, string from", Swapping.Code.class, schemaOf(Bare.class));
+  }
+
+  @Test
+  void aCodecMayGrowButNotChangeOrGo() {
+    byte[] enabled = schemaOf(WithRow.class);
+    assertNull(Schemas.objection(schemaOf(WithNoted.class), enabled));
+    assertRefused("Codec of {string from, string to}", WithSwapped.class, enabled);
+    assertRefused("Codec of {string from, string to}", Bare.class, enabled);
+  }
+
+  @Test
+  void whatACodecAddsBindsOnlyOnceEveryNodeHasIt() {
+    byte[] old = schemaOf(WithRow.class);
+    byte[] next = schemaOf(WithNoted.class);
+
+    byte[] mixed = Schemas.toEnable(List.of(next, old), old);
+    assertNull(Schemas.objection(old, mixed));
+    assertRefused("Codec", WithSwapped.class, mixed);
+    assertRefused("Codec", WithRow.class, Schemas.toEnable(List.of(next, next), mixed));
+  }
+
+  @Test
+  void constantsByWhichACodecSortsKeepTheirOrder() {
+    byte[] enabled = schemaOf(WithTags.class);
+    assertNull(Schemas.objection(schemaOf(WithExtended.class), enabled));
+    assertRefused("set<(WORK|HOME)>", WithReordered.class, enabled);
+  }
+
+  @Test
+  void aClusterOfTheLastReleaseLearnsItsCodecs() {
+    Schema own = Services.bind(WithRow.class).description();
+    byte[] released =
+        new Schema(own.name(), own.methods(), own.state(), own.settings()).withVersions(List.of(5L)).encode();
+
+    assertNull(Schemas.objection(schemaOf(WithRow.class), released));
+    byte[] enabled = Schemas.toEnable(List.of(schemaOf(WithRow.class)), released);
+    assertEquals(List.of(5L), Schema.decode(enabled).versions());
+    assertRefused("Codec", WithSwapped.class, enabled);
+  }
+
+  interface Editor {
+    @Write
+    byte[] noted(@Key String key);
+
+    @Write
+    String peek(@Key String key, byte[] row);
+
+    @Write
+    byte[] rewrite(@Key String key, byte[] row);
+
+    @Write
+    byte[] fresh(@Key String key);
+  }
+
+  record Editing(Store store, Codec<Row> old, Codec<Noted> next) implements Editor {
+    @Override
+    public byte[] noted(String key) {
+      return next.encode(new Noted("ann", "bob", Optional.of("urgent")));
+    }
+
+    @Override
+    public String peek(String key, byte[] row) {
+      return old.decode(row).to();
+    }
+
+    @Override
+    public byte[] rewrite(String key, byte[] row) {
+      return old.encode(new Row(old.decode(row).from(), "cy"));
+    }
+
+    @Override
+    public byte[] fresh(String key) {
+      return old.encode(new Row("ann", "bob"));
+    }
+  }
+
+  @Test
+  void anOldVersionThatWouldRewriteARowWithoutItsNewFieldIsDropped() {
+    BoundService service = Services.bind(Editing.class);
+    StateMachine machine = service.open(BindingTest.NO_STORE);
+    Object row = call(service, machine, "noted", "k");
+
+    assertEquals("bob", call(service, machine, "peek", "k", row));
+    call(service, machine, "rewrite", "k", call(service, machine, "fresh", "k"));
+    Error dropped = assertThrows(Error.class, () -> call(service, machine, "rewrite", "k", row));
+    assertTrue(dropped.getMessage().contains("a later version"), dropped.getMessage());
+  }
+
+  /** Keeps the last row that it has read. */
+  static final class Caching implements Editor {
+    private final Editing editing;
+    private Row cached = new Row("", "");
+
+    Caching(Store store, Codec<Row> old, Codec<Noted> next) {
+      editing = new Editing(store, old, next);
+    }
+
+    @Override
+    public byte[] noted(String key) {
+      return editing.noted(key);
+    }
+
+    @Override
+    public String peek(String key, byte[] row) {
+      cached = editing.old.decode(row);
+      return cached.to();
+    }
+
+    @Override
+    public byte[] rewrite(String key, byte[] row) {
+      return editing.old.encode(cached);
+    }
+
+    @Override
+    public byte[] fresh(String key) {
+      return editing.fresh(key);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A row is followed only within one call",
+      withExceptions = AssertionError.class)
+  void anOldVersionThatWouldRewriteACachedRowWithoutItsNewFieldIsDropped() {
+    BoundService service = Services.bind(Caching.class);
+    StateMachine machine = service.open(BindingTest.NO_STORE);
+    Object row = call(service, machine, "noted", "k");
+    call(service, machine, "peek", "k", row);
+
+    assertThrows(Error.class, () -> call(service, machine, "rewrite", "k", row));
+  }
+
+  private static Object call(
+      BoundService service, StateMachine machine, String name, Object... arguments) {
+    TypedMethod method = service.contract().method(name);
+    return method.decode(machine.write(method.encode(arguments), 0, 0));
+  }
+}
