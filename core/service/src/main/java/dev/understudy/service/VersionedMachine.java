@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import java.util.List;
 import dev.understudy.api.Store;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.MalformedException;
@@ -28,9 +29,15 @@ public final class VersionedMachine implements StateMachine {
   private byte[] memo = {};
   private byte @Nullable [] imposedResult;
   private boolean repeatsEarlierRelease;
+  private OrderProbe probe = new OrderProbe(this::reload);
+  private Likeness likenessToLoaded = Likeness.SAME;
 
-  /** A digest of the state, and how many bytes it took to save. */
-  public record Sample(int digest, int bytes) {}
+  /**
+   * A digest of the state, and how many bytes it took to save.
+   *
+   * @param orders of the lists, which the digest leaves out
+   */
+  public record Sample(int digest, List<Integer> orders, int bytes) {}
 
   VersionedMachine(Versions versions, Store store) {
     this.versions = versions;
@@ -50,17 +57,25 @@ public final class VersionedMachine implements StateMachine {
 
   /** Passes the state to another version, by the old one's save and the new one's load. */
   public void switchTo(long next) throws IOException {
-    StateMachine successor = code(next).open(store);
-    successor.load(new DataInputStream(new ByteArrayInputStream(saved())));
-    instance = successor;
+    instance = loaded(next, saved(instance()));
     version = next;
+    probe = new OrderProbe(this::reload);
   }
 
   public Sample sample() throws IOException {
-    byte[] saved = saved();
-    Shape shape = schema().state();
-    Decoder state = new Decoder(saved, Integer.BYTES, saved.length - Integer.BYTES);
-    return new Sample(Long.hashCode(Digests.ofState(shape, state)), saved.length);
+    byte[] saved = saved(instance());
+    Fingerprint state = fingerprintOf(saved);
+    return new Sample(state.content(), state.orders(), saved.length);
+  }
+
+  /** Compares two recent samples that have one digest. */
+  public Likeness compareOrders(List<Integer> one, List<Integer> other) {
+    return probe.compare(one, other, () -> fingerprintOf(saved(instance())));
+  }
+
+  /** How the state, just after {@link #load}, compared with the one that had been saved. */
+  public Likeness likenessToLoaded() {
+    return likenessToLoaded;
   }
 
   /** What the framework saves and loads along with the state. */
@@ -140,14 +155,41 @@ public final class VersionedMachine implements StateMachine {
     if (length == FORMAT) {
       version = in.readLong();
       memo = readBytes(in, in.readInt());
-      instance().load(in);
-    } else if (length >= 0) {
-      InputStream head = new ByteArrayInputStream(ByteBuffer.allocate(4).putInt(length).array());
-      InputStream rest = new ByteArrayInputStream(readBytes(in, length));
-      instance().load(new DataInputStream(new SequenceInputStream(head, rest)));
-    } else {
+      length = in.readInt();
+    } else if (length < 0) {
       throw new IOException("its heap state has the unknown format " + -length);
     }
+    byte[] saved = ByteBuffer.allocate(Integer.BYTES + length).putInt(length).array();
+    in.readFully(saved, Integer.BYTES, length);
+    instance = loaded(version, saved);
+    likenessToLoaded = compareWith(saved);
+  }
+
+  /** No sample need follow, and replicas that have all loaded it wrongly would agree in one. */
+  private Likeness compareWith(byte[] saved) {
+    try {
+      Fingerprint before = fingerprintOf(saved);
+      Fingerprint after = fingerprintOf(saved(instance()));
+      return before.content() == after.content()
+          ? probe.compare(before.orders(), after.orders(), () -> after)
+          : Likeness.OTHER_CONTENT;
+    } catch (IOException | RuntimeException unsaved) {
+      return Likeness.OTHER_CONTENT;
+    }
+  }
+
+  private StateMachine loaded(long itsVersion, byte[] saved) throws IOException {
+    StateMachine fresh = code(itsVersion).open(store);
+    fresh.load(new DataInputStream(new ByteArrayInputStream(saved)));
+    return fresh;
+  }
+
+  private Fingerprint reload(byte[] saved) throws IOException {
+    return fingerprintOf(saved(loaded(version, saved)));
+  }
+
+  private Fingerprint fingerprintOf(byte[] saved) {
+    return new Fingerprint(schema().state(), saved);
   }
 
   private static byte[] readBytes(DataInput in, int length) throws IOException {
@@ -156,9 +198,9 @@ public final class VersionedMachine implements StateMachine {
     return bytes;
   }
 
-  private byte[] saved() throws IOException {
+  private static byte[] saved(StateMachine machine) throws IOException {
     ByteArrayOutputStream saved = new ByteArrayOutputStream();
-    instance().save(new DataOutputStream(saved));
+    machine.save(new DataOutputStream(saved));
     return saved.toByteArray();
   }
 

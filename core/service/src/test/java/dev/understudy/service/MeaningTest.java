@@ -1,5 +1,7 @@
 package dev.understudy.service;
 
+import java.util.stream.IntStream;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -91,6 +93,26 @@ class MeaningTest {
   void parametersMayBeRenamedButNotMoved() {
     assertNull(Schemas.objection(schemaOf(Renaming.Code.class), schemaOf(Bare.class)));
     assertRefused("string to, string from", Swapping.Code.class, schemaOf(Bare.class));
+  }
+
+  @Test
+  @ExpectedToFail(value = "The class files do not say which is which", withExceptions = AssertionError.class)
+  void parametersWithoutNamesMayNotBeMovedEither() {
+    assertNotNull(
+        Schemas.objection(
+            withoutNames(schemaOf(Swapping.Code.class)), withoutNames(schemaOf(Bare.class))));
+  }
+
+  /** As if the service had been compiled without -parameters. */
+  private static byte[] withoutNames(byte[] encoded) {
+    Schema schema = Schema.decode(encoded);
+    Signature send = schema.method("send");
+    List<Field> numbered =
+        IntStream.range(0, send.parameters().size())
+            .mapToObj(i -> new Field("arg" + i, send.parameters().get(i).shape()))
+            .toList();
+    Signature bare = Signature.of("send", true, 0, numbered, send.result());
+    return new Schema(schema.name(), List.of(bare), schema.state(), List.of()).encode();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -95,16 +96,6 @@ public class HeapReplicasTest {
     @Override
     public long balance(String key) {
       return key.equals("deep") ? balance(key) + 1 : super.balance(key);
-    }
-  }
-
-  /** As a hash table might list the same entries. */
-  public static class SavingBackwards extends Plain {
-    @Override
-    public List<Integer> save() {
-      List<Integer> backwards = new ArrayList<>(deposits);
-      Collections.reverse(backwards);
-      return backwards;
     }
   }
 
@@ -386,18 +377,6 @@ public class HeapReplicasTest {
   }
 
   @Test
-  void listsInAnotherOrderRaiseNoAlarm() {
-    rig = new HeapRig(PLAIN, PLAIN);
-    rig.restart(backup(), Services.bind(SavingBackwards.class));
-
-    rig.call("deposit", "k", 1);
-    rig.call("deposit", "k", 2);
-    rig.run(5);
-
-    assertEquals(List.of(), rig.alarms);
-  }
-
-  @Test
   void ifAllReplicasDifferNoneAnswersAndNothingIsLost() {
     rig = new HeapRig(PLAIN, PLAIN);
     rig.call("deposit", "k", 100);
@@ -559,5 +538,20 @@ public class HeapReplicasTest {
     rig.restartAll(PLAIN);
 
     assertEquals(100L, rig.call("balance", "k"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "A read that differs may only have looked at the clock", withExceptions = AssertionError.class)
+  void whatWasReadFromTheDeadPrimaryAloneIsNeverContradicted() {
+    rig = new HeapRig(PLAIN, WITH_FEE);
+    int primary = rig.primary();
+    rig.restart((primary + 1) % 3, PLAIN);
+    rig.restart((primary + 2) % 3, PLAIN);
+    rig.call("give", "k", 100);
+    rig.call("balance", "k");
+
+    rig.nodes.get(primary).kill();
+
+    assertNotEquals(100L, rig.call("balance", "k"));
   }
 }

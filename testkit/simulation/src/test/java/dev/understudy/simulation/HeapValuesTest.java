@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -143,5 +144,13 @@ public class HeapValuesTest {
 
     assertEquals("a\ud83d", rig.call("preview", "k"));
     assertEquals(1040, rig.call("scale", "k"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "A state is not saved after each write, so the write is not dropped", withExceptions = AssertionError.class)
+  void aWriteThatLeavesAStateThatCannotBeSavedIsDropped() {
+    rig = new HeapRig(PAPERS, PAPERS);
+
+    assertTrue(String.valueOf(rig.call("blank", "k")).contains("it changed nothing"));
   }
 }

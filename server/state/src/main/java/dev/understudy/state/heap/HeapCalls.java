@@ -1,5 +1,6 @@
 package dev.understudy.state.heap;
 
+import dev.understudy.service.Likeness;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
@@ -92,17 +93,29 @@ public final class HeapCalls implements Rerun {
     changedIndex = index;
     unlogged.clear();
     replayTime.onPassBegun();
-    stage = new Running(new Pass(machine, host.service()));
+    Pass pass = new Pass(machine, host.service());
+    stage = new Running(pass);
     onCheckpointed(index);
     if (resumptions.forgetSkipsThrough(index)) {
       stop(
           new Stop.Differs("its checkpoint at entry " + index + " holds a write that was skipped"));
+    } else if (pass.likenessToLoaded() == Likeness.OTHER_ORDER && resumptions.heedsChecksAt(index)) {
+      stop(new Stop.Differs(Ledger.reorderedByLoad(index)));
+    } else if (pass.likenessToLoaded() == Likeness.OTHER_CONTENT) {
+      // No stop, since a load may tidy up on purpose.
+      alarm(
+          "saves another state than it was loaded with at entry %d, so the service's load may have lost something"
+              .formatted(index));
     }
   }
 
   /** Takes the place of {@link #begin}. */
   public void onUnloadable(String reason) {
     stop(new Stop.Unloadable(reason));
+  }
+
+  private void alarm(String text) {
+    host.env().log(Environment.Level.ALARM, "partition " + partition + " " + text);
   }
 
   boolean isRunning(Pass pass) {
@@ -435,7 +448,7 @@ public final class HeapCalls implements Rerun {
         slowWrites.forget(partition, index, index);
       }
       if (ran.alarm() != null) {
-        host.env().log(Environment.Level.ALARM, "partition " + partition + " " + ran.alarm());
+        alarm(ran.alarm());
       }
       keepDigest(ran);
       host.observer()
@@ -467,7 +480,7 @@ public final class HeapCalls implements Rerun {
         unlogged.onChange(env.nanos());
       }
       if (hasResult() || ran.stateBytes() >= 0) {
-        unlogged.add(entry.index(), ran.digest());
+        unlogged.add(entry.index(), ran.digest(), ran.orders());
       }
       if (ran.stateBytes() >= 0) {
         unlogged.onSample(ran.stateBytes(), env.nanos());

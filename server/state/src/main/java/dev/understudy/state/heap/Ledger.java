@@ -1,5 +1,8 @@
 package dev.understudy.state.heap;
 
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.service.Likeness;
+import dev.understudy.service.VersionedMachine;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
@@ -21,8 +24,10 @@ final class Ledger {
   private static final int EARLIER_UNSAVED = 0;
 
   private static final Codec<Saved> CODEC = Records.codec(Saved.class);
+  private static final Codec<Note.Orders> ORDERS = Records.codec(Note.Orders.class);
 
   private final ArrayDeque<Line> lines = new ArrayDeque<>(0);
+  private final List<Note.Orders> orders = new ArrayList<>(0);
   private Span sinceSample = Span.EMPTY;
 
   /** For each method, the first read that has differed since the last sample that agreed. */
@@ -59,7 +64,11 @@ final class Ledger {
   enum Kind {
     WRITE,
     READ,
-    SAMPLE
+    SAMPLE,
+    /** A sample that agreed but for the order within a list. */
+    ORDER,
+    /** The same for a state that was loaded. */
+    LOAD
   }
 
   /**
@@ -90,15 +99,28 @@ final class Ledger {
                     + index
                     + " is not the primary's, with no write to explain it"
                 : writes + " left another state than on the primary";
+        case ORDER ->
+            "a saved list at entry %d has another order than on the primary%s"
+                .formatted(index, span.writes == 0 ? "" : ", after " + span.anyWrite());
+        case LOAD -> reorderedByLoad(index);
       };
     }
   }
 
+  static String reorderedByLoad(long index) {
+    return "load gave a list of the state at entry " + index + " another order than was saved";
+  }
+
+  /** The {@link #orders} follow it, if there are any. */
   record Saved(List<Line> lines, Span sinceSample, List<Line> doubts, List<String> erraticReads) {}
 
   Ledger(byte[] saved) {
     if (saved.length > 0) {
-      Saved found = CODEC.decode(new Decoder(saved));
+      Decoder in = new Decoder(saved);
+      Saved found = CODEC.decode(in);
+      while (in.remaining() > 0) {
+        orders.add(ORDERS.decode(in));
+      }
       lines.addAll(found.lines);
       sinceSample = found.sinceSample;
       doubts.addAll(found.doubts);
@@ -107,7 +129,10 @@ final class Ledger {
   }
 
   byte[] encode() {
-    return CODEC.toBytes(new Saved(List.copyOf(lines), sinceSample, doubts, erraticReads));
+    Encoder out = new Encoder(64);
+    CODEC.encode(new Saved(List.copyOf(lines), sinceSample, doubts, erraticReads), out);
+    orders.forEach(each -> ORDERS.encode(each, out));
+    return out.toBytes();
   }
 
   void onWrite(long index, Call call, int digest) {
@@ -127,7 +152,14 @@ final class Ledger {
     return sinceSample.writes == 0 ? "it was loaded" : sinceSample.anyWrite();
   }
 
-  void onSample(long index, int digest) {
+  void doubtLoad(long index) {
+    doubt(new Line(index, 0, Kind.LOAD, Span.EMPTY, ""));
+  }
+
+  void onSample(long index, int digest, List<Integer> itsOrders) {
+    if (!itsOrders.isEmpty()) {
+      orders.add(new Note.Orders(index, itsOrders));
+    }
     add(new Line(index, digest, Kind.SAMPLE, sinceSample, ""));
     sinceSample = Span.EMPTY;
   }
@@ -140,7 +172,7 @@ final class Ledger {
   }
 
   /** Strikes off all up to the check's end, and returns the first difference, if there is one. */
-  @Nullable String settle(Note.Check check) {
+  @Nullable String settle(Note.Check check, VersionedMachine state) {
     String difference = null;
     while (!lines.isEmpty() && lines.element().index < check.endIndex()) {
       Line line = lines.remove();
@@ -150,15 +182,36 @@ final class Ledger {
       boolean agrees = line.agreesWith(check.digestAt(line.index));
       if (agrees && line.kind == Kind.SAMPLE) {
         erraticReads.clear();
-        doubts.forEach(read -> erraticReads.add(read.method));
+        doubts.stream()
+            .filter(each -> each.kind == Kind.READ)
+            .forEach(read -> erraticReads.add(read.method));
         doubts.clear();
+        difference = settleOrders(line, check, state);
       } else if (!agrees && line.kind == Kind.READ) {
         doubt(line);
       } else if (!agrees) {
         difference = line.difference();
       }
     }
+    orders.removeIf(each -> each.index() < check.endIndex());
     return difference;
+  }
+
+  private @Nullable String settleOrders(Line sample, Note.Check check, VersionedMachine state) {
+    Line reordered = new Line(sample.index, 0, Kind.ORDER, sample.span, "");
+    Likeness likeness =
+        state.compareOrders(ordersAt(sample.index, orders), ordersAt(sample.index, check.orders()));
+    if (likeness == Likeness.MAYBE_OTHER_ORDER) {
+      doubt(reordered);
+    }
+    return likeness == Likeness.OTHER_ORDER ? reordered.difference() : null;
+  }
+
+  private static List<Integer> ordersAt(long index, List<Note.Orders> all) {
+    return all.stream()
+        .filter(each -> each.index() == index)
+        .flatMap(each -> each.digests().stream())
+        .toList();
   }
 
   private void doubt(Line read) {

@@ -1,5 +1,6 @@
 package dev.understudy.state.heap;
 
+import java.util.List;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Codec;
@@ -23,8 +24,9 @@ public sealed interface Note {
    *
    * @param digests four bytes for each entry from the first on
    * @param samples whether this entry's own digest is to be that of the whole state
+   * @param orders for those entries that took a sample of a state with lists
    */
-  record Check(long firstIndex, byte[] digests, boolean samples) implements Note {
+  record Check(long firstIndex, byte[] digests, boolean samples, List<Orders> orders) implements Note {
     /** The digest that stands in the log for a call's outcome. */
     public static int digestOf(Status status, byte[] result) {
       return status == Status.OK ? Digests.ofResult(result) : status.ordinal();
@@ -39,6 +41,12 @@ public sealed interface Note {
       return new Decoder(digests, offset, Integer.BYTES).getInt();
     }
   }
+
+  /** Digests of the order within lists, in the sample that an entry took. */
+  record Orders(long index, List<Integer> digests) {}
+
+  /** A check from a release that did not look at the order within lists. */
+  record EarlierCheck(long firstIndex, byte[] digests, boolean samples) implements Note {}
 
   /** Ends a stop. Every replica goes back to its checkpoint, and applies the log anew. */
   sealed interface Resumption extends Note {
@@ -80,16 +88,20 @@ public sealed interface Note {
   Codec<Note> CODEC =
       new Family<Note>()
           .with(Use.class)
-          .with(Check.class)
+          .with(EarlierCheck.class)
           .with(Skip.class)
           .with(Accept.class)
           .with(EarlierHeld.class)
           .with(Ask.class)
           .with(Trust.class)
-          .with(Held.class);
+          .with(Held.class)
+          .with(Check.class);
 
   static @Nullable Note of(Entry entry) {
-    return entry.note().length == 0 ? null : CODEC.decode(new Decoder(entry.note()));
+    Note note = entry.note().length == 0 ? null : CODEC.decode(new Decoder(entry.note()));
+    return note instanceof EarlierCheck check
+        ? new Check(check.firstIndex, check.digests, check.samples, List.of())
+        : note;
   }
 
   default Entry addTo(Entry entry) {

@@ -1,5 +1,7 @@
 package dev.understudy.state.heap;
 
+import java.util.List;
+import dev.understudy.service.Likeness;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pass {
   /** Stands for a state that cannot be saved. */
-  private static final VersionedMachine.Sample UNSAVED = new VersionedMachine.Sample(1, 0);
+  private static final VersionedMachine.Sample UNSAVED = new VersionedMachine.Sample(1, List.of(), 0);
 
   private final PartitionMachine machine;
   private final Service service;
@@ -32,7 +34,7 @@ final class Pass {
   /**
    * What came of an entry.
    *
-   * @param stateBytes -1 unless the digest is that of the state
+   * @param sample null unless the digest is that of the state
    * @param alarm what an operator must hear, if anything
    * @param stop how this replica differs from the primary, in which case nothing was applied
    */
@@ -40,16 +42,32 @@ final class Pass {
       Status status,
       byte[] result,
       int digest,
-      int stateBytes,
+      VersionedMachine.@Nullable Sample sample,
       boolean hasSwitched,
       @Nullable String alarm,
-      @Nullable Stop stop) {}
+      @Nullable Stop stop) {
+    /** It is -1 unless the entry took a sample. */
+    int stateBytes() {
+      return sample == null ? -1 : sample.bytes();
+    }
+
+    List<Integer> orders() {
+      return sample == null ? List.of() : sample.orders();
+    }
+  }
 
   Pass(PartitionMachine machine, Service service) {
     this.machine = machine;
     this.service = service;
     instance = (VersionedMachine) machine.instance();
     ledger = new Ledger(instance.memo());
+    if (likenessToLoaded() == Likeness.MAYBE_OTHER_ORDER) {
+      ledger.doubtLoad(machine.position().index());
+    }
+  }
+
+  Likeness likenessToLoaded() {
+    return instance.likenessToLoaded();
   }
 
   /**
@@ -65,7 +83,7 @@ final class Pass {
       @Nullable String skipReason,
       boolean heedsChecks,
       boolean heedsDoubts) {
-    String difference = note instanceof Note.Check check ? ledger.settle(check) : null;
+    String difference = note instanceof Note.Check check ? ledger.settle(check, instance) : null;
     String doubt = entry.term() == machine.position().term() ? null : ledger.takeDoubt();
     if (difference != null && heedsChecks) {
       return stopAt(new Stop.Differs(difference));
@@ -80,23 +98,23 @@ final class Pass {
     if (write != null) {
       int digest = Note.Check.digestOf(status, result);
       ledger.onWrite(entry.index(), callOf(service, write), digest);
-      return new Outcome(status, result, digest, -1, false, null, null);
+      return new Outcome(status, result, digest, null, false, null, null);
     } else if (note instanceof Note.Ask ask) {
       byte[] found = skipReason == null ? read(ask.command()) : Dropped.result(skipReason);
       int digest = Digests.ofResult(found);
       ledger.onRead(entry.index(), methodOf(service, ask.command()), digest);
-      return new Outcome(status, found, digest, -1, false, null, null);
+      return new Outcome(status, found, digest, null, false, null, null);
     } else if (note instanceof Note.Check check && check.samples()) {
       return sample(entry.index(), skipReason != null);
     }
     boolean switched =
         note instanceof Note.Use use && skipReason == null && use(use, entry.index());
-    return new Outcome(status, result, 0, -1, switched, null, null);
+    return new Outcome(status, result, 0, null, switched, null, null);
   }
 
   private Outcome stopAt(Stop stop) {
     ended = true;
-    return new Outcome(Status.UNCERTAIN, new byte[0], 0, -1, false, null, stop);
+    return new Outcome(Status.UNCERTAIN, new byte[0], 0, null, false, null, stop);
   }
 
   static String methodOf(Service service, byte[] command) {
@@ -123,8 +141,8 @@ final class Pass {
       }
       isUnsavable = true;
     }
-    ledger.onSample(index, sample.digest());
-    return new Outcome(Status.OK, new byte[0], sample.digest(), sample.bytes(), false, alarm, null);
+    ledger.onSample(index, sample.digest(), sample.orders());
+    return new Outcome(Status.OK, new byte[0], sample.digest(), sample, false, alarm, null);
   }
 
   /** Returns whether the state has passed from one version to another. */

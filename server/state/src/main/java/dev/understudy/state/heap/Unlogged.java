@@ -1,5 +1,6 @@
 package dev.understudy.state.heap;
 
+import java.util.List;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ final class Unlogged {
   private boolean hasUnsampledChanges;
   private long nextSampleNanos;
 
-  private record Digest(long index, int value) {}
+  private record Digest(long index, int value, List<Integer> orders) {}
 
   /** Has the state sampled in a while. */
   void onChange(long nanos) {
@@ -40,11 +41,11 @@ final class Unlogged {
     nextSampleNanos = 0;
   }
 
-  void add(long index, int digest) {
+  void add(long index, int digest, List<Integer> orders) {
     while (!digests.isEmpty() && index - digests.element().index >= Ledger.MOST_LINES) {
       digests.remove();
     }
-    digests.add(new Digest(index, digest));
+    digests.add(new Digest(index, digest, orders));
   }
 
   void onStated(Note.Check check) {
@@ -71,10 +72,15 @@ final class Unlogged {
       return null;
     }
     long firstIndex = digests.isEmpty() ? 0 : digests.element().index;
+    List<Note.Orders> orders =
+        digests.stream()
+            .filter(digest -> !digest.orders.isEmpty())
+            .map(digest -> new Note.Orders(digest.index, digest.orders))
+            .toList();
     Encoder out = new Encoder(Integer.BYTES * digests.size());
     for (long index = firstIndex; !digests.isEmpty(); index++) {
       out.putInt(digests.element().index == index ? digests.remove().value : 0);
     }
-    return new Note.Check(firstIndex, out.toBytes(), samples);
+    return new Note.Check(firstIndex, out.toBytes(), samples, orders);
   }
 }

@@ -1,0 +1,13 @@
+package dev.understudy.service;
+
+/** How one heap state compares with another. */
+public enum Likeness {
+  /** Equal, but for the order of lists that the service does not keep, as from a hash table. */
+  SAME,
+
+  /** A list has another order, and is too short to show whether the service keeps it. */
+  MAYBE_OTHER_ORDER,
+
+  OTHER_ORDER,
+  OTHER_CONTENT
+}

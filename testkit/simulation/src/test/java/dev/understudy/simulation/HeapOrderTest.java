@@ -1,0 +1,183 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.api.HeapState;
+import dev.understudy.api.Key;
+import dev.understudy.api.Read;
+import dev.understudy.api.Write;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Services;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The order in a saved list counts if the service keeps it, and not if it is a hash table's. */
+public class HeapOrderTest {
+  public interface Jobs {
+    @Write
+    void push(@Key String key, int job);
+
+    @Read
+    String all(@Key String key);
+  }
+
+  public record Saved(List<Integer> queue, List<Integer> seen) {}
+
+  public static class Queue implements Jobs, HeapState<Saved> {
+    final ArrayDeque<Integer> queue = new ArrayDeque<>();
+    Set<Integer> seen = new HashSet<>();
+
+    @Override
+    public void push(String key, int job) {
+      queue.addLast(job);
+      seen.add(job * 7);
+    }
+
+    @Override
+    public String all(String key) {
+      return queue.toString();
+    }
+
+    @Override
+    public Saved save() {
+      return new Saved(new ArrayList<>(queue), new ArrayList<>(seen));
+    }
+
+    @Override
+    public void load(Saved state) {
+      queue.addAll(state.queue());
+      seen.addAll(state.seen());
+    }
+  }
+
+  /** Its hash table lists the same items in another order. */
+  public static class Roomy extends Queue {
+    public Roomy() {
+      seen = new HashSet<>(1024);
+    }
+  }
+
+  public static class Jumping extends Queue {
+    @Override
+    public void push(String key, int job) {
+      queue.addFirst(job);
+      seen.add(job * 7);
+    }
+  }
+
+  public static class LoadingBackwards extends Queue {
+    @Override
+    public void load(Saved state) {
+      state.queue().forEach(queue::addFirst);
+      seen.addAll(state.seen());
+    }
+  }
+
+  public static class Forgetful extends Queue {
+    @Override
+    public void load(Saved state) {
+      queue.addAll(state.queue());
+    }
+  }
+
+  private static final BoundService QUEUE = Services.bind(Queue.class);
+
+  private HeapRig rig;
+
+  @AfterEach
+  void close() {
+    rig.close();
+  }
+
+  /** Returns what the queue then reads as. */
+  private Object push(int jobs) {
+    for (int job = 1; job <= jobs; job++) {
+      rig.call("push", "k", job);
+    }
+    rig.run(3);
+    return rig.call("all", "k");
+  }
+
+  private void assertAlarm(String text) {
+    assertTrue(rig.alarms.toString().contains(text), rig.alarms.toString());
+  }
+
+  @Test
+  void aHashTableInAnotherOrderRaisesNoAlarm() {
+    BoundService roomy = Services.bind(Roomy.class);
+    rig = new HeapRig(QUEUE, QUEUE);
+    int primary = rig.primary();
+    rig.restart((primary + 1) % 3, roomy);
+    Object seen = push(9);
+
+    rig.nodes.get((primary + 2) % 3).wipe();
+    rig.start((primary + 2) % 3, roomy);
+    rig.run(4);
+    rig.awaitWhole();
+    rig.nodes.get(primary).kill();
+
+    assertEquals(seen, rig.call("all", "k"));
+    rig.run(3);
+    assertEquals(List.of(), rig.alarms);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 2", "1, 5", "2, 5"})
+  void aBackupWhoseQueueIsInAnotherOrderNeverAnswersFromIt(int offset, int jobs) {
+    rig = new HeapRig(QUEUE, QUEUE);
+    int primary = rig.primary();
+    int odd = (primary + offset) % 3;
+    rig.restart(odd, Services.bind(Jumping.class));
+    Object seen = push(jobs);
+
+    rig.nodes.get(primary).kill();
+
+    assertEquals(seen, rig.call("all", "k"));
+    rig.run(3);
+    assertAlarm("node:" + odd + " partition 0 has stopped");
+    assertAlarm("another order");
+  }
+
+  @Test
+  void copiesThatLoadAQueueBackwardsDoNotServe() {
+    BoundService backwards = Services.bind(LoadingBackwards.class);
+    rig = new HeapRig(QUEUE, backwards);
+    Object seen = push(5);
+    int primary = rig.primary();
+    for (int node : List.of((primary + 1) % 3, (primary + 2) % 3)) {
+      rig.nodes.get(node).wipe();
+      rig.start(node, backwards);
+      rig.run(5);
+    }
+    assertAlarm("load");
+
+    rig.nodes.get(primary).kill();
+
+    assertTrue(rig.call("all", "k").toString().contains("has stopped"));
+    rig.start(primary, backwards);
+    rig.run(15);
+    assertEquals(seen, rig.call("all", "k"));
+  }
+
+  @Test
+  void aLoadThatLosesSomethingRaisesAnAlarmThoughNoWriteFollows() {
+    BoundService forgetful = Services.bind(Forgetful.class);
+    rig = new HeapRig(QUEUE, forgetful);
+    push(2);
+    int backup = (rig.primary() + 1) % 3;
+
+    rig.nodes.get(backup).wipe();
+    rig.start(backup, forgetful);
+    rig.run(5);
+
+    assertAlarm("saves another state than it was loaded with");
+  }
+}
