@@ -10,7 +10,9 @@ public interface HeapState<S> {
   /** All of the state. It is encoded before the next call, so it need not be a copy. */
   S save();
 
-  /** Gives a new instance what {@link #save} returned. Its collections are mutable and its own.
-   * Spare instances may be loaded as a check, so it must change nothing but its instance. */
+  /**
+   * Gives a new instance what {@link #save} returned. Its collections are mutable and its own.
+   * Spare instances may be loaded as a check, so it must change nothing but its instance.
+   */
   void load(S state);
 }

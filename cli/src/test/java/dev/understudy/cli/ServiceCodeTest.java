@@ -1,29 +1,31 @@
 package dev.understudy.cli;
 
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import dev.understudy.api.Key;
-import dev.understudy.api.Read;
-import dev.understudy.api.Write;
-import dev.understudy.api.ServiceException;
-import dev.understudy.client.Outcome;
-import dev.understudy.remote.Cluster;
-import dev.understudy.remote.CallFailedException;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.api.Key;
+import dev.understudy.api.Read;
+import dev.understudy.api.ServiceException;
+import dev.understudy.api.Write;
+import dev.understudy.client.Outcome;
+import dev.understudy.remote.CallFailedException;
+import dev.understudy.remote.Cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A user's code on one real node, when its files, its speed or its callers are not as they were. */
+/**
+ * A user's code on one real node, when its files, its speed or its callers are not as they were.
+ */
 @SuppressWarnings("SameNameButDifferent") // Versions of one service share their names.
 public class ServiceCodeTest {
   @TempDir private Path scratch;

@@ -1,9 +1,9 @@
 package dev.understudy.remote;
 
-import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Contract;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Signature;

@@ -1,6 +1,5 @@
 package dev.understudy.service;
 
-import java.util.List;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.Store;
 import dev.understudy.protocol.wire.Decoder;
@@ -9,6 +8,7 @@ import dev.understudy.protocol.wire.MalformedException;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A class and its annotated interface, as a byte-level service. See {@link Services#bind}. */
@@ -49,6 +49,7 @@ public final class BoundService implements Service {
     return contract;
   }
 
+  @Override
   public Schema description() {
     return description;
   }

@@ -1,6 +1,5 @@
 package dev.understudy.service;
 
-import dev.understudy.protocol.wire.Decoder;
 import java.util.zip.CRC32C;
 
 /** Sums up results so that replicas that are alike in all that matters agree. */

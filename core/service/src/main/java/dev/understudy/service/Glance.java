@@ -1,8 +1,8 @@
 package dev.understudy.service;
 
-import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what a command or a result says of itself, without decoding its values. */

@@ -1,6 +1,5 @@
 package dev.understudy.service;
 
-import java.util.stream.Stream;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  *     They are encoded among the versions, in whole longs, so that its clients pass over them.
  */
 public record Schema(
-    String name, List<Signature> methods, Shape state, List<Choice> settings, List<Long> versions, @Nullable List<Shape> codecs) {
+    String name,
+    List<Signature> methods,
+    Shape state,
+    List<Choice> settings,
+    List<Long> versions,
+    @Nullable List<Shape> codecs) {
   private static final int FORMAT = 1;
 
   /** Ends the versions, as none of them would be this but by a chance of 2^-64. */

@@ -1,12 +1,12 @@
 package dev.understudy.service;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +40,9 @@ public final class Schemas {
     }
     for (Signature needed : enabled.methods()) {
       Signature offered = node.counterpart(needed);
-      if (offered == null || !needed.equals(needed.common(offered)) || needed.hasMovedParameter(offered)) {
+      if (offered == null
+          || !needed.equals(needed.common(offered))
+          || needed.hasMovedParameter(offered)) {
         return "the cluster has '%s', but this node has %s.%s"
             .formatted(
                 needed, offered == null ? "no such method" : "'" + offered + "'", HOW_TO_EVOLVE);
@@ -111,7 +113,8 @@ public final class Schemas {
     boolean isNew =
         named.stream().allMatch(schema -> schema.version() == first.version())
             && (enabled.version() != first.version()
-                || (enabled.codecs() == null && nodeSchemas.stream().allMatch(Schemas::namesCodecs)));
+                || (enabled.codecs() == null
+                    && nodeSchemas.stream().allMatch(Schemas::namesCodecs)));
     return isNew ? first.withVersions(List.of(first.version())).encode() : enabledSchema;
   }
 
@@ -195,6 +198,7 @@ public final class Schemas {
         one.settings().stream()
             .filter(choice -> choice.value().equals(other.settingValues().get(choice.name())))
             .toList();
-    return new Schema(one.name(), methods, state, settings, List.of(), commonCodecs(one, other)).encode();
+    return new Schema(one.name(), methods, state, settings, List.of(), commonCodecs(one, other))
+        .encode();
   }
 }

@@ -25,6 +25,11 @@ public interface Service {
   /** The encoded description of the methods that this build can run. */
   byte[] schema();
 
+  /** The same, decoded. */
+  default Schema description() {
+    return Schema.decode(schema());
+  }
+
   /** The check for commands, given the schema that every node of the cluster can run. */
   Gate gate(byte[] enabledSchema, int partitions);
 

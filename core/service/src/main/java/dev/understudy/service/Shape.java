@@ -1,6 +1,5 @@
 package dev.understudy.service;
 
-import java.util.stream.IntStream;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

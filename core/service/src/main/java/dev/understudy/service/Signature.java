@@ -1,6 +1,5 @@
 package dev.understudy.service;
 
-import java.util.stream.IntStream;
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Decoder;
@@ -9,6 +8,7 @@ import dev.understudy.protocol.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,6 @@
 package dev.understudy.service;
 
-import java.util.List;
 import dev.understudy.api.Store;
-import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.MalformedException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -11,10 +9,9 @@ import java.io.DataInputStream;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a heap service, in the version of the code that its log has reached. */
@@ -26,6 +23,8 @@ public final class VersionedMachine implements StateMachine {
   private final Store store;
   private long version;
   private @Nullable StateMachine instance;
+  private @Nullable Schema schema;
+  private long schemaVersion;
   private byte[] memo = {};
   private byte @Nullable [] imposedResult;
   private boolean repeatsEarlierRelease;
@@ -137,7 +136,11 @@ public final class VersionedMachine implements StateMachine {
   }
 
   private Schema schema() {
-    return versions.schemaOf(version, this::code);
+    if (schema == null || schemaVersion != version) {
+      schema = code(version).description();
+      schemaVersion = version;
+    }
+    return schema;
   }
 
   @Override

@@ -4,8 +4,6 @@ import dev.understudy.api.Store;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +20,6 @@ public final class Versions implements Service {
   private final LongFunction<Service> code;
   private final Service own;
   private final Runnable onAdmitted;
-  private final Map<Long, Schema> schemas = new ConcurrentSkipListMap<>();
 
   /**
    * Takes the versions that a node keeps, its own among them.
@@ -69,11 +66,6 @@ public final class Versions implements Service {
   @Nullable Service code(long version) {
     long wanted = version == UNNAMED || ownVersion == UNNAMED ? first() : version;
     return kept.contains(wanted) ? code.apply(wanted) : null;
-  }
-
-  /** The schema of a version's code, decoded once for all partitions. */
-  Schema schemaOf(long version, LongFunction<Service> itsCode) {
-    return schemas.computeIfAbsent(version, key -> Schema.decode(itsCode.apply(key).schema()));
   }
 
   @Override

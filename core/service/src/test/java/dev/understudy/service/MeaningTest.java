@@ -1,9 +1,7 @@
 package dev.understudy.service;
 
-import java.util.stream.IntStream;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -15,7 +13,9 @@ import dev.understudy.api.Write;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new version may not give old calls or old rows another meaning. */
 @SuppressWarnings({"SameNameButDifferent", "UnusedVariable"}) // Only the declarations count.
@@ -96,7 +96,9 @@ class MeaningTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The class files do not say which is which", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The class files do not say which is which",
+      withExceptions = AssertionError.class)
   void parametersWithoutNamesMayNotBeMovedEither() {
     assertNotNull(
         Schemas.objection(
@@ -145,7 +147,9 @@ class MeaningTest {
   void aClusterOfTheLastReleaseLearnsItsCodecs() {
     Schema own = Services.bind(WithRow.class).description();
     byte[] released =
-        new Schema(own.name(), own.methods(), own.state(), own.settings()).withVersions(List.of(5L)).encode();
+        new Schema(own.name(), own.methods(), own.state(), own.settings())
+            .withVersions(List.of(5L))
+            .encode();
 
     assertNull(Schemas.objection(schemaOf(WithRow.class), released));
     byte[] enabled = Schemas.toEnable(List.of(schemaOf(WithRow.class)), released);

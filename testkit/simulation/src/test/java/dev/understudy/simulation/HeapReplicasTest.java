@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -21,7 +20,6 @@ import dev.understudy.service.Services;
 import dev.understudy.service.Versions;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +29,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas of a heap service whose code misbehaves, or is not the same everywhere. */
 @SuppressWarnings("SameNameButDifferent") // Versions of one service share their names.
@@ -541,7 +540,9 @@ public class HeapReplicasTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A read that differs may only have looked at the clock", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A read that differs may only have looked at the clock",
+      withExceptions = AssertionError.class)
   void whatWasReadFromTheDeadPrimaryAloneIsNeverContradicted() {
     rig = new HeapRig(PLAIN, WITH_FEE);
     int primary = rig.primary();

@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A heap state holds values that no caller could have sent. */
 public class HeapValuesTest {
@@ -147,7 +147,9 @@ public class HeapValuesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A state is not saved after each write, so the write is not dropped", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A state is not saved after each write, so the write is not dropped",
+      withExceptions = AssertionError.class)
   void aWriteThatLeavesAStateThatCannotBeSavedIsDropped() {
     rig = new HeapRig(PAPERS, PAPERS);
 

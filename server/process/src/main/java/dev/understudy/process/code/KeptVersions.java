@@ -148,7 +148,8 @@ public final class KeptVersions {
           homeOf(version) + " is missing or damaged. Copy it from another node's directory");
     }
     try {
-      Class<?> type = Class.forName(classOf(version), true, LeashedLoader.confinedTo(entriesOf(version)));
+      Class<?> type =
+          Class.forName(classOf(version), true, LeashedLoader.confinedTo(entriesOf(version)));
       return Services.bindWithThoseItHas(type, settings);
     } catch (IOException | ClassNotFoundException failure) {
       throw new IllegalStateException("cannot load " + homeOf(version) + ": " + failure, failure);

@@ -25,7 +25,8 @@ class KeptVersionsTest {
     Path jar = root.resolve("bank.jar");
     new JarOutputStream(Files.newOutputStream(jar), manifest).close();
 
-    try (LeashedLoader kept = KeptVersions.copyOf(root.resolve("./a library/../node 1+;"), "Bank", List.of(jar))) {
+    try (LeashedLoader kept =
+        KeptVersions.copyOf(root.resolve("./a library/../node 1+;"), "Bank", List.of(jar))) {
       Files.writeString(library.resolve("fee"), "30");
 
       try (InputStream fee = kept.getResourceAsStream("fee")) {

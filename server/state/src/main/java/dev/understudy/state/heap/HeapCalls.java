@@ -1,10 +1,10 @@
 package dev.understudy.state.heap;
 
-import dev.understudy.service.Likeness;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
+import dev.understudy.service.Likeness;
 import dev.understudy.service.Versions;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.PartitionState.Answer;
@@ -99,7 +99,8 @@ public final class HeapCalls implements Rerun {
     if (resumptions.forgetSkipsThrough(index)) {
       stop(
           new Stop.Differs("its checkpoint at entry " + index + " holds a write that was skipped"));
-    } else if (pass.likenessToLoaded() == Likeness.OTHER_ORDER && resumptions.heedsChecksAt(index)) {
+    } else if (pass.likenessToLoaded() == Likeness.OTHER_ORDER
+        && resumptions.heedsChecksAt(index)) {
       stop(new Stop.Differs(Ledger.reorderedByLoad(index)));
     } else if (pass.likenessToLoaded() == Likeness.OTHER_CONTENT) {
       // No stop, since a load may tidy up on purpose.

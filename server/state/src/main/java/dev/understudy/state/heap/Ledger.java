@@ -1,12 +1,12 @@
 package dev.understudy.state.heap;
 
-import dev.understudy.protocol.wire.Encoder;
-import dev.understudy.service.Likeness;
-import dev.understudy.service.VersionedMachine;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Records;
+import dev.understudy.service.Likeness;
+import dev.understudy.service.VersionedMachine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

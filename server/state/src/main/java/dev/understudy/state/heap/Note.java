@@ -1,12 +1,12 @@
 package dev.understudy.state.heap;
 
-import java.util.List;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Family;
 import dev.understudy.service.Digests;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a primary tells a heap service's replicas through the log. A new kind goes last. */
@@ -26,7 +26,8 @@ public sealed interface Note {
    * @param samples whether this entry's own digest is to be that of the whole state
    * @param orders for those entries that took a sample of a state with lists
    */
-  record Check(long firstIndex, byte[] digests, boolean samples, List<Orders> orders) implements Note {
+  record Check(long firstIndex, byte[] digests, boolean samples, List<Orders> orders)
+      implements Note {
     /** The digest that stands in the log for a call's outcome. */
     public static int digestOf(Status status, byte[] result) {
       return status == Status.OK ? Digests.ofResult(result) : status.ordinal();

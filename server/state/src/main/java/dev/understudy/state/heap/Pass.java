@@ -1,17 +1,17 @@
 package dev.understudy.state.heap;
 
-import java.util.List;
-import dev.understudy.service.Likeness;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Digests;
 import dev.understudy.service.Dropped;
+import dev.understudy.service.Likeness;
 import dev.understudy.service.Service;
 import dev.understudy.service.VersionedMachine;
 import dev.understudy.state.machine.PartitionMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pass {
   /** Stands for a state that cannot be saved. */
-  private static final VersionedMachine.Sample UNSAVED = new VersionedMachine.Sample(1, List.of(), 0);
+  private static final VersionedMachine.Sample UNSAVED =
+      new VersionedMachine.Sample(1, List.of(), 0);
 
   private final PartitionMachine machine;
   private final Service service;

@@ -1,8 +1,8 @@
 package dev.understudy.state.heap;
 
-import java.util.List;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
