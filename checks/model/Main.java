@@ -34,7 +34,7 @@ final class Main {
     }
     for (Enum<?>[] rules :
         List.of(
-            PartitionRules.Rule.values(), GroupRules.Rule.values(), RebuildRules.Rule.values())) {
+            PartitionRules.Rule.values(), GroupRules.Rule.values(), RebuildRules.Rule.values(), ImageRules.Rule.values())) {
       for (Enum<?> rule : rules) {
         if (lines.stream().noneMatch(line -> line.endsWith("without=" + rule))) {
           problems.add("No search goes without " + rule);
@@ -85,7 +85,8 @@ final class Main {
           new RebuildRules(
               new RebuildRules.Bounds(take(settings, "versions", 3), writes, faults),
               rules(RebuildRules.Rule.class, settings));
-      default -> throw new IllegalArgumentException("No model is named " + name);
+      case "images" -> new ImageRules(take(settings, "decisions", 6), writes, rules(ImageRules.Rule.class, settings));
+default -> throw new IllegalArgumentException("No model is named " + name);
     };
   }
 

@@ -10,9 +10,11 @@
 - Nodes store the highest version that they have heard of. One inside a leap, or beyond it, confirms the doubt, and the managers rebuild themselves.
 - Until then a partition is held while one of its members or learners is unheard.
 
+If the operator writes the unheard node off, the others go on as doubted members, and a later rebuild records the leap as a gap. Either way a node that returns with the forgotten writes keeps them.
+
 **Rejected.** Only marking the members as doubted: a member that the partition has left deletes its copy, counts as lost, and lets the others go on. Adopting what each node shows: it may name nodes that the image never had.
 
 **Cost.** If a majority of the managers loses power while a member is away, its partitions wait for it or for `write-off`, though the others are sure. No process can tell that run from the one above.
-A clean stop of the managers spares the wait. The price is that a cold image is believed if no node that is up has heard the managers since it was taken; later nodes then raise the alarm and keep their copies.
+A clean stop of the managers spares the wait. The price is that a cold image is believed if no node that is up has heard the managers since it was taken; a later node then raises the alarm.
 
-**Test.** `RestoredManagersTest`. The check of P4 has learnt the new wait from the faults themselves (`Circumstances.isUnheard`).
+**Test.** `RestoredManagersTest`, and the model `images`, whose first version had no learners and failed for that. Exploration now restores all managers, and has blackouts with a late manager and old images of nodes. The check of P4 has learnt the new wait from the faults themselves (`Circumstances.isUnheard`).

@@ -74,6 +74,15 @@ final class Harms {
     return !rule.equals("spare_one");
   }
 
+  /** Whether every manager may be restored now, which intact nodes cannot overlook. */
+  boolean allowsImagesOfManagers() {
+    world.deliverKeyed();
+    return allowsDisasters()
+        && managers.mayAllBeRestored()
+        && !checkers.acknowledgements().mayMislead()
+        && cluster.nodes.stream().noneMatch(node -> node.mayHalt);
+  }
+
   /**
    * Whether the process's disks may be harmed now.
    *
@@ -82,6 +91,8 @@ final class Harms {
   boolean allows(Host host, boolean noticed) {
     if (!sparesDisks()) {
       return true;
+    } else if (managers.areAllImages()) {
+      return false;
     }
     world.deliverKeyed();
     // Only the managers could tell an old image or a given-up history from the latest.

@@ -134,7 +134,13 @@ final class Injector {
 
   /** Injects a fault, and gives its undo. */
   private Runnable hit(Fault fault, Host host) {
-    if (HARMFUL.contains(fault.kind()) && !harms.allows(host, fault.kind() == Kind.WIPE)) {
+    boolean allManagers =
+        fault.kind() == Kind.ROLLBACK
+            && fault.reboot()
+            && resolve(fault.target()).equals(cluster.managers);
+    if (HARMFUL.contains(fault.kind())
+        && !(allManagers && harms.allowsImagesOfManagers())
+        && !harms.allows(host, fault.kind() == Kind.WIPE)) {
       return spare(fault, host);
     }
     return switch (fault.kind()) {

@@ -82,6 +82,23 @@ final class ManagerDisks {
     return !isMajority(everyone & ~harmed) && restored == 0;
   }
 
+  /** Not after another harm, though some may have been restored in this very moment. */
+  boolean mayAllBeRestored() {
+    return (damaged | unseated()) == 0
+        && !everLostHalf
+        && (harmed == 0 || (harmed == restored && harmedNanos == world.nanos()));
+  }
+
+  boolean areAllImages() {
+    return restored == everyone;
+  }
+
+  /** They have had the time to rebuild themselves, or to find that they had forgotten nothing. */
+  void onImagesOutlived() {
+    harmed = 0;
+    restored = 0;
+  }
+
   boolean haveEverLostHalf() {
     return everLostHalf;
   }

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 /** An operator who runs {@code rebuild-managers} once half of their disks are gone. */
 final class Rebuilds {
   private static final Duration POLL = Duration.ofMillis(500);
+  private static final Duration SELF_REBUILD = Duration.ofSeconds(6);
   private static final long PATIENCE_NANOS = 2_000_000_000L;
   private static final int REPEATS_PER_WRITE_OFF = 6;
 
@@ -50,6 +51,9 @@ final class Rebuilds {
   }
 
   private void look() {
+    if (harms.managers.areAllImages() && haveAllBeenThereFor(SELF_REBUILD)) {
+      harms.managers.onImagesOutlived();
+    }
     if (!harms.managers.haveLostHalf()) {
       unhinderedSince = Long.MAX_VALUE;
       refusals = 0;
@@ -93,10 +97,13 @@ final class Rebuilds {
     lookLater();
   }
 
+  private boolean haveAllBeenThereFor(Duration time) {
+    return Stream.concat(cluster.managers.stream(), cluster.nodes.stream())
+        .allMatch(host -> host.healthySince() < world.nanos() - time.toNanos());
+  }
+
   private void judgeWait() {
-    boolean unhindered =
-        Stream.concat(cluster.managers.stream(), cluster.nodes.stream())
-            .allMatch(host -> host.healthySince() < world.nanos() - POLL.toNanos());
+    boolean unhindered = haveAllBeenThereFor(POLL);
     unhinderedSince = unhindered ? Math.min(unhinderedSince, world.nanos()) : Long.MAX_VALUE;
     if (unhinderedSince < world.nanos() - BackInTime.LIMIT.toNanos()) {
       watch.verdicts.broken(

@@ -5,6 +5,7 @@ import static dev.understudy.simulation.Seen.decided;
 import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
@@ -14,9 +15,14 @@ import dev.understudy.inbox.StoredInbox;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.RemoveNode;
+import dev.understudy.protocol.wire.Checksums;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Services;
 import dev.understudy.simulation.RebuildTest.Command;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -24,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rebuild of the managers forgets nothing that a node or a manager still knows. */
 class RebuildMemoryTest {
@@ -128,6 +135,56 @@ class RebuildMemoryTest {
       recover(new StoryOperator(story));
       assertEquals(List.of("new history"), story.client.bodies());
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no process that is up knows of the recovery",
+      withExceptions = AssertionError.class)
+  void aRebuildFromNodesThatMissedARecoveryServesNothingOld() {
+    try (Story story = new Story(1, "fleet.nodes", 6)) {
+      forgetARecovery(story);
+
+      story.assertWaits(ofSeconds(5));
+    }
+  }
+
+  /** The first format has no schema, so with no manager left the nodes must agree on one. */
+  @Test
+  void chartersOfTheFirstFormatAreEnoughIfTheNodesWereStartedAlike() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      for (int node = 0; node < 3; node++) {
+        story.stop(node, Machine::kill);
+        story.cluster.nodes.get(node).mayHalt = true;
+        Drive drive = story.node(node).drive();
+        byte[] first = inFirstFormat(drive.read("charter"));
+        drive.delete("charter");
+        drive.write("charter", first);
+      }
+      story.cluster.managers.forEach(manager -> manager.damaged = true);
+      story.cluster.ownServices.put(0, Services.bind(StoredInbox.class, Map.of("keep", "1")));
+      wipeManagers(story, 3);
+      IntStream.range(0, 3).forEach(story::start);
+      Refused refused = assertInstanceOf(Refused.class, new Command(story).end(true));
+      assertTrue(refused.reason().contains("different services or settings"), refused.reason());
+
+      story.cluster.ownServices.clear();
+      story.stop(0, Machine::kill);
+      story.start(0);
+      new Command(story).run(true);
+      assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  /** The same plan, for nodes 0 to 2, with no promised epoch. */
+  private static byte[] inFirstFormat(byte[] charter) {
+    byte[] plan = new Decoder(Arrays.copyOfRange(charter, 10, charter.length)).getBytes();
+    Encoder out = new Encoder(64).putInt(0).putInt(0).putByte(1).putBoolean(true);
+    out.putBytes(plan).putVar(1).putSigned(0).putSigned(3).putVar(0);
+    out.setInt(4, out.length());
+    out.setInt(0, Checksums.of(out.array(), 4, out.length() - 4));
+    return out.toBytes();
   }
 
   /**

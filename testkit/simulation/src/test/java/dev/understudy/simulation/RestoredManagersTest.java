@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Managers that have all rebooted may run on old images, and only the nodes can tell. */
 class RestoredManagersTest {
@@ -54,6 +55,44 @@ class RestoredManagersTest {
     }
   }
 
+  /** Whether the forgotten writes are of the image's term depends on whose primary is left. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forgottenCopiesAreKeptIfAWriteOffHasLetTheOthersGoOn(boolean sameTerm) {
+    try (Story story = new Story(1, "fleet.nodes", 6, "settings.copy_delay", "1s")) {
+      story.client.append("before");
+      story.run(ofSeconds(2));
+      List<Drive.Snapshot> images = images(story);
+      List<Integer> first = story.config().nodes();
+      int third = sameTerm ? story.primary() : story.backups().get(0);
+      List<Integer> stale = first.stream().filter(node -> node != third).toList();
+      stale.forEach(node -> story.stop(node, Machine::kill));
+      story.client.append("after the image");
+      story.awaitWhole(3);
+      IntStream.range(0, 10).forEach(more -> story.client.append("after the image"));
+      story.run(ofSeconds(1));
+      List<Integer> latest = story.config().nodes();
+      latest.forEach(node -> story.stop(node, Machine::kill));
+
+      story.leaveTheModel();
+      restore(story, images);
+      stale.forEach(story::start);
+      story.run(ofSeconds(10));
+      new StoryOperator(story).writeOff(third);
+      IntStream.range(0, 30).forEach(more -> story.client.append("since"));
+      story.awaitWhole(3);
+      latest.forEach(story::start);
+      story.run(ofSeconds(20));
+
+      assertEquals(31, story.client.bodies().size());
+      for (int node : latest) {
+        assertTrue(
+            story.count(logged(Level.ALARM, "they are kept").on(story.node(node))) > 0,
+            "node " + node);
+      }
+    }
+  }
+
   /** The images carry the record of a clean stop, but the nodes have heard the managers since. */
   @Test
   void aColdImageIsFoundOutByNodesThatHeardALaterLeader() {
@@ -76,6 +115,30 @@ class RestoredManagersTest {
       assertTrue(why.contains("restored from old images"), why);
       rest.forEach(story::start);
       assertEquals(List.of("before", "after the image"), story.client.bodies());
+    }
+  }
+
+  /** To all that are up, it is a clean reboot of everything from which one node is late. */
+  @Test
+  @ExpectedToFail(
+      value = "the images carry the record of a clean stop",
+      withExceptions = AssertionError.class)
+  void aColdImageIsFoundOutThoughNoNodeThatIsUpHasHeardOfMore() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      List<Integer> stale = story.backups();
+      int last = story.primary();
+      stopCleanly(story, story.cluster.managers);
+      List<Drive.Snapshot> images = images(story);
+      stale.forEach(node -> story.stop(node, Machine::kill));
+      story.cluster.managers.forEach(Host::release);
+      story.client.append("after the image");
+      story.stop(last, Machine::kill);
+
+      story.leaveTheModel();
+      restore(story, images);
+      stale.forEach(story::start);
+      story.assertWaits(ofSeconds(20));
     }
   }
 

@@ -196,6 +196,12 @@ final class Draft {
     }
   }
 
+  /** Has the next term begin as after a blackout, so that it records where others may hold more. */
+  void doubtMembers() {
+    members.replaceAll(member -> new Member(member.node(), member.disk(), Member.DOUBTED));
+    vacate();
+  }
+
   /** Gives a displaced member its place again, in a new term, if that life has its disk. */
   void reinstate(Member life) {
     Member member = Member.on(life.node(), displaced);

@@ -68,9 +68,12 @@ final class Overrides {
   }
 
   /** Declares an absent node's disk lost, so that nothing waits for its answer (rule 2). */
-  static void writeOff(NodeView view, Round round, Agenda agenda) {
+  static void writeOff(NodeView view, Round round, ClusterState state, Agenda agenda) {
     for (int partition : view.entry().partitions()) {
       Draft draft = round.draft(partition);
+      if (state.doubts().awaitedBy(draft.base).contains(view.node())) {
+        draft.doubtMembers();
+      }
       draft.lose(view.node());
       draft.removeLearner(view.node());
     }

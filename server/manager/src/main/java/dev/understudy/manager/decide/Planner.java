@@ -214,7 +214,7 @@ public final class Planner {
   public void writeOff(List<NodeView> views, Runnable then) {
     submit(
         round -> {
-          views.forEach(view -> Overrides.writeOff(view, round, agenda));
+          views.forEach(view -> Overrides.writeOff(view, round, state, agenda));
           views.forEach(view -> release(view.node(), round));
           round.afterCommit.add(then);
         });

@@ -268,13 +268,17 @@ final class Census {
     remembered.removedNodes().stream()
         .filter(last -> !everyone.contains(last.node()))
         .forEach(batch::addRemoved);
+    List<Config.Gap> forgotten =
+        remembered
+            .doubts()
+            .gapsAround(inventories().stream().map(each -> each.knownVersion()).toList());
     RebuiltState rebuilt = rebuilt(newEpoch);
     for (int partition = 0; partition < Objects.requireNonNull(plan).partitions(); partition++) {
       Config last = highest.get(partition);
       batch.configs.add(
           last == null
               ? rebuilt.unknown(partition, holders(partition, everyone))
-              : rebuilt.after(last));
+              : rebuilt.after(last, forgotten));
     }
     rebuilt.complete(batch);
     return batch;

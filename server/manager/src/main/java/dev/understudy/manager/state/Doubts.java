@@ -35,7 +35,11 @@ public final class Doubts {
    */
   public record Raised(long wallMillis, boolean waits) {}
 
-  record Leap(long from, long to) {}
+  record Leap(long from, long to) {
+    boolean isOver(long version) {
+      return from < version && version < to;
+    }
+  }
 
   record Saved(List<Leap> leaps, List<Integer> unheard) {}
 
@@ -77,8 +81,15 @@ public final class Doubts {
 
   boolean isForgotten(long known, long latest) {
     return !leaps.isEmpty()
-        && (known > latest
-            || leaps.stream().anyMatch(leap -> leap.from < known && known < leap.to));
+        && (known > latest || leaps.stream().anyMatch(leap -> leap.isOver(known)));
+  }
+
+  /** The leaps over any of those versions, as terms of which later configurations know nothing. */
+  public List<Config.Gap> gapsAround(List<Long> versions) {
+    return leaps.stream()
+        .filter(leap -> versions.stream().anyMatch(leap::isOver))
+        .map(leap -> new Config.Gap(leap.from, leap.to, List.of()))
+        .toList();
   }
 
   public boolean awaitsAnyone() {

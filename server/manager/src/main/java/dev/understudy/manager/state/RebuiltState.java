@@ -68,8 +68,10 @@ public final class RebuiltState {
   /**
    * What follows the highest version that any node stores. A later one that only the old managers
    * knew can have admitted this one's learners, formers or primary, so all of them vouch.
+   *
+   * @param forgotten what restored managers leapt over, and may have gone on without
    */
-  public Config after(Config last) {
+  public Config after(Config last, List<Config.Gap> forgotten) {
     List<Member> members = new ArrayList<>();
     List<Member> formers = new ArrayList<>();
     List<Integer> filling = new ArrayList<>();
@@ -97,12 +99,23 @@ public final class RebuiltState {
         members,
         formers,
         filling.stream().distinct().filter(node -> !lost.test(node)).toList(),
-        new Config.Evidence(
-            last.evidence().floor(),
-            vouchers,
-            last.evidence().doubtedOpenings(),
-            new Config.Gap(last.term(), version, List.of()).after(last.evidence().gaps())),
+        evidence(last, vouchers, forgotten),
         last);
+  }
+
+  private Config.Evidence evidence(
+      Config last, List<Integer> vouchers, List<Config.Gap> forgotten) {
+
+    List<Config.Gap> gaps = last.evidence().gaps();
+
+    for (Config.Gap leap : forgotten) {
+      if (last.term() >= leap.beforeTerm()) {
+        gaps = leap.after(gaps);
+      }
+    }
+    gaps = new Config.Gap(last.term(), version, List.of()).after(gaps);
+    return new Config.Evidence(
+        last.evidence().floor(), vouchers, last.evidence().doubtedOpenings(), gaps);
   }
 
   /**

@@ -72,6 +72,45 @@ final class Disasters {
     return faults;
   }
 
+  /** Every manager is put back to an image, from before some members left. */
+  static List<Fault> drawImagesOfManagers(Dice dice) {
+    List<Fault> faults = new ArrayList<>();
+    long at = 3000L + dice.below(10_000);
+    long imageAt = dice.below((int) at - 1000);
+    long awayAt = imageAt + dice.below((int) (at - imageAt));
+    String away = dice.pick("backup:u0", "backups:u0", "backups:u0", "primary:u0");
+    Kind kind = dice.pick(Kind.KILL, Kind.KILL, Kind.POWER_LOSS, Kind.ISOLATE);
+    faults.add(fault(awayAt, kind, away, at - awayAt + 1 + dice.below(1000)));
+    if (!dice.oneIn(4)) {
+      for (String latest : List.of("backups:u0", "primary:u0")) {
+        faults.add(fault(at, dice.pick(Kind.KILL, Kind.POWER_LOSS), latest, 1 + dice.below(6000)));
+      }
+    }
+    faults.add(image(at, "managers", imageAt, 1 + dice.below(1000)));
+    return faults;
+  }
+
+  /** Everything reboots and a manager is late, so the rest rebuild, perhaps from old images. */
+  static List<Fault> drawBlackout(Dice dice, int managers) {
+    List<Fault> faults = new ArrayList<>();
+    long at = 1000L + dice.below(6000);
+    if (dice.oneIn(2)) {
+      String target = dice.pick("backup:u0", "backups:u0", "primary:u0");
+      faults.add(image(at, target, dice.below((int) at), 1 + dice.below(1000)));
+    }
+    faults.add(
+        fault(at, Kind.POWER_LOSS, "manager:" + dice.below(managers), 6000 + dice.below(6000)));
+    faults.add(fault(at, Kind.POWER_LOSS, "managers", 1 + dice.below(1000)));
+    faults.add(fault(at, Kind.POWER_LOSS, "nodes", 1 + dice.below(1000)));
+    return faults;
+  }
+
+  private static Fault image(long atMillis, String target, long fromMillis, long forMillis) {
+    return fault(atMillis, Kind.ROLLBACK, target, forMillis)
+        .withRollback(fromMillis * MILLIS)
+        .withReboot(true);
+  }
+
   private static Fault fault(long atMillis, Kind kind, String target, long forMillis) {
     return Fault.of(atMillis * MILLIS, kind, FaultDraw.targets(target), forMillis * MILLIS);
   }

@@ -104,7 +104,16 @@ final class ScenarioDraw {
     Scenario drawn = draw.scenario;
     List<Fault> faults = new ArrayList<>(drawn.faults());
     faults.addAll(new FaultDraw(draw.dice, drawn, stormMillis).faults());
-    if (disaster && fate.oneIn(3)) {
+    Dice images = new Dice(SeededRandom.mix(seed, 79));
+    if (disaster && images.oneIn(4)) {
+      // A cold image of the managers can pass for a clean reboot.
+      faults.removeIf(fault -> fault.kind() == Fault.Kind.RESTART);
+      faults.addAll(
+          images.oneIn(2)
+              ? Disasters.drawImagesOfManagers(images)
+              : Disasters.drawBlackout(images, drawn.fleet().managers()));
+      faults.sort(Comparator.comparingLong(Fault::atNanos));
+    } else if (disaster && fate.oneIn(3)) {
       faults.addAll(Disasters.drawForManagers(fate, drawn.fleet().managers()));
       faults.sort(Comparator.comparingLong(Fault::atNanos));
     } else if (disaster) {
