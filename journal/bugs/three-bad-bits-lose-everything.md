@@ -9,6 +9,10 @@ dropped all its partitions. `recover` could only start them empty, though every 
 
 **Fix.** The store can still be read. Each partition that reads whole is copied into a new store, and only the others are given up.
 
+**What the fix broke.** A tester of the change let a flush fail beside the bad bit. The store was reopened, could not be given its unflushed batches again, and
+was still readable, so partitions were kept without their latest rows: 23 of 60 keys read wrongly. Such a store is now closed, and none of it is kept
+(`DamageTest.aStoreThatReopensWithoutItsLatestBatchesIsNotRead`).
+
 **Not taken.** Turning off RocksDB's paranoid checks: the compaction would fail for ever, until the writes stalled.
 
 **Cost.** The worker reads the store twice and writes it once, and the node serves nothing from it meanwhile. Without room for the second store it stops and changes nothing.

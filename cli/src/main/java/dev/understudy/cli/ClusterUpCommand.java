@@ -123,6 +123,8 @@ final class ClusterUpCommand implements Callable<Integer> {
         }
         System.err.println(Operations.summary(status));
         requireInForce(cluster, FixedSettings.of(status).contradicting(given));
+      } else {
+        cluster.remember();
       }
     }
     ClusterFile file = ClusterFile.read(directory);

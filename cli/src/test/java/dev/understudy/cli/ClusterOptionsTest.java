@@ -61,6 +61,14 @@ class ClusterOptionsTest {
   }
 
   @Test
+  void optionsAreRememberedAlsoWhenNothingIsStartedOrWaitedFor() throws Exception {
+    cluster.up();
+    cluster.starting("--set=lease=400ms", "--timeout=0").exits(0);
+    assertEquals(
+        List.of("--set=lease=400ms"), ClusterFile.read(cluster.directory).launch().tuning());
+  }
+
+  @Test
   void noProcessOutlivesACommandThatDidNotRecordIt() throws Exception {
     cluster.up().down();
     Path obstacle = cluster.directory.resolve("cluster.json.new");

@@ -190,6 +190,11 @@ public final class LocalCluster implements AutoCloseable {
             .anyMatch(seat -> seat.id() == process.place().machine().index());
   }
 
+  /** Records the plan, which starting a process or waiting for the cluster does too. */
+  public synchronized void remember() throws IOException {
+    save(file);
+  }
+
   /** Keeps a process from being started again. */
   public synchronized void forget(LocalProcess process) throws IOException {
     save(file.without(process.name()));

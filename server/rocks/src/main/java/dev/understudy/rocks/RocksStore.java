@@ -168,10 +168,8 @@ public final class RocksStore implements DiskStore {
       return;
     }
     while (true) {
-      closeDatabase();
       try {
-        db = RocksDB.open(tuning().options, directory.toString());
-        unflushed.writeAgain(db, tuning().write);
+        reopen();
         return;
       } catch (RocksDBException e) {
         if (Failures.of(e).isDamage()) {
@@ -179,6 +177,18 @@ public final class RocksStore implements DiskStore {
         }
         LockSupport.parkNanos(RETRY_NANOS);
       }
+    }
+  }
+
+  private void reopen() throws RocksDBException {
+    closeDatabase();
+    db = RocksDB.open(tuning().options, directory.toString());
+    try {
+      unflushed.writeAgain(db, tuning().write);
+    } catch (RocksDBException | Failure e) {
+      // It is older than the states that run on it, so nothing may be read from it.
+      closeDatabase();
+      throw e;
     }
   }
 

@@ -118,6 +118,22 @@ class DamageTest {
   }
 
   @Test
+  void aStoreThatReopensWithoutItsLatestBatchesIsNotRead() throws IOException {
+    try (EngineRig rig = filledAndCrashed()) {
+      rig.start();
+      rig.apply(EngineRig.entry(ENTRIES + 1));
+      rig.checkpoint();
+      Path store = parent.resolve("store");
+      Files.move(store, parent.resolve("away"));
+      Files.createDirectory(store);
+
+      assertTrue(assertThrows(DiskStore.Failure.class, rig.store::resume).isDamage());
+      assertTrue(
+          assertThrows(DiskStore.Failure.class, () -> rig.store.get(Rows.key(1))).isDamage());
+    }
+  }
+
+  @Test
   void aFlushThatFailsIsMadeUpForOnceTheCauseHasPassed() throws IOException {
     Path store = parent.resolve("store");
     try (EngineRig rig = new EngineRig(EngineRig.Kind.ROCKS, store)) {
