@@ -4,7 +4,7 @@
 
 **Cause.** A failure reached only the commands that the gateway had started. The rest of the pipeline was unread: in the gateway, in the kernels, or not yet written.
 
-**Fix.** `FailedKeys`. On a connection that pipelines, a failed key stays closed.
+**Fix.** `FailedKeys`. A failed key stays closed on that connection.
 
 | When to open it again | |
 |---|---|
@@ -15,6 +15,7 @@
 
 **Cost.** After a failure such a connection refuses that key for about 2 s, and then has to connect again.
 
-**What cannot be told.** If a connection has never pipelined, and its next command arrives after the error was sent, it is taken to have read the error.
+**Wrong guess.** That a connection which has never pipelined is waiting for its reply. With ioredis, the first of 50,000 commands had an expired id and failed before the second arrived, and later ones applied.
+Now such a connection must also have sent nothing for 2 s. A pipeline with a longer pause after its very first failure cannot be told from a client that has read the error.
 
 **Test.** `FailedCommandTest`.

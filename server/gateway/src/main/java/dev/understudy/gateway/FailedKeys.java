@@ -7,7 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys on which a command has failed, on a connection that pipelines. Any later command may
+ * The keys on which a command has failed, on a connection that may pipeline. Any later command may
  * have been sent before the client read of the failure, so none on those keys may run. Only the
  * failed write's own id shows that the client knows. Otherwise the connection has to be replaced,
  * which is best done once the client has no backlog that its library would carry over.

@@ -42,6 +42,9 @@ final class Session extends ChannelInboundHandlerAdapter
   /** At a stop, a call that starts later might not end within the 35 s. */
   private static final long LAST_START_NANOS = 3_000_000_000L;
 
+  /** A client that has sent nothing behind a command for this long is waiting for its reply. */
+  private static final long WAITING_NANOS = 2_000_000_000L;
+
   private static final int BATCH_BYTES = 64 << 10;
 
   /** What a command has taken from the budget covers a result of about this size too. */
@@ -108,6 +111,7 @@ final class Session extends ChannelInboundHandlerAdapter
     /** A read whose result found no room. It runs again once its reply can go straight out. */
     boolean postponed;
 
+    long calledNanos;
     boolean awaitsNews;
     Catalog.@Nullable Invocation invocation;
     @Nullable Object reply;
@@ -297,6 +301,7 @@ final class Session extends ChannelInboundHandlerAdapter
 
   private void call(Exchange exchange, @Nullable Chain chain) {
     Catalog.Invocation call = Objects.requireNonNull(exchange.invocation);
+    exchange.calledNanos = cluster.environment().nanos();
     // Commands behind a chained read may have run by the time that it could run again.
     boolean repeatable = chain == null && !call.method().write();
     CompletableFuture<byte[]> answer =
@@ -372,7 +377,8 @@ final class Session extends ChannelInboundHandlerAdapter
         outcome == Outcome.REFUSED
             ? Replies.Failure.notRun(call.id() != null, reason)
             : new Replies.Failure(outcome.name(), reason);
-    if (pipelines || !assembler.isBetweenCommands() || !hasRoom()) {
+    boolean waited = cluster.environment().nanos() - exchange.calledNanos > WAITING_NANOS;
+    if (pipelines || !waited || !assembler.isBetweenCommands() || !hasRoom()) {
       failedKeys.onFailure(call, exchange.position);
     }
     advance(call.key());

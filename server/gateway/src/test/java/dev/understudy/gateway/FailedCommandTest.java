@@ -65,11 +65,23 @@ class FailedCommandTest extends GatewayFixture {
   }
 
   @Test
-  void aClientThatWaitsForEachReplyMayTryAgainAtOnce() throws Exception {
+  void aQuickFailureMayHaveOvertakenTheRestOfItsPipeline() throws Exception {
     RespClient client = connect();
     cluster.script = StubCluster.Call::refuse;
     assertStarts("-REFUSED", client.ask("DOCS.PUT d 1"));
     echo();
+    assertStarts("-REFUSED", client.ask("DOCS.PUT d 2"));
+  }
+
+  @Test
+  void aClientThatWaitsForEachReplyMayTryAgainAtOnce() throws Exception {
+    RespClient client = connect();
+    client.send("DOCS.PUT d 1");
+    StubCluster.Call call = cluster.nextCall();
+    Thread.sleep(2100);
+    echo();
+    call.refuse();
+    assertStarts("-REFUSED", client.read());
     assertEquals("[d, 1]", client.ask("DOCS.PUT d 1"));
   }
 

@@ -27,7 +27,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -50,6 +52,10 @@ final class StubCluster implements AutoCloseable {
   private final RealEnvironment env;
   private final List<Connection> clients = new ArrayList<>();
   private final List<Gateway> gateways = new ArrayList<>();
+
+  /** By the serial of the one client's calls. */
+  private final Map<Long, Long> latestTags = new HashMap<>();
+
   private volatile Schema schema;
 
   /** A call as the node got it. */
@@ -85,7 +91,11 @@ final class StubCluster implements AutoCloseable {
     }
 
     private void answer(Status status, byte[] body) {
-      env.execute(() -> channel.send(new CallMessage.Response(tag, status, body)));
+      env.execute(
+          () -> {
+            long latest = latestTags.getOrDefault(tag >>> Byte.SIZE, tag);
+            channel.send(new CallMessage.Response(latest, status, body));
+          });
     }
   }
 
@@ -162,8 +172,6 @@ final class StubCluster implements AutoCloseable {
   }
 
   private final class Node implements Channel.Handler<CallMessage> {
-    private long lastSerial;
-
     @Override
     public void onMessage(Channel<CallMessage> channel, CallMessage message) {
       if (message instanceof CallMessage.Ping) {
@@ -178,10 +186,7 @@ final class StubCluster implements AutoCloseable {
 
     /** The client repeats a call that waits for long, and a tag's last byte counts its attempts. */
     private boolean isNew(CallMessage.Request request) {
-      long serial = request.tag() >>> Byte.SIZE;
-      boolean isNew = serial > lastSerial;
-      lastSerial = Math.max(lastSerial, serial);
-      return isNew;
+      return latestTags.put(request.tag() >>> Byte.SIZE, request.tag()) == null;
     }
 
     @Override
