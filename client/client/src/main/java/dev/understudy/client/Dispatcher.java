@@ -182,7 +182,7 @@ final class Dispatcher implements NodeConnection.Listener {
     if (link != null
         && now - oldest.sentNanos >= links.pace.beyondUsual(RESEND_AFTER_NANOS)
         && link.isDrained()
-        && (lane.relayed || !link.carriesLargeAnswers(now))) {
+        && (lane.relayed || !link.carriesLargeMessages(now))) {
       env.reached("client resends an unanswered call");
       lane.relayChoice++;
       lane.recall(false);

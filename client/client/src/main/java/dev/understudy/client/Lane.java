@@ -188,7 +188,7 @@ final class Lane {
     writesInFlight += call.id == null ? 0 : 1;
     link.openCalls++;
     link.outbox.movingCalls += stalled ? 0 : 1;
-    link.send(call.request(relayed));
+    link.send(call, relayed, now);
   }
 
   private void unqueue(Call call) {

@@ -52,6 +52,7 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
    */
   private @Nullable Rival rival;
 
+  private Upload upload = new Upload();
   private long rivalNanos;
   private long heardNanos;
   private long largeAnswerNanos;
@@ -121,8 +122,18 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
 
   void send(CallMessage message) {
     if (channel != null) {
+      if (message instanceof CallMessage.Ping) {
+        upload.onPing();
+      }
       channel.send(message);
     }
+  }
+
+  void send(Call call, boolean relayed, long now) {
+    if (call.command.length >= LARGE_BYTES) {
+      upload.onSent(call.command.length, now);
+    }
+    send(call.request(relayed));
   }
 
   /** For how long the node has owed an answer beyond the usual, or 0. */
@@ -143,9 +154,9 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
     return heardNanos > nanos;
   }
 
-  /** Whether an answer may be late only because it waits behind large ones. */
-  boolean carriesLargeAnswers(long now) {
-    return now - largeAnswerNanos < FIRST_PATIENCE_NANOS;
+  /** Whether an answer may be late only because it waits behind large messages. */
+  boolean carriesLargeMessages(long now) {
+    return now - largeAnswerNanos < FIRST_PATIENCE_NANOS || upload.isRecent(now);
   }
 
   boolean isDrained() {
@@ -167,13 +178,16 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
         return;
       }
     }
+    if (askedNanos != 0 && upload.goesOn(channel, now)) {
+      askedNanos = now;
+    }
     if (!cutOff && unreachableNanos(now) > 0 && now - checkedNanos >= QUIET_NANOS) {
       checkedNanos = now;
       cutOff = channel.unacknowledgedNanos() >= QUIET_NANOS;
     }
     if (askedNanos == 0 && now - heardNanos >= links.pace.stretch(QUIET_NANOS)) {
       askedNanos = now;
-      channel.send(new CallMessage.Ping());
+      send(new CallMessage.Ping());
     } else if (askedNanos != 0 && now - askedNanos >= links.pace.beyondUsual(patience(channel))) {
       abandon();
     } else if (askedNanos != 0) {
@@ -248,6 +262,7 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
       failedNanos = sinceNanos;
     }
     askedNanos = 0;
+    upload = new Upload();
     nextDialNanos = now + Math.min(10 * REDIAL_NANOS, REDIAL_NANOS + (now - failedNanos) / 10);
     ticket = links.redials.takeTicket(now);
     links.listener.onLost(this, undelivered, NodeIds.processName(node) + ": " + reason);
@@ -282,6 +297,8 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
     if (message instanceof CallMessage.Response response) {
       largeAnswerNanos = response.body().length >= LARGE_BYTES ? heardNanos : largeAnswerNanos;
       patienceNanos = FIRST_PATIENCE_NANOS;
+    } else if (message instanceof CallMessage.Pong) {
+      upload.onPong(heardNanos);
     }
     links.listener.onMessage(this, message);
   }

@@ -2,10 +2,16 @@ package dev.understudy.emulator;
 
 /** Bandwidth that is handed out first come, first served. */
 final class Bandwidth {
-  private final double nanosPerByte;
+  long mbit;
+  private double nanosPerByte;
   private long freeAt;
 
   Bandwidth(long mbit) {
+    setMbit(mbit);
+  }
+
+  void setMbit(long mbit) {
+    this.mbit = mbit;
     nanosPerByte = 8000.0 / mbit;
   }
 

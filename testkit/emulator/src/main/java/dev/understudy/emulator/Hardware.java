@@ -23,7 +23,7 @@ public record Hardware(
   }
 
   /** How many bytes a connection may have under way: enough to fill an idle link. */
-  long windowBytes() {
-    return Math.max(128 << 10, latencyNanos * networkMbit / 2000);
+  long windowBytes(long mbit) {
+    return Math.max(128 << 10, latencyNanos * mbit / 2000);
   }
 }

@@ -189,6 +189,12 @@ public final class Machine {
     extraDelayNanos = delay.toNanos();
   }
 
+  /** Changes the speed of its link, both ways. */
+  public void limitNetwork(long mbit) {
+    out.setMbit(mbit);
+    in.setMbit(mbit);
+  }
+
   /**
    * Lets code that runs on this machine reach state that machines share: the action runs on the
    * world's thread after this window, in order of time and then of machine.

@@ -113,7 +113,11 @@ abstract class Transmitter {
   }
 
   private long burstLimit() {
-    return machine.world.hardware.windowBytes() / BURSTS_PER_WINDOW;
+    return windowBytes() / BURSTS_PER_WINDOW;
+  }
+
+  private long windowBytes() {
+    return machine.world.hardware.windowBytes(Math.min(machine.out.mbit, remote.in.mbit));
   }
 
   private void pump() {
@@ -143,7 +147,7 @@ abstract class Transmitter {
     if (peer == null) {
       return packet.kind == Packet.Kind.DIAL;
     }
-    return packet.bytes == 0 || unacknowledgedBytes < machine.world.hardware.windowBytes();
+    return packet.bytes == 0 || unacknowledgedBytes < windowBytes();
   }
 
   private boolean loses(Packet packet) {

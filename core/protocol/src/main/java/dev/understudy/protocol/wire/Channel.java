@@ -25,6 +25,7 @@ public final class Channel<M> {
   private final Handler<M> handler;
   private @Nullable Connection connection;
   private @Nullable Encoder buffer;
+  private @Nullable Pieces pieces;
   private boolean greeted;
   private boolean fromOutside;
 
@@ -37,6 +38,9 @@ public final class Channel<M> {
     default void expect(List<M> messages) {}
 
     void onMessage(Channel<M> channel, M message);
+
+    /** A piece of a long frame has come. See {@link Channel#usePieces}. */
+    default void onPiece() {}
 
     /** The channel ended, other than by {@link Channel#close}. */
     void onClosed(Channel<M> channel, Ending ending, String reason);
@@ -70,6 +74,11 @@ public final class Channel<M> {
     return new Frames();
   }
 
+  /** Lets long frames travel in pieces. Both ends must ask for it before the first such frame. */
+  public void usePieces() {
+    pieces = new Pieces();
+  }
+
   /** Queues a message for the end of this turn. Does nothing once closed. */
   public void send(M message) {
     if (connection == null) {
@@ -93,7 +102,9 @@ public final class Channel<M> {
     Encoder full = buffer;
     if (full != null) {
       buffer = null;
-      if (connection != null) {
+      if (connection != null && pieces != null && full.length() > 2 * Pieces.BYTES) {
+        Pieces.send(connection, full.array(), full.length());
+      } else if (connection != null) {
         connection.send(full.array(), full.length());
       }
       switchboard.returnBuffer(full);
@@ -158,11 +169,30 @@ public final class Channel<M> {
   private final class Frames implements Receiver {
     @Override
     public void onFrame(byte[] bytes, int offset, int length) {
-      Decoder in = new Decoder(bytes, offset, length);
       if (!greeted) {
-        onGreeting(in);
+        onGreeting(new Decoder(bytes, offset, length));
+      } else if (pieces != null && Pieces.isPiece(bytes, offset, length)) {
+        onPiece(pieces, bytes, offset, length);
+      } else {
+        onMessages(new Decoder(bytes, offset, length));
+      }
+    }
+
+    private void onPiece(Pieces earlier, byte[] bytes, int offset, int length) {
+      Decoder whole;
+      try {
+        whole = earlier.add(bytes, offset, length);
+      } catch (MalformedException bad) {
+        reject("malformed message: " + bad.getMessage());
         return;
       }
+      handler.onPiece();
+      if (whole != null) {
+        onMessages(whole);
+      }
+    }
+
+    private void onMessages(Decoder in) {
       while (connection != null && in.remaining() > 0) {
         List<M> messages = new ArrayList<>(Math.min(AHEAD_MESSAGES, 1 + in.remaining() / 8));
         try {

@@ -46,6 +46,7 @@ final class Leases {
       PeerMessage.Health health,
       PeerMessage.DiskNews disk,
       int idLimitMillis,
+      long pieces,
       boolean urgent) {
     Heartbeat echoed = lastReceived;
     long echoNanos = echoed == null ? 0 : echoed.sentNanos();
@@ -59,6 +60,7 @@ final class Leases {
         health,
         disk,
         idLimitMillis,
+        pieces,
         urgent);
   }
 }

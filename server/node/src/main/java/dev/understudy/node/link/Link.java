@@ -33,6 +33,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private @Nullable Channel<PeerMessage> channel;
   private Member remote = Member.NOBODY;
   private Leases leases = new Leases();
+  private Congestion congestion;
   private Health health = Health.WELL;
   private DiskNews disk = DiskNews.NONE;
   private int users;
@@ -43,6 +44,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private boolean heartbeatMayRide;
   private boolean roundDue;
   private long heartbeatSentNanos;
+  private long openedNanos;
 
   /** When the peer last spoke, if that was after the last tick; otherwise 0. */
   private long spokeNanos;
@@ -65,6 +67,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     this.links = links;
     this.env = links.env;
     this.peer = peer;
+    congestion = new Congestion(links.timing);
     heardAt = links.clock.awakeNanos();
     usedAt = heardAt;
   }
@@ -138,6 +141,30 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return leases.answeredNanos() >= nanos;
   }
 
+  /** Whether what was sent at that time, or the answer to it, may be moving up a long queue. */
+  public boolean stillCarries(long sentNanos) {
+    return isCongested() && !answeredSince(sentNanos);
+  }
+
+  /** For how long it has been congested without a break. */
+  public long congestedNanos() {
+    return congestion.ageNanos(links.clock.awakeNanos());
+  }
+
+  /** The age of the latest heartbeat that the peer has answered. */
+  public long lagNanos() {
+    return links.clock.turnNanos() - Math.max(openedNanos, leases.answeredNanos());
+  }
+
+  /** Makes this node complain of the peer for as long as the link stays congested. */
+  public void onTooSlow() {
+    congestion.markHarmful();
+  }
+
+  private boolean isCongested() {
+    return congestion.lasts(links.clock.awakeNanos());
+  }
+
   /** Asks the peer for a prompt grant. */
   public void requestRound() {
     if (!roundDue) {
@@ -206,6 +233,8 @@ public final class Link implements Channel.Handler<PeerMessage> {
     heartbeats = remote.equals(hello.sender()) ? heartbeats : 0;
     remote = hello.sender();
 
+    opened.usePieces();
+    openedNanos = env.nanos();
     up = true;
     refused = false;
     health = Health.WELL;
@@ -245,6 +274,22 @@ public final class Link implements Channel.Handler<PeerMessage> {
   }
 
   @Override
+  public void onPiece() {
+    spokeNanos = links.clock.turnNanos();
+    congestion.onPiece();
+    onPiecesMoved();
+  }
+
+  /** Heartbeats cannot be answered before what is ahead of them has arrived. */
+  private void onPiecesMoved() {
+    answeredAt = links.clock.awakeNanos();
+    if (lagNanos() > 2 * Math.max(links.timing.hiccupNanos(), 2 * links.timing.heartbeatNanos())) {
+      congestion.prolong(answeredAt);
+      steadyAt = answeredAt;
+    }
+  }
+
+  @Override
   public void onClosed(Channel<PeerMessage> closed, Channel.Ending ending, String reason) {
     refused = ending == Channel.Ending.REFUSED;
     disconnect();
@@ -266,7 +311,8 @@ public final class Link implements Channel.Handler<PeerMessage> {
       return false;
     }
     // TCP backs off on a silent connection, so a fresh one finds a healed network sooner.
-    long patience = up ? 2 * timing.setbackNanos() : timing.setbackNanos();
+    int setbacks = isCongested() ? Congestion.PATIENCE_SETBACKS : up ? 2 : 1;
+    long patience = setbacks * timing.setbackNanos();
     if (channel != null && awake - Math.max(heardAt, connectedAt) > patience) {
       refused = false;
       disconnect();
@@ -321,6 +367,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     // Peers that start together are all busy loading code and opening their partitions.
     boolean starting = !isSettled() && links.isStarting();
     int setbacks = starting ? Patience.NOISE_SETBACKS : links.doubtsItself() ? 1 : 0;
+    setbacks = Math.max(setbacks, isCongested() ? Congestion.PATIENCE_SETBACKS : 0);
     return Math.max(silenceNanos(), setbacks * links.timing.setbackNanos());
   }
 
@@ -346,7 +393,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
       return refused ? Suspicion.Reason.DEAD : Suspicion.Reason.SILENT;
     } else if (up && health == Health.DISK_STOPPED) {
       return Suspicion.Reason.DISK_STOPPED;
-    } else if (up && isUnheard(awake)) {
+    } else if (up && (isUnheard(awake) || congestion.isHarmful(awake))) {
       return Suspicion.Reason.STALLED;
     }
     return null;
@@ -396,7 +443,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
 
   /** Whether {@link #wallOffsetMillis} is recent. */
   boolean tellsTime() {
-    return up && leases.grantedNanos() != 0;
+    return up && leases.grantedNanos() != 0 && !isCongested();
   }
 
   long wallOffsetMillis() {
@@ -411,6 +458,9 @@ public final class Link implements Channel.Handler<PeerMessage> {
     }
     heartbeats++;
     leases.onHeartbeat(beat, now);
+    if (congestion.onPeerCounted(beat.pieces())) {
+      onPiecesMoved();
+    }
     health = beat.health();
     wallOffsetMillis = NodeClock.offsetOf(beat.sentWallMillis(), now);
     if (beat.disk().timings() != disk.timings() && disk.timings() != 0) {
@@ -446,6 +496,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
             ownHealth(),
             links.disk.news(),
             links.idLimitMillis(),
+            congestion.piecesHere(),
             urgent));
   }
 
@@ -477,6 +528,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
       // Followers read the grace that they owe before the leases are forgotten.
       links.listener.onDown(this);
       leases = new Leases();
+      congestion = new Congestion(links.timing);
       beforeHeartbeat.clear();
       wakeWaiters();
     }

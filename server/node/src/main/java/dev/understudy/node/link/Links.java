@@ -294,6 +294,13 @@ public final class Links {
     }
 
     @Override
+    public void onPiece() {
+      if (link != null) {
+        link.onPiece();
+      }
+    }
+
+    @Override
     public void onClosed(Channel<PeerMessage> channel, Channel.Ending ending, String reason) {
       if (link != null) {
         link.onClosed(channel, ending, reason);

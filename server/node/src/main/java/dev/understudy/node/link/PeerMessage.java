@@ -25,6 +25,7 @@ public sealed interface PeerMessage {
    *
    * @param leaseNanos the length of the grant, counted from the echoed time
    * @param idLimitMillis the longest window of request ids that the sender has room for
+   * @param pieces how many pieces of long frames the sender has received on this connection
    * @param urgent whether to answer at once
    */
   record Heartbeat(
@@ -36,6 +37,7 @@ public sealed interface PeerMessage {
       Health health,
       DiskNews disk,
       int idLimitMillis,
+      long pieces,
       boolean urgent)
       implements PeerMessage {}
 
@@ -195,7 +197,7 @@ public sealed interface PeerMessage {
     out.putByte(beat.health.ordinal());
     out.putVar(beat.disk.waitNanos).putVar(beat.disk.tookNanos);
     out.putVar(beat.disk.timings).putVar(beat.disk.storeNanos);
-    out.putVar(beat.idLimitMillis).putBoolean(beat.urgent);
+    out.putVar(beat.idLimitMillis).putVar(beat.pieces).putBoolean(beat.urgent);
   }
 
   private static Heartbeat decodeHeartbeat(Decoder in) {
@@ -208,6 +210,7 @@ public sealed interface PeerMessage {
         Records.choose(Health.ALL, in.getByte()),
         new DiskNews(in.getVar(), in.getVar(), in.getVar(), in.getVar()),
         in.getVarInt(),
+        in.getVar(),
         in.getBoolean());
   }
 }

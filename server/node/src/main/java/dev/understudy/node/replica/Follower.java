@@ -23,6 +23,12 @@ final class Follower {
 
   private static final long MAX_BACKLOG_BYTES = 8 << 20;
 
+  /** How long a congested link may hold up what could be committed without it. */
+  private static final long OUTRUN_NANOS = 3_000_000_000L;
+
+  /** The same for the only link to another machine: the largest write takes 7 s at 20 Mbit/s. */
+  private static final long SOLE_LINK_NANOS = 9_000_000_000L;
+
   /** What the configuration makes of the replica. */
   enum Role {
     MEMBER,
@@ -66,6 +72,12 @@ final class Follower {
   private boolean reading;
   private boolean queued;
   private long progressAt;
+  private long progressNanos;
+
+  /** An index that another member has and it lacks, behind a congested link, and since when. */
+  private long lackedIndex = -1;
+
+  private long lackedSince;
 
   Follower(Primary primary, Member member, Role role) {
     this.primary = primary;
@@ -143,13 +155,46 @@ final class Follower {
     return Objects.requireNonNull(opened);
   }
 
-  /** For how long it has owed an answer, on the awake clock. */
+  /** For how long it has owed an answer, on the awake clock, to what has had time to arrive. */
   long overdueNanos() {
     boolean owes = !isFenced() || (primary.isLeading() && ackedIndex < log.lastIndex() && !queued);
+    long awake = replica.node.parts.clock().awakeNanos();
     if (!owes) {
       noteProgress();
+    } else if (link.stillCarries(progressNanos)) {
+      progressAt = awake;
+      limitCongestion(awake);
     }
-    return replica.node.parts.clock().awakeNanos() - progressAt;
+    return awake - progressAt;
+  }
+
+  /**
+   * Where every member is as far behind, it is this node's own link that is full, and nothing is
+   * gained by doing without one.
+   */
+  private void limitCongestion(long awake) {
+    if (!isRequired()) {
+      return;
+    }
+    boolean sole = true;
+    long savedIndex = -1;
+    for (Follower other : primary.followers) {
+      if (other != this && other.role == Role.MEMBER && other.isOnAnotherMachine()) {
+        sole = false;
+        savedIndex = Math.max(savedIndex, other.ackedIndex);
+      }
+    }
+    if (ackedIndex >= lackedIndex) {
+      lackedIndex = savedIndex;
+      lackedSince = awake;
+    }
+    boolean tooSlow =
+        sole
+            ? link.congestedNanos() > SOLE_LINK_NANOS && link.lagNanos() > OUTRUN_NANOS
+            : awake - lackedSince > OUTRUN_NANOS;
+    if (tooSlow) {
+      link.onTooSlow();
+    }
   }
 
   boolean holds(long answeredTicket) {
@@ -172,6 +217,7 @@ final class Follower {
     stage = Stage.DETACHED;
     opened = null;
     ackedIndex = -1;
+    lackedIndex = -1;
     fitness = Fitness.DAMAGED;
     commitNoticeDue = false;
     cacheAfterIndex = Long.MAX_VALUE;
@@ -372,5 +418,6 @@ final class Follower {
 
   void noteProgress() {
     progressAt = replica.node.parts.clock().awakeNanos();
+    progressNanos = replica.node.parts.clock().turnNanos();
   }
 }

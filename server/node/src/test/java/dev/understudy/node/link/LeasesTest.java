@@ -21,9 +21,9 @@ class LeasesTest {
   @BeforeEach
   void grant() {
     backup.onHeartbeat(
-        primary.next(1000 * MS, 1000, 0, Health.WELL, DiskNews.NONE, 0, false), 9100 * MS);
+        primary.next(1000 * MS, 1000, 0, Health.WELL, DiskNews.NONE, 0, 0, false), 9100 * MS);
     primary.onHeartbeat(
-        backup.next(9200 * MS, 77, 500 * MS, Health.WELL, DiskNews.NONE, 0, false), 1300 * MS);
+        backup.next(9200 * MS, 77, 500 * MS, Health.WELL, DiskNews.NONE, 0, 0, false), 1300 * MS);
   }
 
   @Test

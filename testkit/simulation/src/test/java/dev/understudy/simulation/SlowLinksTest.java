@@ -1,0 +1,118 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import dev.understudy.client.Outcome;
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.operations.Event;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes that take a link seconds to carry, with heartbeats waiting behind them. */
+class SlowLinksTest {
+  private static final Seen VERDICT =
+      Seen.decided(Event.Kind.NODE_SILENT, Event.Kind.NODE_STALLED, Event.Kind.NODE_DEAD);
+
+  @ParameterizedTest
+  @CsvSource({"1, 3, 1", "2, 3, 3", "3, 2, 3"})
+  void largeWritesCommitOnSlowLinksAndAreNoFailure(long seed, long replicas, int writes) {
+    try (Story story = new Story(seed, "fleet.partitions", 12L, "fleet.replicas", replicas)) {
+      story.nodes().forEach(node -> node.limitNetwork(20));
+      long version = story.config().version();
+      List<StoryClient.Pending> calls = new ArrayList<>();
+      for (int i = 0; i < writes; i++) {
+        calls.add(story.client.sendAppend(kilobytes(4000)));
+      }
+      story.run(ofSeconds(2));
+      calls.addAll(writeToEveryPartition(story));
+      assertAllSucceedWithin(ofSeconds(13), story, calls);
+      assertEquals(0, story.count(VERDICT));
+      assertEquals(version, story.config().version());
+    }
+  }
+
+  @Test
+  void loopsThatShareOneFullLinkAreNotTakenForSilent() {
+    try (Story story = new Story(1, "fleet.nodes", 9L, "fleet.partitions", 36L)) {
+      story.nodes().forEach(node -> node.limitNetwork(5));
+      List<StoryClient.Pending> calls = new ArrayList<>();
+      for (int i = 0; i < 16; i++) {
+        calls.add(story.client.send("append", "user" + i, kilobytes(500)));
+      }
+      assertAllSucceedWithin(Story.LIMIT, story, calls);
+      assertEquals(0, story.count(VERDICT));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {4, 6, 9})
+  void oneBackupThatFallsEverFurtherBehindIsLeftOut(long mbit) {
+    try (Story story = new Story(mbit)) {
+      story.node(story.backups().get(0)).limitNetwork(mbit);
+      List<StoryClient.Pending> calls = new ArrayList<>();
+      for (int i = 0; i < 60; i++) {
+        calls.add(story.client.sendAppend(kilobytes(1000)));
+        story.run(ofMillis(500));
+        if (i >= 16) {
+          assertEquals(Outcome.OK, calls.get(i - 16).outcome, "write " + (i - 16) + " after 8 s");
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 6", "2, 14"})
+  void oneSlowBackupDoesNotHoldUpItsPrimarysPartitions(long replicas, int seconds) {
+    try (Story story = new Story(1, "fleet.partitions", 12L, "fleet.replicas", replicas)) {
+      story.node(story.backups().get(0)).limitNetwork(4);
+      List<StoryClient.Pending> calls = new ArrayList<>();
+      for (int i = 0; i < 4; i++) {
+        calls.add(story.client.sendAppend(kilobytes(4000)));
+      }
+      story.run(ofMillis(500));
+      calls.addAll(writeToEveryPartition(story));
+      assertAllSucceedWithin(ofSeconds(seconds), story, calls);
+    }
+  }
+
+  @Test
+  void aPrimaryThatStopsInTheMiddleOfALargeWriteIsReplaced() {
+    try (Story story = new Story(1)) {
+      story.nodes().forEach(node -> node.limitNetwork(20));
+      int primary = story.primary();
+      StoryClient.Pending large = story.client.sendAppend(kilobytes(4000));
+      story.run(ofSeconds(3));
+      assertNull(large.outcome);
+      story.stop(primary, Machine::pause);
+      assertEquals(Outcome.OK, large.await());
+      assertNotEquals(primary, story.primary());
+    }
+  }
+
+  private static List<StoryClient.Pending> writeToEveryPartition(Story story) {
+    List<StoryClient.Pending> calls = new ArrayList<>();
+    for (int i = 0; i < 60; i++) {
+      calls.add(story.client.send("append", "user" + i, "small"));
+    }
+    return calls;
+  }
+
+  private static void assertAllSucceedWithin(
+      Duration limit, Story story, List<StoryClient.Pending> calls) {
+    story.world.runUntil(() -> calls.stream().allMatch(call -> call.outcome != null), limit);
+    assertEquals(0, calls.stream().filter(call -> call.outcome != Outcome.OK).count(), "open");
+  }
+
+  private static String kilobytes(int count) {
+    return "x".repeat(count << 10);
+  }
+}
