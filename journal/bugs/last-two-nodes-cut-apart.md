@@ -8,6 +8,8 @@
 
 No rule of the model changes: it already lets any primary propose itself alone, and the managers' compare-and-set lets only one end do so. The P4 check now owes service in this case.
 
+**The first version had a bug,** which one run of the tester's script with two nodes showed: one write waited 42 s. A write that comes after the ends have swapped once is not logged, and the [fix for reads](reads-count-as-a-writes-wait.md) forgot its wait at each new term, before the client had sent it again. The wait is now kept for 3 s into a term. `CutNodesTest.soTheyDoWheneverTheFirstWriteComes` guards that.
+
 **Cost.** During such a cut writes rest on one disk, where they used to wait.
 
 **Tests.** `CutNodesTest.theLastTwoGoOnWithOneCopyAfterTheWaitAndWithTwoAfterTheCut` and `soDoesAPrimaryWhoseOnlyBackupDiesDuringItsCutFromTheThird`.

@@ -77,6 +77,18 @@ class CutNodesTest {
     }
   }
 
+  /** The two take turns as the primary meanwhile. */
+  @ParameterizedTest
+  @ValueSource(longs = {1500, 3000, 3300, 3600, 4200, 6000, 20_000, 70_000})
+  void soTheyDoWheneverTheFirstWriteComes(long laterMillis) {
+    try (Story story = ofTwoNodes(1, 1)) {
+      story.run(ofSeconds(5));
+      cut(story, 0, 1);
+      story.run(ofMillis(laterMillis));
+      assertEquals(1L, story.client.append("alone"));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void soDoesAPrimaryWhoseOnlyBackupDiesDuringItsCutFromTheThird(long seed) {

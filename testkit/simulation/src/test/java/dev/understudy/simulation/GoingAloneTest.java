@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
@@ -13,6 +14,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a partition may save writes on one machine (rule 1). */
 class GoingAloneTest {
@@ -42,6 +44,38 @@ class GoingAloneTest {
       story.world.after(ofSeconds(seconds), () -> disk.stall(false));
       assertEquals(2L, story.client.append("after"));
       assertEquals(goesAlone, story.config().alone());
+    }
+  }
+
+  /** Its log is open after a few syncs, and a stand-in needs no more. */
+  @Test
+  @ExpectedToFail(
+      value = "a node registers only once all of its stores are open",
+      withExceptions = AssertionError.class)
+  void aMachineWhoseStoresAreSlowToOpenStandsInMeanwhile() {
+    try (Story story =
+        new Story(
+            1,
+            "fleet.partitions",
+            32,
+            "settings.store",
+            "disk",
+            "settings.workers",
+            8,
+            "settings.checkpoint_bytes",
+            "8KB",
+            "settings.segment_bytes",
+            "8KB")) {
+      for (int user = 0; user < 100; user++) {
+        story.client.send("append", "user" + user, "x".repeat(3000)).result();
+      }
+      story.run(ofSeconds(10));
+      int starting = story.backups().get(0);
+      story.backups().forEach(backup -> story.stop(backup, Machine::kill));
+      story.start(starting);
+      story.node(starting).drive().slow(ofMillis(800));
+      story.client.append("after");
+      assertFalse(story.config().alone());
     }
   }
 

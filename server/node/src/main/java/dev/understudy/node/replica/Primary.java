@@ -34,6 +34,9 @@ final class Primary implements Role {
     RESIGNED
   }
 
+  /** A write that an earlier term turned away unlogged is back by then, if anyone still waits. */
+  private static final long RESEND_NANOS = 3_000_000_000L;
+
   final Replica replica;
   final long term;
   final Admission.Share share;
@@ -59,6 +62,7 @@ final class Primary implements Role {
   /** Since when a caller has waited for a commit and none has come, or 0. */
   private long askedNanos;
 
+  private long openedNanos;
   private long firstIndex = Long.MAX_VALUE;
 
   /** Whether this partition is in the node's list of those that need ticks. */
@@ -165,7 +169,9 @@ final class Primary implements Role {
         && isLeading()
         && !isCommitAwaited()) {
       askedNanos = 0;
-      replica.writeWaitsSinceNanos = 0;
+      if (parts.clock().turnNanos() - openedNanos >= RESEND_NANOS) {
+        replica.writeWaitsSinceNanos = 0;
+      }
     }
   }
 
@@ -296,6 +302,7 @@ final class Primary implements Role {
     followers.releaseFormers();
     takeover = null;
     phase = Phase.LEADING;
+    openedNanos = parts.clock().turnNanos();
     replica.announce(Activity.LEADING);
     firstIndex = replica.log.lastIndex() + 1;
     append(
