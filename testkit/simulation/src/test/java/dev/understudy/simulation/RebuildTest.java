@@ -40,7 +40,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Managers that have lost their disks are made again from what the nodes store. */
 class RebuildTest {
@@ -72,9 +71,6 @@ class RebuildTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a manager that did not answer gets no seat until an operator adds it",
-      withExceptions = AssertionError.class)
   void aManagerThatMissedTheRebuildIsSeatedWhenItReturns() {
     try (Story story = new Story(1)) {
       story.client.append("before");

@@ -439,6 +439,7 @@ final class Rebuild {
     late.forEach(each -> raft.add(each.id(), each.address()));
     if ((unseated.isEmpty() || env.nanos() - roundNanos > LATE_NANOS)
         && seats.stream().allMatch(seat -> seat.voter() || !present.contains(seat.id()))) {
+      new Stragglers(self, unseated).call();
       long voters = seats.stream().filter(Seat::voter).count();
       end(
           done(
@@ -449,7 +450,7 @@ final class Rebuild {
                       ? ""
                       : ". None answers at "
                           + unseated
-                          + ": start it, and run `understudy add-manager`")));
+                          + ": start it, and if `status` does not list it then, run `understudy add-manager`")));
     }
   }
 
