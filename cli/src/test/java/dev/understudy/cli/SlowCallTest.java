@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Rows;
 import dev.understudy.api.ServiceException;
 import dev.understudy.api.Store;
 import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
@@ -30,6 +32,7 @@ import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.memory.MemoryEngine;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -56,7 +60,8 @@ class SlowCallTest implements Host.Events {
 
   @TempDir Path directory;
 
-  private final BoundService service = Services.bind(Counter.class);
+  private BoundService service = Services.bind(Counter.class);
+  private volatile double heapShare;
   private final long[] lastIndex = new long[2];
   private RealEnvironment env;
   private @Nullable RocksStore store;
@@ -84,6 +89,12 @@ class SlowCallTest implements Host.Events {
     @dev.understudy.api.Write
     long addOnTwoThreads(@Key String key);
 
+    @dev.understudy.api.Write
+    long fill(@Key String key);
+
+    @dev.understudy.api.Write
+    long callsOfThisInstance(@Key String key);
+
     @Read
     long readWithoutEnd(@Key String key);
 
@@ -91,9 +102,31 @@ class SlowCallTest implements Host.Events {
     long sleep(@Key String key);
   }
 
+  public interface Sleeping {
+    @Read
+    long sleep(@Key String key) throws InterruptedException;
+  }
+
+  public static final class Sleeper implements Sleeping, HeapState<Long> {
+    @Override
+    public long sleep(String key) throws InterruptedException {
+      Thread.sleep(Long.MAX_VALUE);
+      return 0;
+    }
+
+    @Override
+    public Long save() {
+      return 0L;
+    }
+
+    @Override
+    public void load(Long state) {}
+  }
+
   public static final class Counter implements Counting {
     private final Store store;
     private long cached = -1;
+    private long calls;
     private volatile byte[] litter = {};
 
     public Counter(Store store) {
@@ -154,6 +187,17 @@ class SlowCallTest implements Host.Events {
     public long addOnTwoThreads(String key) {
       add(key);
       return CompletableFuture.supplyAsync(() -> add(key), task -> new Thread(task).start()).join();
+    }
+
+    @Override
+    public long fill(String key) {
+      IntStream.range(2, 12).forEach(row -> store.rows(key).put(Rows.key(row), new byte[500_000]));
+      return 0;
+    }
+
+    @Override
+    public long callsOfThisInstance(String key) {
+      return ++calls;
     }
 
     @Override
@@ -256,6 +300,59 @@ class SlowCallTest implements Host.Events {
     assertEquals(1L, write(0, "addAfterMuchGarbage").join());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLargeWriteWaitsForOthersToCommitAndASmallOneDoesNot(boolean disk) {
+    start(disk, new CallLimits(Long.MAX_VALUE, 16 << 20, Long.MAX_VALUE / 2));
+    Entry open = run(0, "fill").join();
+
+    Entry refused = run(1, "fill").join();
+    assertEquals(Status.OVERLOADED, refused.effect().status());
+    commit(1, refused).join();
+    assertEquals(1L, write(1, "add").join());
+
+    commit(0, open).join();
+    assertEquals(0L, write(1, "fill").join());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHeapThatFillsCostsTheInstancesTheirFieldsAndTheStoreNothing(boolean disk) {
+    start(disk, CallLimits.NO_TIME_LIMIT);
+    assertEquals(1L, write(0, "callsOfThisInstance").join());
+    Entry open = run(0, "add").join();
+
+    heapShare = 0.8;
+    write(1, "add").join();
+    // This timer falls due after the watchdog's.
+    CompletableFuture<Boolean> watched = new CompletableFuture<>();
+    env.execute(() -> env.schedule(100_000_000, () -> watched.complete(true)));
+    watched.join();
+    commit(0, open).join();
+
+    assertEquals(1L, write(0, "callsOfThisInstance").join());
+    assertEquals(2L, write(0, "callsOfThisInstance").join());
+    assertEquals(2L, write(0, "add").join());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReadThatHasJustRunOutOfTimeIsNotRunAgain(boolean onHeap) {
+    service = Services.bind(onHeap ? Sleeper.class : Counter.class);
+    start(false, new CallLimits(200_000_000, 1 << 20, 64 << 20));
+    TypedMethod sleep = service.contract().method("sleep");
+    CompletableFuture<byte[]> first = new CompletableFuture<>();
+    CompletableFuture<byte[]> repeat = new CompletableFuture<>();
+    env.execute(
+        () -> {
+          partitions.get(0).read(sleep.encode("k"), (status, result) -> first.complete(result));
+          partitions.get(0).read(sleep.encode("k"), (status, result) -> repeat.complete(result));
+        });
+
+    assertDropped("sleep ran for over 200 ms", first.thenApply(sleep::decode));
+    assertDropped("has just run out of time", repeat.thenApply(sleep::decode));
+  }
+
   private static void assertDropped(String cause, CompletableFuture<Object> call) {
     ServiceException thrown =
         (ServiceException) assertThrows(RuntimeException.class, call::join).getCause();
@@ -268,8 +365,17 @@ class SlowCallTest implements Host.Events {
             RuntimeOptions.server(
                 "slow", new Address("127.0.0.1", 0), directory, Security.LOOPBACK));
     store = disk ? new RocksStore(directory.resolve("store")) : null;
+    Environment gauged =
+        (Environment)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Environment.class},
+                (proxy, method, arguments) ->
+                    method.getName().equals("heapShare")
+                        ? heapShare
+                        : method.invoke(env, arguments));
     Host host =
-        new Host(env, service, StateSettings.DEFAULTS.withCalls(limits), Observer.NONE, this);
+        new Host(gauged, service, StateSettings.DEFAULTS.withCalls(limits), Observer.NONE, this);
     CompletableFuture<List<LiveState>> opened = new CompletableFuture<>();
     env.execute(
         () -> {
@@ -284,15 +390,32 @@ class SlowCallTest implements Host.Events {
 
   /** Runs a write, and commits it at once. */
   private CompletableFuture<Object> write(int partition, String name) {
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    run(partition, name, ran -> apply(partition, ran, answer));
+    return answer.thenApply(service.contract().method(name)::decode);
+  }
+
+  private CompletableFuture<Entry> run(int partition, String name) {
+    CompletableFuture<Entry> ran = new CompletableFuture<>();
+    run(partition, name, ran::complete);
+    return ran;
+  }
+
+  private void run(int partition, String name, Consumer<Entry> then) {
     TypedMethod method = service.contract().method(name);
     long index = ++lastIndex[partition];
     Entry draft = new Entry(1, index, 0, 0, new Write(7, index, 0, 0, method.encode("k")));
-    LiveState state = partitions.get(partition);
+    env.execute(() -> partitions.get(partition).run(draft, then));
+  }
+
+  private CompletableFuture<byte[]> commit(int partition, Entry ran) {
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
-    env.execute(
-        () ->
-            state.run(draft, ran -> state.apply(ran, (status, result) -> answer.complete(result))));
-    return answer.thenApply(method::decode);
+    env.execute(() -> apply(partition, ran, answer));
+    return answer;
+  }
+
+  private void apply(int partition, Entry ran, CompletableFuture<byte[]> answer) {
+    partitions.get(partition).apply(ran, (status, result) -> answer.complete(result));
   }
 
   @AfterEach

@@ -1,6 +1,10 @@
 package dev.understudy.runtime;
 
 import dev.understudy.env.LeftThread;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** A thread whose work can be told to end, if that work calls {@link #check} now and then. */
 public final class Leash extends Thread implements LeftThread {
@@ -69,6 +73,29 @@ public final class Leash extends Thread implements LeftThread {
   @SuppressWarnings("DoNotCallSuggester") // Only rewritten classes call it.
   public static void exit(int status) {
     throw new Error("a service may not call System.exit(" + status + ")");
+  }
+
+  /** Stands in for {@link Runtime#exit} and {@link Runtime#halt}. */
+  @SuppressWarnings("DoNotCallSuggester") // Only rewritten classes call it.
+  public static void exit(Runtime runtime, int status) {
+    throw new Error("a service may not end the process, as it tried to with status " + status);
+  }
+
+  // These take a stream that the JDK makes from nothing, and may fill the heap with.
+  public static <T> Stream<T> checked(Stream<T> source) {
+    return source.peek(each -> check());
+  }
+
+  public static IntStream checked(IntStream source) {
+    return source.peek(each -> check());
+  }
+
+  public static LongStream checked(LongStream source) {
+    return source.peek(each -> check());
+  }
+
+  public static DoubleStream checked(DoubleStream source) {
+    return source.peek(each -> check());
   }
 
   @Override

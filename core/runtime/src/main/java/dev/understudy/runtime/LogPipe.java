@@ -1,6 +1,5 @@
 package dev.understudy.runtime;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.OutputStream;
@@ -25,7 +24,7 @@ public final class LogPipe extends OutputStream {
 
   private final PrintStream sink;
   private final ExecutorService writer =
-      Executors.newSingleThreadExecutor(new DefaultThreadFactory("log-pipe", true));
+      Executors.newSingleThreadExecutor(OwnThreads.factory("log-pipe"));
   private long waitingBytes;
   private long droppedBytes;
 

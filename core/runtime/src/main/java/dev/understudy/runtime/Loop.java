@@ -5,7 +5,6 @@ import dev.understudy.env.Timer;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -48,7 +47,7 @@ final class Loop {
     group =
         new MultiThreadIoEventLoopGroup(
             1,
-            new DefaultThreadFactory(name, true),
+            OwnThreads.factory(name),
             executor -> {
               made.complete(new Poller(executor, ticks));
               return made.join();
@@ -86,7 +85,7 @@ final class Loop {
 
   /** A thread beside the loop, which starts with its first task. */
   ExecutorService newHelper(String job) {
-    return Executors.newSingleThreadExecutor(new DefaultThreadFactory(name + "-" + job, true));
+    return Executors.newSingleThreadExecutor(OwnThreads.factory(name + "-" + job));
   }
 
   /** Hands a task to the loop, from any thread. A stopped loop drops it. */

@@ -1,6 +1,5 @@
 package dev.understudy.runtime;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.Map;
@@ -37,7 +36,7 @@ final class Names {
           1,
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(),
-          new DefaultThreadFactory("names", true));
+          OwnThreads.factory("names"));
   private final Service service;
   private final LongSupplier nanos;
 

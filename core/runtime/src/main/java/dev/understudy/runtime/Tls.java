@@ -61,9 +61,7 @@ public final class Tls {
     Tls tls = new Tls(directory, nameOf(role));
     tls.warnOfExpiry();
     WeakReference<Tls> watched = new WeakReference<>(tls);
-    Thread watcher = new Thread(() -> watch(watched), "tls-keys");
-    watcher.setDaemon(true);
-    watcher.start();
+    OwnThreads.factory("tls-keys").newThread(() -> watch(watched)).start();
     return tls;
   }
 

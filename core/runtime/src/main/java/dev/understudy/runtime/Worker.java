@@ -36,6 +36,7 @@ final class Worker implements Executor {
 
   private void startThread() {
     Leash next = new Leash(this::serve, name);
+    OwnThreads.add(next);
     current = next;
     next.start();
   }

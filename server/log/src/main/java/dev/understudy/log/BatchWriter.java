@@ -163,6 +163,10 @@ final class BatchWriter {
     if (log.segments.isWritable()) {
       writing = changes;
       waiting = new Changes();
+      if (expectedBytes > KEPT_BUFFER_BYTES) {
+        // Growing by doubling would need up to three times the batch at once.
+        out = new Encoder(Math.toIntExact(expectedBytes + KEPT_BUFFER_BYTES));
+      }
       encode(changes);
       lastStartNanos = env.nanos();
       log.segments.append(out, salt, failure -> onWritten(changes, failure));

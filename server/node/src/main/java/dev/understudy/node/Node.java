@@ -253,7 +253,9 @@ public final class Node {
     }
 
     private Health health() {
-      return state.isSaturated() ? Health.SATURATED : Health.WELL;
+      // Each primary bounds what it sends, but together they can outrun this disk.
+      boolean logIsBehind = log.unsyncedBytes() > 2 * options.state().calls().uncommittedBytes();
+      return logIsBehind || state.isSaturated() ? Health.SATURATED : Health.WELL;
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.understudy.process.support.Waiting;
 import dev.understudy.process.web.WebServer;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.LogPipe;
+import dev.understudy.runtime.OwnThreads;
 import dev.understudy.runtime.Ports;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
@@ -57,7 +58,8 @@ public final class Server implements Endpoints.Roles {
 
   /** See {@link RealEnvironment#setTurnGap} for the gap. */
   public Server(String name, ServerOptions options, long turnGapNanos) throws IOException {
-    Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> Halt.process(failure));
+    OwnThreads.add(Thread.currentThread());
+    Thread.setDefaultUncaughtExceptionHandler(OwnThreads::onUncaught);
     this.name = name;
     this.options = options;
     security = options.security.security(Rights.SERVER);
@@ -119,7 +121,9 @@ public final class Server implements Endpoints.Roles {
       WebServer.start(
           options.listening(options.httpPort), security, new Endpoints(this, security.tls()));
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(this::handOver, "handover"));
+    Thread handover = new Thread(this::handOver, "handover");
+    OwnThreads.add(handover);
+    Runtime.getRuntime().addShutdownHook(handover);
     while (leaving || !all(Role::isReady).join()) {
       Waiting.millis(20);
     }

@@ -8,6 +8,7 @@ import dev.understudy.client.Outcome;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.operations.Event;
 import dev.understudy.service.TypedMethod;
 import java.time.Duration;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What happens when machines are too slow for their share of a steady stream of writes. */
 class SaturationTest {
@@ -114,6 +116,29 @@ class SaturationTest {
     story.nodes().forEach(node -> node.scaleProcessorTime(260));
     assertTrue(longestWaitMillis(5000) > 100, "the nodes were meant to fall behind");
     assertEquals(before, configs());
+  }
+
+  @Test
+  void anOverloadEndsOnceItsBacklogIsWorkedOff() {
+    overloadAllFourfold();
+    assertAtMost(Story.LIMIT.toMillis(), longestWaitMillis(6000));
+    assertAtMost(50, longestWaitMillis(2000));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A turn that works off a backlog lasts so long that peers take its node for silent",
+      withExceptions = AssertionError.class)
+  void anOverloadAloneCausesNoFailover() {
+    overloadAllFourfold();
+    story.run(Duration.ofSeconds(6));
+    assertEquals(0, story.count(Seen.decided(Event.Kind.NODE_SILENT)));
+  }
+
+  private void overloadAllFourfold() {
+    story.nodes().forEach(node -> node.scaleProcessorTime(800));
+    story.run(Duration.ofSeconds(6));
+    story.nodes().forEach(node -> node.scaleProcessorTime(100));
   }
 
   private static boolean goesToSlowNode(Config config) {

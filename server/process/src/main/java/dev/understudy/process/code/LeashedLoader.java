@@ -176,7 +176,7 @@ public final class LeashedLoader extends URLClassLoader {
     private final Set<Label> passed = new HashSet<>();
 
     Checks(MethodVisitor next) {
-      super(Opcodes.ASM9, next);
+      super(Opcodes.ASM9, new JdkCalls(next));
     }
 
     @Override
@@ -214,14 +214,6 @@ public final class LeashedLoader extends URLClassLoader {
         checkArray(REFERENCE_BYTES);
       }
       super.visitTypeInsn(opcode, type);
-    }
-
-    @Override
-    public void visitMethodInsn(
-        int opcode, String owner, String name, String descriptor, boolean isInterface) {
-      boolean exits = owner.equals("java/lang/System") && name.equals("exit");
-      super.visitMethodInsn(
-          opcode, exits ? Type.getInternalName(Leash.class) : owner, name, descriptor, isInterface);
     }
 
     @Override

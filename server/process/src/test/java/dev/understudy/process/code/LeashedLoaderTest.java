@@ -12,10 +12,13 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Phaser;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a call that is dropped leaves of the classes that it was the first to use. */
@@ -23,6 +26,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 public class LeashedLoaderTest {
   public static final CountDownLatch BEGUN = new CountDownLatch(1);
   public static final CountDownLatch DROPPED = new CountDownLatch(1);
+  public static final Phaser PAUSE = new Phaser(2);
 
   @TempDir private Path classes;
 
@@ -76,6 +80,52 @@ public class LeashedLoaderTest {
       assertEquals("the call has been dropped", first.join());
     }
     assertEquals("3", outcomeOf(call));
+  }
+
+  /** The outcome of that expression, in a call that is dropped just before it. */
+  private String outcomeWhenDroppedBefore(String expression) throws Exception {
+    Callable<?> call =
+        load(
+            """
+            import java.util.stream.*;
+            public class Call implements java.util.concurrent.Callable<Integer> {
+              public Integer call() { PAUSE.arriveAndAwaitAdvance(); PAUSE.arriveAndAwaitAdvance(); return %s; }
+            }
+            """
+                .formatted(expression));
+    CompletableFuture<String> outcome = new CompletableFuture<>();
+    try (RealEnvironment env =
+        RealEnvironment.start(
+            RuntimeOptions.client(
+                "test", new Security(null, false), outcome::completeExceptionally))) {
+      env.execute(() -> env.offload(() -> outcomeOf(call), outcome::complete));
+      PAUSE.arriveAndAwaitAdvance();
+      env.replaceWorker(0).pull();
+      PAUSE.arrive();
+      return outcome.join();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "IntStream.range(0, 1000).boxed().collect(Collectors.toList()).size()",
+        "LongStream.rangeClosed(1, 1000).toArray().length",
+        "new java.util.Random().doubles(1000).toArray().length",
+        "Stream.generate(Object::new).limit(1000).toList().size()"
+      })
+  void aDroppedCallEndsInAStreamThatRunsNoneOfItsCode(String expression) throws Exception {
+    assertEquals("the call has been dropped", outcomeWhenDroppedBefore(expression));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The JDK's own loops have no checks, and a thread cannot be stopped",
+      withExceptions = AssertionError.class)
+  void aDroppedCallEndsInAnyLoopOfTheJdk() throws Exception {
+    assertEquals(
+        "the call has been dropped",
+        outcomeWhenDroppedBefore("\"a,\".repeat(1_000_000).split(\",\").length"));
   }
 
   @Test

@@ -4,13 +4,20 @@ import dev.understudy.env.Environment;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.work.WorkQueue;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What the calls of all of a loop's partitions share. Any thread may use its counts. */
 public final class CallHost {
   /** Less than this is bounded well enough by the number of requests that a node takes. */
   static final int UNCOUNTED_BYTES = 1024;
+
+  /** A write up to this size is not refused for what other partitions have yet to commit. */
+  static final int SMALL_WRITE_BYTES = 64 << 10;
+
+  private static final long ALARM_GAP_NANOS = 60_000_000_000L;
 
   public final Host host;
   public final WorkQueue queue;
@@ -20,16 +27,26 @@ public final class CallHost {
   /** Results that have not been sent, and changes that have not been applied. */
   final AtomicLong openBytes = new AtomicLong();
 
+  /** The part of those that writes take. */
+  final AtomicLong uncommittedBytes = new AtomicLong();
+
+  /** What the writes that are running have changed, in whole steps. */
+  final AtomicLong changingBytes = new AtomicLong();
+
   /** What the calls that are running have read, in whole steps. */
   final AtomicLong readBytes = new AtomicLong();
 
   /** The calls that were revoked and still run. Another like them would only strand a thread. */
   final List<StoreCall> strays = new ArrayList<>(0);
 
+  /** The partitions that may have an instance of the service. It is for the loop. */
+  final Set<StoreCalls> running = new LinkedHashSet<>();
+
   /** For the worker only. */
   final Chains chains = new Chains();
 
   private Instance.Seat seat = new Instance.Seat();
+  private long alarmedNanos;
   private long warnedNanos;
   private int unwarned;
 
@@ -38,6 +55,21 @@ public final class CallHost {
     this.queue = queue;
     this.tableSeed = tableSeed;
     limits = host.settings().calls();
+    queue.whenHeapFills(this::onHeapFilling);
+  }
+
+  /** A store service's fields are only a cache, so they can be let go at any time. */
+  private void onHeapFilling(int percent) {
+    running.forEach(StoreCalls::renewInstance);
+    if (alarmedNanos == 0 || host.env().nanos() - alarmedNanos > ALARM_GAP_NANOS) {
+      alarmedNanos = host.env().nanos();
+      String remedy =
+          running.isEmpty() ? "" : " Its instances are replaced, which frees their own fields.";
+      host.env()
+          .log(
+              Environment.Level.ALARM,
+              "The heap is " + percent + "% full. The service may be keeping too much." + remedy);
+    }
   }
 
   /** Seats a call that is about to run, on the worker. One that runs aside keeps its seat. */
@@ -52,6 +84,23 @@ public final class CallHost {
   /** Past half of the limit, the rest is kept for partitions that hold nothing. */
   boolean hasRoom(long partitionOpenBytes) {
     return openBytes.get() < limits.readBytes() / (partitionOpenBytes == 0 ? 1 : 2);
+  }
+
+  /** The same for a write that is about to run. */
+  boolean hasRoomToWrite(long partitionUncommittedBytes) {
+    return partitionUncommittedBytes == 0 || uncommittedBytes.get() < limits.uncommittedBytes() / 2;
+  }
+
+  /** Whether a large write may go on, beside so many bytes of writes that are still running. */
+  boolean hasRoomForLarge(long othersChangingBytes) {
+    return uncommittedBytes.get() + othersChangingBytes < limits.uncommittedBytes();
+  }
+
+  /** Idle instances may still point to the seat of a call that ran aside, and would keep it all. */
+  void vacate(Instance.Seat taken, StoreCall ended) {
+    if (taken != seat && taken.call == ended) {
+      taken.call = null;
+    }
   }
 
   /** Tells the operator of a dropped call, at most once a second. It is for the loop. */

@@ -28,6 +28,14 @@ public record CallLimits(long timeNanos, long readBytes, long memoryBytes) {
         timeNanos, Math.min(readBytes, Math.max(LEAST_READ_BYTES, heapBytes / 8)), memoryBytes);
   }
 
+  /**
+   * What a worker's uncommitted writes may take. A node also holds those of the primaries that it
+   * backs up, and each several times over on its way to the disk.
+   */
+  public long uncommittedBytes() {
+    return readBytes / 4;
+  }
+
   public CallLimits {
     if (timeNanos < 100_000_000) {
       throw new IllegalArgumentException("call_time must be at least 100ms");

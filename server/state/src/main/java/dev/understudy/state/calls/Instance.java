@@ -51,6 +51,10 @@ final class Instance {
     }
   }
 
+  Seat seat() {
+    return seat;
+  }
+
   private StoreCall call() {
     StoreCall call = seat.call;
     if (call == null || !call.isRunningOn(this)) {

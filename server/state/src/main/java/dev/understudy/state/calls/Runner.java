@@ -26,6 +26,7 @@ final class Runner {
   /** This partition's part of the host's. The loop takes off the results that it sends. */
   private final AtomicLong openBytes = new AtomicLong();
 
+  private long uncommittedBytes;
   private @Nullable Instance instance;
   private volatile boolean abandoned;
 
@@ -75,6 +76,9 @@ final class Runner {
             request, "was not run, since the same call has overrun its time and still runs");
       }
     }
+    if (request.isWrite() && !shared.hasRoomToWrite(uncommittedBytes)) {
+      return NO_ROOM;
+    }
     return shared.hasRoom(openBytes.get()) ? null : NO_ROOM;
   }
 
@@ -112,7 +116,7 @@ final class Runner {
         : dropped(call.request(), Invocation.causeOf(failure));
   }
 
-  private Effect dropped(Request request, String cause) {
+  Effect dropped(Request request, String cause) {
     String changes = request.isWrite() ? "; it changed nothing" : "";
     return new Effect(Effect.Kind.RAN, Dropped.result(methodOf(request) + " " + cause + changes));
   }
@@ -129,6 +133,7 @@ final class Runner {
       pending.add(
           entry, instance == null ? Uncommitted.ALL_GROUPS : instance.rows.runningGroups(), bytes);
       open(bytes);
+      countUncommitted(bytes);
       if (instance != null) {
         instance.rows.onRan();
       }
@@ -151,6 +156,7 @@ final class Runner {
     pending.removeOldest();
     stepIsPending = false;
     close(bytes);
+    countUncommitted(-bytes);
     if (instance != null) {
       instance.rows.onApplied(oldest);
     }
@@ -160,6 +166,19 @@ final class Runner {
     for (int place = 0; place < pending.size(); place++) {
       close(pending.bytes(place));
     }
+    shared.uncommittedBytes.addAndGet(-uncommittedBytes);
+    uncommittedBytes = 0;
+  }
+
+  private void countUncommitted(int change) {
+    if (Math.abs(change) > CallHost.UNCOUNTED_BYTES) {
+      uncommittedBytes += change;
+      shared.uncommittedBytes.addAndGet(change);
+    }
+  }
+
+  void forgetInstance() {
+    instance = null;
   }
 
   /** Counts a result or a change that stays in memory until {@link #close}. */

@@ -38,6 +38,7 @@ final class StoreCall extends Invocation {
   private long changedBytes;
   private long readBytes;
   private long chargedReadBytes;
+  private long chargedChangeBytes;
   private byte[] result = NOTHING;
   private @Nullable Object thread;
   private volatile boolean returned;
@@ -87,6 +88,11 @@ final class StoreCall extends Invocation {
     return runner.isAbandoned();
   }
 
+  @Override
+  protected byte @Nullable [] readCommand() {
+    return request.isWrite() ? null : request.bytes();
+  }
+
   /** The counts may be a little old. */
   @Override
   protected long memoryBytes() {
@@ -122,6 +128,21 @@ final class StoreCall extends Invocation {
 
   Request request() {
     return request;
+  }
+
+  /** Comes on the worker, once the call is out of the state for good. It may yet be refused. */
+  void settle() {
+    if (chargedChangeBytes > 0) {
+      runner.shared.changingBytes.addAndGet(-chargedChangeBytes);
+    }
+    if (!returned) {
+      return;
+    }
+    runner.shared.vacate(instance.seat(), this);
+    boolean isLarge = changedBytes + result.length > CallHost.SMALL_WRITE_BYTES;
+    if (failure == null && request.isWrite() && isLarge && !runner.shared.hasRoomForLarge(0)) {
+      failure = new Crowded();
+    }
   }
 
   /** The outcome of a call that has not failed. */
@@ -211,8 +232,20 @@ final class StoreCall extends Invocation {
     if (changedBytes > Effect.MAX_CHANGE_BYTES) {
       throw new Breach("changed over " + (Effect.MAX_CHANGE_BYTES >> 20) + " MiB of rows");
     }
+    chargeChanges();
     instance.rows.onChanged(group.bits);
     return made;
+  }
+
+  private void chargeChanges() {
+    long uncharged = changedBytes - chargedChangeBytes;
+    if (uncharged > CallHost.SMALL_WRITE_BYTES) {
+      long ofAllCalls = runner.shared.changingBytes.addAndGet(uncharged);
+      chargedChangeBytes = changedBytes;
+      if (!runner.shared.hasRoomForLarge(ofAllCalls - changedBytes)) {
+        throw new Crowded();
+      }
+    }
   }
 
   private void countRead(int bytes) {

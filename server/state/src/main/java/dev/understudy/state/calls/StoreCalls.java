@@ -152,8 +152,14 @@ public final class StoreCalls {
   private Runner runner() {
     if (runner == null) {
       runner = new Runner(shared, partition);
+      shared.running.add(this);
     }
     return runner;
+  }
+
+  /** Later calls get a new instance of the service. */
+  void renewInstance() {
+    shared.queue.add(track, runner()::forgetInstance);
   }
 
   private void dismissRunner() {
@@ -161,6 +167,7 @@ public final class StoreCalls {
       shared.queue.add(track, runner::end);
       shared.queue.add(track, backing::afterTerm);
       runner = null;
+      shared.running.remove(this);
     }
     runnerTerm = 0;
   }
@@ -298,7 +305,6 @@ public final class StoreCalls {
   private abstract class Call extends StoreJob {
     final Runner by;
     final Request request;
-    private final int mark = track.mark();
     private @Nullable StoreCall call;
     private @Nullable String warning;
     private int cost = 1;
@@ -313,6 +319,11 @@ public final class StoreCalls {
     abstract void onOutcome(Effect effect);
 
     abstract void deliver();
+
+    /** The outcome of a call that must not run, or null if it may. */
+    @Nullable Effect screen(PartitionMachine machine) {
+      return by.screen(machine, request);
+    }
 
     @Override
     public final int cost() {
@@ -334,10 +345,7 @@ public final class StoreCalls {
       if (by.isAbandoned()) {
         return null;
       }
-      Effect instead =
-          !request.isWrite() && track.isJammedSince(mark)
-              ? Runner.NO_ROOM
-              : by.screen(machine, request);
+      Effect instead = screen(machine);
       if (instead != null) {
         onOutcome(instead);
         return null;
@@ -351,6 +359,7 @@ public final class StoreCalls {
     final void end() {
       StoreCall ended = Objects.requireNonNull(call);
       call = null;
+      ended.settle();
       cost = ended.cost();
       Throwable failure = ended.failure();
       backing.afterCall(failure != null);
@@ -417,6 +426,8 @@ public final class StoreCalls {
 
   private final class Read extends Call {
     private final Answer answer;
+    private final int mark = track.mark();
+    private final long queuedNanos = shared.host.env().nanos();
     private Status status = Status.NOT_PRIMARY;
     private byte[] result = NOTHING;
     long sawIndex;
@@ -424,6 +435,14 @@ public final class StoreCalls {
     Read(Runner by, Request request, Answer answer) {
       super(by, request);
       this.answer = answer;
+    }
+
+    @Override
+    @Nullable Effect screen(PartitionMachine machine) {
+      if (track.bars(request.bytes(), queuedNanos)) {
+        return by.dropped(request, Track.BARRED);
+      }
+      return track.isJammedSince(mark) ? Runner.NO_ROOM : super.screen(machine);
     }
 
     @Override

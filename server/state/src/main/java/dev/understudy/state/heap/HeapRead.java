@@ -3,6 +3,7 @@ package dev.understudy.state.heap;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.service.Dropped;
 import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.work.Track;
 import org.jspecify.annotations.Nullable;
 
 /** A read changes nothing, so it can fail alone. */
@@ -12,6 +13,7 @@ final class HeapRead extends HeapJob {
   private final byte[] command;
   private final Answer answer;
   private final int mark;
+  private final long queuedNanos;
   private byte @Nullable [] result;
 
   HeapRead(HeapCalls calls, Pass pass, byte[] command, Answer answer) {
@@ -19,11 +21,21 @@ final class HeapRead extends HeapJob {
     this.command = command;
     this.answer = answer;
     mark = calls.track.mark();
+    queuedNanos = calls.shared.host.env().nanos();
   }
 
   @Override
   protected void body() {
-    result = calls.track.isJammedSince(mark) ? null : pass.read(command);
+    if (calls.track.bars(command, queuedNanos)) {
+      result = Dropped.result(call() + " " + Track.BARRED);
+    } else {
+      result = calls.track.isJammedSince(mark) ? null : pass.read(command);
+    }
+  }
+
+  @Override
+  protected byte[] readCommand() {
+    return command;
   }
 
   @Override

@@ -69,6 +69,11 @@ public abstract class Invocation {
   /** What it may allocate once it runs aside. It is asked on the loop. */
   protected abstract long memoryBytes();
 
+  /** Its command, if it is a read that only its primary runs. It is asked on the loop. */
+  protected byte @Nullable [] readCommand() {
+    return null;
+  }
+
   /** Runs on the loop when the call is left to its thread. */
   protected void onSetAside() {}
 

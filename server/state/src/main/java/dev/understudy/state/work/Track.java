@@ -1,12 +1,17 @@
 package dev.understudy.state.work;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The order of one partition's tasks, and its share of the worker. */
 public final class Track {
+  /** What became of a read that is {@link #bars barred}. */
+  public static final String BARRED = "was not run, since the same call has just run out of time";
+
   /** About a millisecond of work, which is what another partition's call may find ahead. */
   private static final int SHARE_COST = 128;
 
@@ -22,6 +27,9 @@ public final class Track {
   /** How many of its calls have been revoked. Only the loop adds to it. */
   private final AtomicInteger revocations = new AtomicInteger();
 
+  /** Only the loop replaces it. */
+  private volatile List<Bar> bars = List.of();
+
   // The rest belongs to the loop.
   private @Nullable ArrayDeque<WorkQueue.Task> surplus;
 
@@ -33,6 +41,8 @@ public final class Track {
   private int callsOut;
   private int usualCost = 1;
 
+  private record Bar(ByteBuffer command, long untilNanos) {}
+
   /**
    * Whether a call has the partition's state on a thread of its own, so that no other may touch it.
    */
@@ -42,6 +52,26 @@ public final class Track {
 
   void onRevoked() {
     revocations.incrementAndGet();
+  }
+
+  void bar(byte[] command, long nowNanos, long forNanos) {
+    bars =
+        Stream.concat(
+                bars.stream().filter(bar -> bar.untilNanos > nowNanos),
+                Stream.of(new Bar(ByteBuffer.wrap(command), nowNanos + forNanos)))
+            .toList();
+  }
+
+  /**
+   * Whether a read is a repeat of one that has just run out of time. A caller that keeps sending it
+   * would otherwise have the partition to itself.
+   */
+  public boolean bars(byte[] command, long queuedNanos) {
+    return !bars.isEmpty()
+        && bars.stream()
+            .anyMatch(
+                bar ->
+                    queuedNanos < bar.untilNanos && bar.command.equals(ByteBuffer.wrap(command)));
   }
 
   /** For {@link #isJammedSince}, when a read is queued. */

@@ -34,6 +34,11 @@ final class Watchdog {
   /** Time for a revoked call to notice. */
   private static final long STRAY_NANOS = 2_000_000_000L;
 
+  /** For so many times the limit, a read that has run out of time is not run again. */
+  private static final int BARRED_LIMITS = 2;
+
+  final HeapWatch heap = new HeapWatch();
+
   private final Environment env;
   private final WorkQueue queue;
   private final Agenda agenda;
@@ -102,10 +107,9 @@ final class Watchdog {
   private void onTick() {
     ticking = false;
     watchWorker();
-    if (!aside.isEmpty()) {
-      double heapShare = env.heapShare();
-      aside.forEach(call -> watch(call, heapShare));
-    }
+    double heapShare = env.heapShare();
+    aside.forEach(call -> watch(call, heapShare));
+    heap.onSample(heapShare);
     if (!aside.isEmpty() || queue.hasCalls()) {
       start();
     }
@@ -145,7 +149,12 @@ final class Watchdog {
         each.stage = Stage.REVOKED;
         each.stuckInStateNanos = 0;
         each.thread.pull();
-        Objects.requireNonNull(each.running.task().track()).onRevoked();
+        Track track = Objects.requireNonNull(each.running.task().track());
+        track.onRevoked();
+        byte[] read = call.readCommand();
+        if (read != null && each.ranNanos > limitNanos) {
+          track.bar(read, env.nanos(), BARRED_LIMITS * limitNanos);
+        }
         queue.resume(each.running);
       }
       return;

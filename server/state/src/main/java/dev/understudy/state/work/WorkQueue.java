@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -231,6 +232,11 @@ public final class WorkQueue {
 
   public @Nullable Ailment ailment() {
     return watchdog.ailment();
+  }
+
+  /** The listener runs on the loop, and is told in percent how full the heap is. */
+  public void whenHeapFills(IntConsumer listener) {
+    watchdog.heap.listener = listener;
   }
 
   boolean hasCalls() {

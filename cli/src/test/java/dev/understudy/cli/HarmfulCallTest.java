@@ -1,0 +1,101 @@
+package dev.understudy.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Calls that could end the process of a real node. */
+class HarmfulCallTest {
+  private static final String SERVICE =
+      """
+      import dev.understudy.api.*;
+      import java.util.function.*;
+      interface Deeds { @Read int act(@Key String how) throws Exception; }
+      public class Impl implements Deeds {
+        static final java.util.List<byte[]> KEPT = new java.util.ArrayList<>();
+        public Impl(Store store) {}
+        public int act(String how) throws Exception {
+          switch (how) {
+            case "thread" -> {
+              Thread helper = new Thread(() -> Integer.parseInt("twelve"));
+              helper.start();
+              helper.join();
+            }
+            case "reference" -> ((IntConsumer) System::exit).accept(3);
+            case "bound" -> ((IntConsumer) Runtime.getRuntime()::exit).accept(3);
+            case "halt" -> Runtime.getRuntime().halt(3);
+            case "hoard" -> { for (int i = 0; i < 300; i++) KEPT.add(new byte[100_000]); }
+            default -> {}
+          }
+          return 1;
+        }
+      }
+      """;
+
+  @TempDir private Path scratch;
+
+  private String address = "";
+
+  @BeforeEach
+  void start() throws Exception {
+    Path file = Files.writeString(scratch.resolve("Impl.java"), SERVICE);
+    Path classes = scratch.resolve("classes");
+    assertEquals(
+        0,
+        ToolProvider.getSystemJavaCompiler()
+            .run(null, null, null, "-d", classes.toString(), file.toString()));
+    address =
+        Run.start(
+                scratch,
+                "cluster",
+                "up",
+                "--dir=" + scratch.resolve("cluster"),
+                "--nodes=1",
+                "--replicas=1",
+                "--managers=1",
+                "--partitions=1",
+                "--small",
+                "--service=Impl",
+                "--classpath=" + classes)
+            .exits(0);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    Run.start(scratch, "cluster", "down", "--dir=" + scratch.resolve("cluster")).exits(0);
+  }
+
+  private Run act(String how) throws IOException {
+    return Run.start(scratch, "call", "--cluster", address, "act", how);
+  }
+
+  @Test
+  void aThreadOfTheServiceFailsAlone() throws Exception {
+    assertEquals("1", act("thread").exits(0));
+    assertEquals("1", act("nothing").exits(0));
+  }
+
+  @Test
+  @ExpectedToFail(value = "Nothing frees a static field", withExceptions = AssertionError.class)
+  void aCacheInAStaticFieldDoesNotFillTheHeap() throws Exception {
+    for (int megabytes = 0; megabytes < 600; megabytes += 30) {
+      act("hoard").exits(0);
+    }
+  }
+
+  @Test
+  void everyWayToExitFailsOnlyItsCall() throws Exception {
+    for (String how : new String[] {"reference", "bound", "halt"}) {
+      act(how).refuses(1, "a service may not");
+    }
+    assertEquals("1", act("nothing").exits(0));
+  }
+}

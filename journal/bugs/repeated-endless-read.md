@@ -1,0 +1,15 @@
+# A repeated endless read stalled its partition
+
+**Found by** the audit's `nagging_reader`, with a heap service.
+
+**How it showed.** While one caller repeated a read that never ends, others' reads of that partition waited 23 s.
+
+**Cause.** Each repeat had the partition for the whole `call_time`. A heap service's calls pass through the partition's queue more than once, and met a repeat each time.
+
+**Fix.** After a read has run out of time, its partition drops the same command at once for twice that limit, in either kind of service.
+
+**Cost.** A read that was slow for a passing reason also fails for those 10 s.
+
+**Not covered.** Endless reads whose arguments differ each time.
+
+**Test.** `SlowCallTest.aReadThatHasJustRunOutOfTimeIsNotRunAgain`.

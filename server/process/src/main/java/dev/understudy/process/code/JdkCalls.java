@@ -1,0 +1,64 @@
+package dev.understudy.process.code;
+
+import dev.understudy.runtime.Leash;
+import java.util.Arrays;
+import java.util.Set;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+
+/** Leads through the {@link Leash} those calls of the JDK with which a service could end a node. */
+final class JdkCalls extends MethodVisitor {
+  private static final String LEASH = Type.getInternalName(Leash.class);
+
+  /** Their streams can be of any length, and need run none of the service's code. */
+  private static final Set<String> SOURCES =
+      Set.of(
+          "range", "rangeClosed", "iterate", "generate", "ints", "longs", "doubles", "datesUntil");
+
+  JdkCalls(MethodVisitor next) {
+    super(Opcodes.ASM9, next);
+  }
+
+  @Override
+  public void visitMethodInsn(
+      int opcode, String owner, String name, String descriptor, boolean isInterface) {
+    if (exits(owner, name)) {
+      super.visitMethodInsn(Opcodes.INVOKESTATIC, LEASH, "exit", exitDescriptor(owner), false);
+      return;
+    }
+    super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+    String result = Type.getReturnType(descriptor).getDescriptor();
+    if (owner.startsWith("java/")
+        && SOURCES.contains(name)
+        && result.matches("Ljava/util/stream/(Int|Long|Double)?Stream;")) {
+      super.visitMethodInsn(
+          Opcodes.INVOKESTATIC, LEASH, "checked", "(" + result + ")" + result, false);
+    }
+  }
+
+  /** A method reference names its method here. */
+  @Override
+  public void visitInvokeDynamicInsn(
+      String name, String descriptor, Handle bootstrap, Object... arguments) {
+    super.visitInvokeDynamicInsn(
+        name, descriptor, bootstrap, Arrays.stream(arguments).map(JdkCalls::withoutExit).toArray());
+  }
+
+  private static Object withoutExit(Object constant) {
+    return constant instanceof Handle method && exits(method.getOwner(), method.getName())
+        ? new Handle(
+            Opcodes.H_INVOKESTATIC, LEASH, "exit", exitDescriptor(method.getOwner()), false)
+        : constant;
+  }
+
+  private static boolean exits(String owner, String name) {
+    return (owner.equals("java/lang/System") || owner.equals("java/lang/Runtime"))
+        && (name.equals("exit") || name.equals("halt"));
+  }
+
+  private static String exitDescriptor(String owner) {
+    return owner.equals("java/lang/System") ? "(I)V" : "(Ljava/lang/Runtime;I)V";
+  }
+}
