@@ -113,6 +113,7 @@ final class Dispatcher implements NodeConnection.Listener {
   private void onTick() {
     long now = env.nanos();
     links.recentNanos = now;
+    links.rotate(now);
     List<Lane> troubled = sweep(now);
     links.pace.onTroubledLanes(troubled.size(), now);
     links.onOpenCalls(calls.size());

@@ -53,7 +53,7 @@ final class Navigator {
   private @Nullable NodeConnection aimAfresh(Lane lane, long now) {
     lane.aimedAtGeneration = routes.generation();
     int node = routes.primary(lane.partition);
-    NodeConnection primary = links.to(node);
+    NodeConnection primary = links.claim(node);
     long unreachable = primary == null ? 0 : primary.unreachableNanos(now);
     NodeConnection chosen = primary;
     if (primary == null || !primary.connect(now) || unreachable > 0) {

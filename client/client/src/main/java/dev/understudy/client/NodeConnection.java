@@ -40,7 +40,14 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
 
   final int node;
   final Outbox outbox = new Outbox();
+  final long madeNanos;
   int openCalls;
+
+  /** When it must give its place to another node at the latest, or 0 while its turn lasts. */
+  long leavesNanos;
+
+  /** A link whose calls have queued for it is not closed as idle before they have found it. */
+  long keptUntilNanos = Long.MIN_VALUE;
 
   private final NodeConnections links;
   private @Nullable Channel<CallMessage> channel;
@@ -79,6 +86,11 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
   NodeConnection(NodeConnections links, int node) {
     this.links = links;
     this.node = node;
+    madeNanos = links.recentNanos;
+  }
+
+  boolean isLeaving() {
+    return leavesNanos != 0;
   }
 
   /** Dials if that is due, and returns whether a message sent now could arrive. */
@@ -103,12 +115,12 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
    * being copied again and again, and their outcome from becoming unknown.
    */
   boolean takesCalls(long now) {
-    return connect(now) && failedNanos == 0;
+    return !isLeaving() && connect(now) && failedNanos == 0;
   }
 
   /** Whether it is connected, and owes no sign of life. */
   boolean isWell() {
-    return channel != null && askedNanos == 0 && failedNanos == 0;
+    return channel != null && askedNanos == 0 && failedNanos == 0 && !isLeaving();
   }
 
   /** Whether calls wait for room in the window, and the node keeps making some. */

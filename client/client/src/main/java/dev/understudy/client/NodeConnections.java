@@ -8,9 +8,13 @@ import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A client's links to nodes, of which there is a limited number. */
@@ -18,6 +22,12 @@ final class NodeConnections {
   private static final int FEW_DIALS = 32;
   private static final long HANDSHAKE_NANOS = 10_000_000;
   private static final long MOST_SLACK_NANOS = 8_000_000_000L;
+
+  /** While other nodes wait for a place, a link keeps its own for this long. */
+  private static final long TURN_NANOS = 100_000_000;
+
+  /** After this, calls that are still open on a link whose turn is over are sent again later. */
+  private static final long DRAIN_NANOS = 6_000_000_000L;
 
   final Environment env;
   final NodeConnection.Listener listener;
@@ -35,6 +45,8 @@ final class NodeConnections {
   private final int limit;
   private final Map<Integer, NodeConnection> leastRecentFirst =
       new LinkedHashMap<>(16, 0.75f, true);
+  private final Set<Integer> waitingNodes = new LinkedHashSet<>();
+  private final Set<NodeConnection> leaving = new LinkedHashSet<>();
   private final ArrayDeque<NodeConnection> due = new ArrayDeque<>();
   private final Runnable sendDue = this::sendDue;
 
@@ -54,17 +66,63 @@ final class NodeConnections {
   /** The link to a node, or null if there is no such node or every allowed link is busy. */
   @Nullable NodeConnection to(int node) {
     NodeConnection link = leastRecentFirst.get(node);
-    if (link == null && node != NodeIds.NONE && (leastRecentFirst.size() < limit || evict())) {
-      link = new NodeConnection(this, node);
-      leastRecentFirst.put(node, link);
+    if (link == null && node != NodeIds.NONE && hasRoom()) {
+      link = add(node);
     }
     return link;
+  }
+
+  private boolean hasRoom() {
+    return waitingNodes.isEmpty() && (leastRecentFirst.size() < limit || evict());
+  }
+
+  private NodeConnection add(int node) {
+    NodeConnection link = new NodeConnection(this, node);
+    leastRecentFirst.put(node, link);
+    return link;
+  }
+
+  /** As {@link #to}, but a node that finds every link busy queues for a place. */
+  @Nullable NodeConnection claim(int node) {
+    NodeConnection link = to(node);
+    if (link == null && node != NodeIds.NONE) {
+      waitingNodes.add(node);
+    }
+    return link;
+  }
+
+  /** Drains the oldest links, and gives their places to the nodes that have waited longest. */
+  void rotate(long now) {
+    if (waitingNodes.isEmpty()) {
+      return;
+    }
+    List<NodeConnection> oldest =
+        leastRecentFirst.values().stream()
+            .filter(link -> !link.isLeaving() && now - link.madeNanos >= TURN_NANOS)
+            .sorted(Comparator.comparingLong(link -> link.madeNanos))
+            .limit(waitingNodes.size() - leaving.size())
+            .toList();
+    for (NodeConnection link : oldest) {
+      link.leavesNanos = now + DRAIN_NANOS;
+      leaving.add(link);
+    }
+    for (NodeConnection link : List.copyOf(leaving)) {
+      if (link.openCalls == 0 || now >= link.leavesNanos) {
+        leaving.remove(link);
+        leastRecentFirst.remove(link.node);
+        link.close();
+        int next = waitingNodes.iterator().next();
+        waitingNodes.remove(next);
+        add(next).keptUntilNanos = now + TURN_NANOS;
+        listener.onLost(link, false, "the client is at its limit of connections");
+      }
+    }
   }
 
   private boolean evict() {
     for (Iterator<NodeConnection> links = leastRecentFirst.values().iterator(); links.hasNext(); ) {
       NodeConnection link = links.next();
-      if (link.isIdle()) {
+      if (link.isIdle() && recentNanos >= link.keptUntilNanos) {
         link.close();
         links.remove();
         return true;
@@ -110,7 +168,9 @@ final class NodeConnections {
     recentNanos = now;
     for (NodeConnection link = due.poll(); link != null; link = due.poll()) {
       link.outbox.isDue = false;
-      link.outbox.send(link, now);
+      if (!link.isLeaving()) {
+        link.outbox.send(link, now);
+      }
     }
   }
 

@@ -304,6 +304,37 @@ class ClientTest {
   }
 
   @Test
+  void aBusyClientAtItsLimitOfConnectionsServesEveryNodeInTurn() {
+    cluster.routes = p -> new Route(1, p % 3, List.of((p + 1) % 3, (p + 2) % 3));
+    cluster.nodes.forEach(node -> node.answerAfterNanos = 3_000_000);
+    Client client = cluster.connect(new ClientSettings(1_000_000_000, 1000, 1 << 20, 2, false));
+    int[] answers = new int[24];
+    for (int i = 0; i < 4 * answers.length; i++) {
+      keepWriting(client, i % answers.length, answers);
+      world.runFor(ofMillis(1));
+    }
+    world.runFor(ofSeconds(3));
+    assertEquals(List.of(), outcomes);
+    for (int count : answers) {
+      assertTrue(count > 100, count + " answers");
+    }
+  }
+
+  private void keepWriting(Client client, int key, int[] answers) {
+    client.write(
+        "key" + key,
+        COMMAND,
+        (outcome, body) -> {
+          if (outcome == Outcome.OK) {
+            answers[key]++;
+            keepWriting(client, key, answers);
+          } else {
+            outcomes.add(outcome);
+          }
+        });
+  }
+
+  @Test
   void aSlowCallIsAnsweredAfterManyLaterOnes() {
     Client client = warmClient();
     primary.script = request -> request instanceof CallMessage.ReadRequest ? null : Status.OK;
