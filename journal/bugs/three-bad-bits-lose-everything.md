@@ -15,6 +15,7 @@ was still readable, so partitions were kept without their latest rows: 23 of 60 
 
 **Not taken.** Turning off RocksDB's paranoid checks: the compaction would fail for ever, until the writes stalled.
 
-**Cost.** The worker reads the store twice and writes it once, and the node serves nothing from it meanwhile. Without room for the second store it stops and changes nothing.
+**Cost.** The worker reads the store twice and writes it once, and the node serves nothing from it meanwhile. A tester saw 10 to 12 s for 700 MB.
+Without room for the second store it stops, says so and changes nothing, where it used to run on until its peers' copies had filled the disk.
 
 **Test.** `DamageTest.damageThatOnlyACompactionFindsCostsOnlyItsOwnPartition`.

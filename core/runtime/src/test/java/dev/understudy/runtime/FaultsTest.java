@@ -45,11 +45,12 @@ class FaultsTest {
 
   private void sendToEcho(FaultyEnvironment client, int frames, int bytes) {
     RealEnvironment server = loops.start(address);
-    on(server, () -> Loops.echo(server));
+    on(server, () -> server.network().listen(Loops::echoingAllButTheGreeting));
     on(
         client.real(),
         () -> {
           Connection connection = client.network().connect(address, heard);
+          connection.send(Loops.AS_PEER, Loops.AS_PEER.length);
           for (int i = 0; i < frames; i++) {
             connection.send(ByteBuffer.allocate(bytes).putInt(i).array(), bytes);
           }

@@ -108,6 +108,23 @@ final class Loops implements AutoCloseable {
     };
   }
 
+  static Receiver echoingAllButTheGreeting(Connection connection) {
+    return new Receiver() {
+      private boolean greeted;
+
+      @Override
+      public void onFrame(byte[] bytes, int offset, int length) {
+        if (greeted) {
+          connection.send(Arrays.copyOfRange(bytes, offset, offset + length), length);
+        }
+        greeted = true;
+      }
+
+      @Override
+      public void onClosed(boolean refused, String reason) {}
+    };
+  }
+
   static void echo(Environment env) {
     env.network()
         .listen(

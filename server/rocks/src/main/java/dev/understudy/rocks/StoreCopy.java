@@ -1,6 +1,7 @@
 package dev.understudy.rocks;
 
 import dev.understudy.state.DiskStore;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.FlushOptions;
@@ -32,8 +33,19 @@ final class StoreCopy {
         }
         fresh.flush(toTheEnd);
       }
-    } catch (RocksDBException failure) {
-      throw new DiskStore.Failure(false, failure);
+    } catch (RocksDBException | DiskStore.Failure failure) {
+      IOException reason =
+          new IOException(
+              "the damaged disk store cannot be copied ("
+                  + failure.getMessage()
+                  + "). It was left as it is. Make room for a second one, or empty the node's directory if its partitions are whole elsewhere",
+              failure);
+      try {
+        RocksDB.destroyDB(directory.toString(), tuning.options);
+      } catch (RocksDBException undeleted) {
+        reason.addSuppressed(undeleted);
+      }
+      throw new DiskStore.Failure(false, reason);
     }
   }
 

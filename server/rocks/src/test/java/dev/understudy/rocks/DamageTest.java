@@ -126,8 +126,13 @@ class DamageTest {
       Path store = parent.resolve("store");
       Files.move(store, parent.resolve("away"));
       Files.createDirectory(store);
+      // Closing the database writes its list of tables, so only the second try finds none at all.
+      assertThrows(DiskStore.Failure.class, rig.store::resume);
+      Files.move(store, parent.resolve("closed"));
+      Files.createDirectory(store);
 
-      assertTrue(assertThrows(DiskStore.Failure.class, rig.store::resume).isDamage());
+      String why = assertThrows(DiskStore.Failure.class, rig.store::resume).getMessage();
+      assertTrue(why.contains("lost rows that it had flushed"), why);
       assertTrue(
           assertThrows(DiskStore.Failure.class, () -> rig.store.get(Rows.key(1))).isDamage());
     }
