@@ -2,6 +2,7 @@ package dev.understudy.simulation;
 
 import static dev.understudy.simulation.Seen.received;
 import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -26,6 +27,20 @@ class OutdatedKnowledgeTest {
       story.nodes().forEach(node -> node.clock().jump(ofHours(-1)));
       story.run(ofSeconds(2));
       assertEquals(9, new StoryClient(story).append("on time"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void writesGoOnWhenClocksGoBackToATimeWhoseIdsAreForgotten(long seed) {
+    try (Story story = new Story(seed, "settings.id_window", "1s")) {
+      for (int write = 0; write < 60; write++) {
+        story.run(ofMillis(500));
+        story.client.sendAppend(story.client.client.newId(), "the first time round").result();
+      }
+      story.nodes().forEach(node -> node.clock().jump(ofSeconds(-25)));
+      story.run(ofSeconds(2));
+      assertEquals(61, new StoryClient(story).append("the second time round"));
     }
   }
 
