@@ -70,6 +70,7 @@ final class Scan {
     // An empty file still takes an address of its own.
     Segment segment = new Segment(number, Math.max(1, length));
     segment.start = segments.isEmpty() ? 0 : segments.get(segments.size() - 1).end();
+    segment.inherited = true;
     segments.add(segment);
     if (salt == 0) {
       Batch first = Batch.at(bytes, 0, length, number);

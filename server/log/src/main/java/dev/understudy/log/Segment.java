@@ -20,6 +20,9 @@ final class Segment {
   /** Whether its file was taken over, in this boot, with an older segment's bytes in it. */
   boolean recycled;
 
+  /** Whether an earlier boot made its file, and may have ended before that was synced. */
+  boolean inherited;
+
   Segment(int number, long fileBytes) {
     this.number = number;
     this.fileBytes = fileBytes;

@@ -207,7 +207,13 @@ final class Segments {
     if (old != null) {
       env.reached("log: recycled a segment");
       next.recycled = true;
-      disk.rename(old.name(), next.name(), Disk.Lane.BULK, listed);
+      Runnable rename = () -> disk.rename(old.name(), next.name(), Disk.Lane.BULK, listed);
+      if (old.inherited) {
+        // Its first manifest will name its length, and a start takes a shorter file for damage.
+        sync(old, orFail(rename, end));
+      } else {
+        rename.run();
+      }
     } else {
       DiskFile fresh = disk.openSequential(next.name(), Disk.Lane.BULK);
       Completion filled =
@@ -217,6 +223,15 @@ final class Segments {
           };
       fill(fresh, new byte[(int) Math.min(wanted, FILL_BYTES)], 0, wanted, filled);
     }
+  }
+
+  private void sync(Segment segment, Completion done) {
+    DiskFile opened = disk.open(segment.name(), Disk.Lane.BULK);
+    opened.sync(
+        failure -> {
+          opened.close();
+          done.onComplete(failure);
+        });
   }
 
   private static void fill(DiskFile fresh, byte[] zeros, long from, long to, Completion done) {

@@ -142,7 +142,7 @@ final class Replica {
       reportDamage();
     }
     if (newTerm && config.primary().equals(node.self)) {
-      if (!member && state.appliedIndex() > log.lastIndex()) {
+      if (!member && (state.appliedIndex() > log.lastIndex() || copyReplacesTail())) {
         // Its copy has outrun a log that was no longer fed. The members' logs may go on from it.
         state.recover();
       }
@@ -162,6 +162,12 @@ final class Replica {
     if (role instanceof Primary primary) {
       primary.onConfigured();
     }
+  }
+
+  /** Whether a copy ends in a later term than the log has there, which then never committed. */
+  private boolean copyReplacesTail() {
+    Position end = copy == Copy.UNMATCHED && !state.isInLog() ? state.recoverableEnd() : null;
+    return end != null && end.index() > log.baseIndex() && end.index() <= log.lastIndex() && end.term() > log.termAt(end.index());
   }
 
   /** What this node's answer to a fence is worth. */

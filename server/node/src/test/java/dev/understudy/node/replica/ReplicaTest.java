@@ -25,6 +25,13 @@ import dev.understudy.service.Service;
 import dev.understudy.state.NodeState;
 import dev.understudy.state.NodeStates;
 import dev.understudy.state.StateSettings;
+import dev.understudy.log.PartitionLog;
+import dev.understudy.state.PartitionState;
+import dev.understudy.state.machine.Position;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +41,7 @@ import org.junit.jupiter.api.Test;
 /** One replica on a real log, in a state that a whole cluster reaches only by rare timing. */
 class ReplicaTest {
   private static final long TERM = 1;
+  private static final Member MEMBER = new Member(1, 1, 1);
 
   private final World world = new World(1);
   private final Environment env = world.add("learner").start();
@@ -65,7 +73,60 @@ class ReplicaTest {
     assertEquals(Standing.LOST, replica.standing());
   }
 
+  @Test
+  void aLearnerThatMustLeadPrefersItsCopyToAnOlderTailThatNeverCommitted() {
+    ArrivingCopy copy = new ArrivingCopy(new Position(11, TERM + 1));
+    Replica replica = learner(real -> proxy(PartitionState.class, copy));
+    copy.log = replica.log;
+    replica.start();
+    replica.resetTo(10, TERM);
+    replica.ensureState();
+    for (int index = 11; index <= 15; index++) {
+      replica.log.append(new Entry(TERM, index, 0, 0, new Write(1, index, 0, 0, new byte[1])));
+    }
+    world.runFor(ofSeconds(1));
+    copy.exists = true;
+    replica.onReady();
+
+    replica.configure(config(TERM + 2, replica.node.self, replica.node.self));
+
+    assertTrue(copy.exists, "a copy of committed writes was discarded");
+    assertEquals(TERM + 1, replica.log.termAt(replica.commitIndex()));
+  }
+
+  /** A state that is absent until the test lets a copy arrive. */
+  private static final class ArrivingCopy implements InvocationHandler {
+    private final Position end;
+    @Nullable PartitionLog log;
+    boolean exists;
+
+    ArrivingCopy(Position end) {
+      this.end = end;
+    }
+
+    @Override
+    public @Nullable Object invoke(Object self, Method method, Object[] arguments) {
+      PartitionLog own = log;
+      if (method.getName().equals("discard")) {
+        exists = false;
+      } else if (method.getName().equals("recover") && own != null && !end.isIn(own)) {
+        own.reset(end.index(), end.term());
+      }
+      return switch (method.getName()) {
+        case "exists" -> exists;
+        case "appliedIndex" -> exists ? end.index() : 0L;
+        case "recoverableEnd" -> exists ? end : null;
+        case "isInLog" -> exists && own != null && end.isIn(own);
+        default -> method.getReturnType() == boolean.class ? false : null;
+      };
+    }
+  }
+
   private Replica learner() {
+    return learner(real -> real);
+  }
+
+  private Replica learner(UnaryOperator<PartitionState> states) {
     NodeLog log = await(ready -> SharedLog.open(env, 0, LogSettings.TINY, Observer.NONE, ready));
     Switchboard switchboard = new Switchboard(env, 0, log.self());
     NodeState state =
@@ -87,18 +148,25 @@ class ReplicaTest {
             new NodeClock(env),
             switchboard,
             log,
-            state,
+            proxy(
+                NodeState.class,
+                (self, method, arguments) -> {
+                  Object result = method.invoke(state, arguments);
+                  return result instanceof PartitionState real ? states.apply(real) : result;
+                }),
             idle(Managers.class),
             Observer.NONE);
-    Member primary = new Member(1, 1, 1);
-    Config config =
-        new Config(
+    return new Replica(new Replicas(parts, env.nanos(), TERM, List.of(), partition -> {}), config(TERM, MEMBER, log.self()));
+  }
+
+  private static Config config(long term, Member primary, Member learner) {
+    return new Config(
             0,
-            TERM,
-            TERM,
+            term,
+            term,
             primary,
-            List.of(primary),
-            List.of(new Config.Learner(0, log.self().disk(), 1)),
+            List.of(MEMBER),
+            List.of(new Config.Learner(0, learner.disk(), 1)),
             List.of(),
             List.of(),
             List.of(),
@@ -107,7 +175,6 @@ class ReplicaTest {
             NodeIds.NONE,
             Config.Solo.TAKEN,
             0);
-    return new Replica(new Replicas(parts, env.nanos(), TERM, List.of(), partition -> {}), config);
   }
 
   private <T> T await(Consumer<Consumer<T>> open) {
@@ -119,10 +186,10 @@ class ReplicaTest {
 
   /** A part that this test never gives anything to do. */
   private static <T> T idle(Class<T> type) {
-    return type.cast(
-        Proxy.newProxyInstance(
-            type.getClassLoader(),
-            new Class<?>[] {type},
-            (self, method, arguments) -> method.getReturnType() == boolean.class ? false : null));
+    return proxy(type, (self, method, arguments) -> method.getReturnType() == boolean.class ? false : null);
+  }
+
+  private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 }

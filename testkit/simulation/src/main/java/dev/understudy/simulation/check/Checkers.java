@@ -12,6 +12,7 @@ import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
 import dev.understudy.workload.check.Hints;
 import dev.understudy.workload.history.Request;
+import dev.understudy.service.Dropped;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -212,7 +213,9 @@ public final class Checkers {
     }
     if (executed != null) {
       once.onExecuted(partition, entry, applied.idDigest, applied.resultDigest);
-      order.onExecuted(partition, executed, applied.nanos);
+      if (!applied.dropped) {
+        order.onExecuted(partition, executed, applied.nanos);
+      }
     }
   }
 
@@ -227,6 +230,7 @@ public final class Checkers {
   private record Application(
       Entry entry,
       @Nullable Write executed,
+      boolean dropped,
       long idDigest,
       int entryDigest,
       int resultDigest,
@@ -335,6 +339,7 @@ public final class Checkers {
           new Application(
               entry,
               status == CallMessage.Status.OK ? write : null,
+              Dropped.is(result),
               id,
               (int) stamp ^ (write == null ? 0 : digest(write.command())),
               digest(result) + status.ordinal(),

@@ -29,6 +29,7 @@ public final class Checker {
   private static final long PARALLEL_FROM_REQUESTS = 200_000;
 
   private final Judge judge;
+  private final Reruns reruns;
   private final Invariants invariants;
   private final @Nullable Hints hints;
 
@@ -44,6 +45,7 @@ public final class Checker {
   /** The same for a run of the emulator, which knows what each write ran with. */
   public Checker(Reruns reruns, Invariants invariants, @Nullable Hints hints) {
     BoundService service = reruns.versions().get(0);
+    this.reruns = reruns;
     this.hints = hints;
     this.invariants = invariants;
     if (!invariants.isOwnModel()) {
@@ -160,7 +162,7 @@ public final class Checker {
   }
 
   private boolean isOrderedWithHints(List<Request> requests) {
-    return hints != null && judge.judge(requests.stream().map(hints::narrow).toList()) == null;
+    return hints != null && judge.judge(HintedOrder.narrow(requests, hints, reruns)) == null;
   }
 
   private static long time(Finding finding) {

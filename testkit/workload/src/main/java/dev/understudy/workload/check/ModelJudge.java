@@ -27,7 +27,7 @@ final class ModelJudge implements Judge {
   private static final long SPARE_WORK = 1_000_000;
 
   /** Where the true ones are not known. They explain any service that does not use them. */
-  private static final Reruns.Inputs GUESSED_INPUTS = new Reruns.Inputs(0, 0, 0);
+  static final Reruns.Inputs GUESSED_INPUTS = new Reruns.Inputs(0, 0, 0);
 
   private final Reruns reruns;
   private final List<BoundService> versions;

@@ -1,6 +1,8 @@
 package dev.understudy.workload.check;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.workload.history.Request;
@@ -21,6 +23,43 @@ class HintsTest {
     Hints never = request -> OptionalLong.empty();
     assertEquals(write(10, 20, Outcome.OK), never.narrow(write(10, 20, Outcome.OK)));
     assertEquals(write(10, 20, Outcome.REFUSED), never.narrow(write(10, 20, Outcome.UNKNOWN)));
+  }
+
+  @Test
+  void aKeyWithHundredsOfUnknownWritesIsDecidedByItsHints() {
+    Histories histories = manyUnknown();
+    List<Request> requests = histories.make(1);
+    assertNull(new InboxJudge(histories.keep).judge(hinted(histories, requests)));
+  }
+
+  @Test
+  void noHintExplainsALostWrite() {
+    Histories histories = manyUnknown();
+    histories.unknown = 0.1;
+    histories.stalled = 0;
+    histories.lose = 21;
+    List<Request> requests = histories.make(1);
+    assertTrue(requests.get(histories.lose).answered());
+    histories.tookEffectNanos.put("r" + histories.lose, requests.get(histories.lose).startNanos());
+    Finding finding = new InboxJudge(histories.keep).judge(hinted(histories, requests));
+    assertTrue(finding != null && finding.certain());
+  }
+
+  private static Histories manyUnknown() {
+    Histories histories = new Histories();
+    histories.requests = 2000;
+    histories.stalled = 1500;
+    histories.unknown = 0.6;
+    return histories;
+  }
+
+  private static List<Request> hinted(Histories histories, List<Request> requests) {
+    Hints truth =
+        request ->
+            histories.tookEffectNanos.containsKey(request.id())
+                ? OptionalLong.of(histories.tookEffectNanos.get(request.id()))
+                : OptionalLong.empty();
+    return HintedOrder.narrow(requests, truth, Reruns.unknown(histories.service()));
   }
 
   private static Hints at(long nanos) {

@@ -37,6 +37,9 @@ final class Histories {
   int twice = -1;
   int stale = -1;
 
+  /** When each write of the last history really took effect, by its id. */
+  final Map<String, Long> tookEffectNanos = new TreeMap<>();
+
   private record Timed(long start, long runs) {}
 
   BoundService service() {
@@ -74,6 +77,9 @@ final class Histories {
                   : inbox;
       Object result =
           method.plainResult(method.write() ? used.write(command, 0, 0) : used.read(command));
+      if (method.write() && used == inbox) {
+        tookEffectNanos.put("r" + step, timed.runs);
+      }
       if (step == twice) {
         result = method.plainResult(inbox.write(command, 0, 0));
       }
