@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParseResult;
 
 @Command(
     name = "call",
@@ -60,6 +62,23 @@ final class CallCommand implements Callable<Integer> {
           "Strings as they are, bytes in Base64, and records, lists and maps in JSON."
               + " Put -- before an argument that starts with a dash.")
   private List<String> words = new ArrayList<>();
+
+  private boolean printedFailure;
+
+  /** Help would exit with 0, and a script would take the call for done. */
+  static void refuseHelpAmongArguments(ParseResult parsed) {
+    if (!parsed.matchedPositionals().isEmpty()
+        && (parsed.isUsageHelpRequested() || parsed.isVersionHelpRequested())) {
+      throw new ParameterException(
+          parsed.commandSpec().commandLine(),
+          "nothing was called: --help and --version take no method. Put -- before an argument that starts with a dash");
+    }
+  }
+
+  /** Whether it has printed a failure with the call's outcome. */
+  boolean hasPrintedFailure() {
+    return printedFailure;
+  }
 
   @Override
   public Integer call() {
@@ -115,6 +134,7 @@ final class CallCommand implements Callable<Integer> {
 
   private Failure failure(String outcome, String text) {
     if (json) {
+      printedFailure = true;
       System.out.println(Json.line(new TreeMap<>(Map.of("outcome", outcome, "error", text))));
     }
     return new Failure(text);

@@ -10,7 +10,7 @@ import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.support.Ranges;
 import dev.understudy.remote.CallFailedException;
 import dev.understudy.remote.Connection;
-import dev.understudy.runtime.Halt;
+import dev.understudy.process.support.Termination;
 import dev.understudy.runtime.LogPipe;
 import dev.understudy.runtime.Ports;
 import dev.understudy.runtime.Security;
@@ -94,14 +94,13 @@ final class GatewayCommand implements Callable<Integer> {
     Resending resending = allowWritesWithoutId ? Resending.TRUSTED : Resending.NEEDS_IDS;
     try (Gateway gateway =
         new Gateway(clients, address, security, Gateway.Limits.of(maxConnections, resending))) {
-      Thread drain = new Thread(() -> drain(gateway), "drain");
-      Runtime.getRuntime().addShutdownHook(drain);
+      Termination.before(() -> drain(gateway));
       System.out.printf(
           "Serving %s at %s:%s%n", clients.get(0).schema().name(), host, gateway.port());
       CompletableFuture<?>[] ends =
           clients.stream().map(Connection::stopped).toArray(CompletableFuture<?>[]::new);
       String reason = CompletableFuture.anyOf(ends).join().toString();
-      Runtime.getRuntime().removeShutdownHook(drain);
+      Termination.before(() -> {});
       throw new Failure(reason);
     }
   }
@@ -110,6 +109,5 @@ final class GatewayCommand implements Callable<Integer> {
     boolean whole = gateway.drain(DRAIN_LIMIT);
     System.err.println(
         "The gateway has stopped" + (whole ? "" : " before every client had its replies"));
-    Halt.withCode(0);
   }
 }

@@ -4,6 +4,7 @@ import dev.understudy.cli.support.Failure;
 import dev.understudy.process.ManagerCommand;
 import dev.understudy.process.NodeCommand;
 import dev.understudy.process.support.Json;
+import dev.understudy.process.support.Termination;
 import dev.understudy.runtime.LogPipe;
 import dev.understudy.runtime.SetupException;
 import dev.understudy.workload.scenario.ScenarioException;
@@ -16,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,8 @@ import picocli.CommandLine.ScopeType;
     sortOptions = false,
     usageHelpWidth = 100)
 public final class Main {
+  private static final List<String> SERVERS = List.of("node", "manager", "gateway");
+
   private Main() {}
 
   private static Map<String, Class<?>> commands() {
@@ -76,6 +80,9 @@ public final class Main {
   }
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && SERVERS.contains(arguments[0])) {
+      Termination.expect();
+    }
     System.setOut(
         new PrintStream(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8));
     CommandLine line = new CommandLine(new Main());
@@ -86,20 +93,32 @@ public final class Main {
     }
     commands.forEach(line::addSubcommand);
     line.setExpandAtFiles(false)
+        // Or "-hello" would ask for help.
+        .setPosixClusteredShortOptionsAllowed(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionStrategy(Main::run)
         .setParameterExceptionHandler(Main::onBadUsage)
         .setExecutionExceptionHandler((failure, where, parsed) -> onFailure(failure, where));
     int exitCode = isIntact(arguments) ? line.execute(arguments) : 2;
     LogPipe.drain();
-    System.exit(exitCode);
+    Termination.exit(exitCode);
+  }
+
+  private static int run(CommandLine.ParseResult parsed) {
+    CommandLine.ParseResult command = parsed.subcommand();
+    if (command != null && command.commandSpec().userObject() instanceof CallCommand) {
+      CallCommand.refuseHelpAmongArguments(command);
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   /** The JVM puts this character in the place of bytes that it could not decode. */
   private static boolean isIntact(String[] arguments) {
     for (int i = 0; i < arguments.length; i++) {
       if (arguments[i].contains("\uFFFD")) {
-        System.err.println(
-            "understudy: argument "
+        refuse(
+            arguments,
+            "argument "
                 + (i + 1)
                 + " is not valid "
                 + System.getProperty("native.encoding")
@@ -113,9 +132,17 @@ public final class Main {
   /** The last line of a command that fails with {@code --json}. */
   record Refusal(boolean ok, String error) {}
 
+  /** For arguments that were not parsed, or not to their end. */
+  private static void refuse(String[] arguments, String error) {
+    System.err.println("understudy: " + error);
+    if (Arrays.stream(arguments).takeWhile(word -> !word.equals("--")).anyMatch("--json"::equals)) {
+      System.out.println(Json.line(new Refusal(false, error)));
+    }
+  }
+
   private static int onBadUsage(CommandLine.ParameterException bad, String[] arguments) {
     CommandLine command = bad.getCommandLine();
-    System.err.println("understudy: " + bad.getMessage());
+    refuse(arguments, String.valueOf(bad.getMessage()));
     if (arguments.length == 0) {
       command.usage(System.err);
     } else {
@@ -133,9 +160,8 @@ public final class Main {
         && cause.getCause() != null) {
       cause = cause.getCause();
     }
-    // A call prints its own, with the outcome.
     if (command.getParseResult().hasMatchedOption("--json")
-        && !(command.getCommand() instanceof CallCommand)) {
+        && !(command.getCommand() instanceof CallCommand call && call.hasPrintedFailure())) {
       String error =
           cause instanceof IOException
               ? describe(cause)

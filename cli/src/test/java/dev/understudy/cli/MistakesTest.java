@@ -74,6 +74,24 @@ class MistakesTest {
   }
 
   @Test
+  void soDoesBadUsage() throws Exception {
+    for (String words :
+        List.of("status --jsno --json", "drain --json", "call --json --new-id append")) {
+      String out = Run.start(scratch, (Object[]) words.split(" ", -1)).exits(2);
+      assertTrue(out.startsWith("{\"ok\":false,\"error\":"), words + ": " + out);
+    }
+  }
+
+  @Test
+  void aCallsArgumentIsNeverTakenForARequestForHelp() throws Exception {
+    for (String text : List.of("-hello there", "-Very good", "-h", "--version")) {
+      Run.start(scratch, "call", "--cluster=127.0.0.1:" + port, "append", "ann", text)
+          .refuses(2, "call --help");
+    }
+    assertTrue(Run.start(scratch, "call", "-h").exits(0).contains("METHOD"));
+  }
+
+  @Test
   void badUsageIsExplained() throws Exception {
     Run.start(scratch, "stats").refuses(2, "status");
     Run.start(scratch, "cluster", "down", "--dir", scratch).refuses(2, "holds no cluster");

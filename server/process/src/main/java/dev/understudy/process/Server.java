@@ -7,6 +7,7 @@ import dev.understudy.process.recording.Program;
 import dev.understudy.process.recording.Recorder;
 import dev.understudy.process.support.Hosts;
 import dev.understudy.process.support.Ranges;
+import dev.understudy.process.support.Termination;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.process.web.WebServer;
 import dev.understudy.runtime.Halt;
@@ -46,7 +47,6 @@ public final class Server implements Endpoints.Roles {
   private final List<Hosted> hosted = new ArrayList<>();
   private final @Nullable FaultFile faults;
   private volatile boolean leaving;
-  private volatile int exitCode;
   private BiConsumer<Environment, Role> onReady = (loop, role) -> {};
 
   /** Says what a loop is to run. It is asked on that loop. */
@@ -113,6 +113,8 @@ public final class Server implements Endpoints.Roles {
           loop,
           directory,
           starter);
+      List<Hosted> started = List.copyOf(hosted);
+      Termination.before(() -> handOver(started));
     }
     if (faults != null) {
       faults.follow();
@@ -121,18 +123,14 @@ public final class Server implements Endpoints.Roles {
       WebServer.start(
           options.listening(options.httpPort), security, new Endpoints(this, security.tls()));
     }
-    Thread handover = new Thread(this::handOver, "handover");
-    OwnThreads.add(handover);
-    Runtime.getRuntime().addShutdownHook(handover);
     while (leaving || !all(Role::isReady).join()) {
       Waiting.millis(20);
     }
     hosted.forEach(each -> each.loop().execute(() -> onReady.accept(each.loop(), each.role())));
     System.out.println(name + READY);
     System.err.println("understudy: stopped: " + awaitDoom());
-    exitCode = 1;
     // Exiting runs the handover.
-    return exitCode;
+    return 1;
   }
 
   private String awaitDoom() {
@@ -181,22 +179,21 @@ public final class Server implements Endpoints.Roles {
   }
 
   /** Everything acknowledged is on disk already, so nothing but the handover is left to do. */
-  private void handOver() {
+  private void handOver(List<Hosted> started) {
     leaving = true;
-    CountDownLatch left = new CountDownLatch(hosted.size());
-    hosted.forEach(each -> each.loop().execute(() -> each.role().leave(left::countDown)));
+    CountDownLatch left = new CountDownLatch(started.size());
+    started.forEach(each -> each.loop().execute(() -> each.role().leave(left::countDown)));
     try {
       boolean inTime = left.await(HANDOVER_SECONDS, TimeUnit.SECONDS);
       if (inTime) {
         // The JVM takes up to 300 ms to halt. A client with an old route would wait on the open
         // connection, where a closed one sends it to the successor at once.
-        hosted.forEach(each -> each.loop().close());
+        started.forEach(each -> each.loop().close());
       }
       System.err.println(name + (inTime ? " has stopped" : " has stopped without a full handover"));
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
     }
-    Halt.withCode(exitCode);
   }
 
   private static boolean stopAtEndOfInput() throws IOException {

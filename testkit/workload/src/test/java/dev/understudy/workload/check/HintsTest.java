@@ -37,7 +37,7 @@ class HintsTest {
     Histories histories = manyUnknown();
     histories.unknown = 0.1;
     histories.stalled = 0;
-    histories.lose = 21;
+    histories.lose = 60;
     List<Request> requests = histories.make(1);
     assertTrue(requests.get(histories.lose).answered());
     histories.tookEffectNanos.put("r" + histories.lose, requests.get(histories.lose).startNanos());
