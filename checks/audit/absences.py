@@ -20,6 +20,7 @@ class Absences(Changes):
         "old_image_of_a_manager", "managers_lose_their_disks", "returns_after_minutes",
         "rebuild_with_old_images", "rebuild_with_an_empty_node", "blackout_with_a_late_manager_and_an_empty_node",
     ]
+    KNOWN_TO_FAIL = ["rebuild_with_an_empty_node_and_no_operator"]
 
     # These must resume unaided, so the outage ends while some are still away.
 
@@ -209,6 +210,12 @@ class Absences(Changes):
 
     def rebuild_with_an_empty_node(self):
         self._rebuild_after(empty=self._nodes())
+        self._recover_what_waits()
+
+    def rebuild_with_an_empty_node_and_no_operator(self):
+        """Two intact replicas answer, so here the wait for `recover` counts."""
+        self._rebuild_after(empty=self._nodes())
+        time.sleep(LASTING_SECONDS)
         self._recover_what_waits()
 
     def blackout_with_a_late_manager_and_an_empty_node(self):

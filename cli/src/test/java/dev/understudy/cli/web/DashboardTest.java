@@ -71,7 +71,7 @@ class DashboardTest {
   }
 
   private String render(String picture, String fragment) throws IOException, InterruptedException {
-    assumeTrue(Files.isExecutable(CHROMIUM), "Chromium is not installed");
+    assumeTrue(Files.isExecutable(CHROMIUM), "needs Chromium");
     List<String> command =
         new ArrayList<>(
             List.of(

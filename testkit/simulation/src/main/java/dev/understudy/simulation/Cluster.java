@@ -205,12 +205,6 @@ final class Cluster implements Targets.View {
     return byMachine.get(machine.name());
   }
 
-  /** Whether a disk has been given cause for an alarm, on any machine. */
-  boolean mayAlarm() {
-    return nodes.stream().anyMatch(host -> host.mayHalt)
-        || managers.stream().anyMatch(host -> host.mayHalt);
-  }
-
   void forgetManagers() {
     Arrays.fill(running, null);
   }

@@ -41,6 +41,10 @@ final class Harms {
   }
 
   void onHarm(Machine machine, Monitor.Harm harm) {
+    Host host = cluster.hostOf(machine);
+    if (host != null) {
+      host.harms.add(harm);
+    }
     tell(machine, node -> checkers.disks().onHarm(node, harm), id -> managers.onHarm(id, harm));
   }
 

@@ -10,7 +10,10 @@ import dev.understudy.workload.scenario.Fault.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import dev.understudy.emulator.Monitor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,6 +45,9 @@ final class Host {
 
   /** Whether its disk has ever given it a reason to stop. */
   boolean mayHalt;
+
+  /** What has ever been done to its disks. */
+  final Set<Monitor.Harm> harms = EnumSet.noneOf(Monitor.Harm.class);
 
   /** Whether its last stop was a planned one that ran to its end, with no fault in its way. */
   boolean stoppedCleanly;

@@ -17,19 +17,17 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Judges how processes end and what they complain of: without a damaged disk there is no excuse.
+ * Judges how processes end and what they complain of: only a fault that explains it is an excuse.
  */
 final class Mishaps implements Monitor {
   private static final int STACK_FRAMES = 6;
-  private static final String DAMAGE_REPORT = " found its copies ";
-  private static final String OUT_OF_REACH = "no copy in reach";
   private static final String REFOUNDED = "the managers were rebuilt from ";
-  private static final String LONE_REBOOT = "goes on from one rebooted disk";
 
   private final World world;
   private final Cluster cluster;
   private final Watch watch;
   private final Harms harms;
+  private final Alarms alarms;
   private final boolean tracing;
 
   Mishaps(World world, Cluster cluster, Watch watch, Harms harms, boolean tracing) {
@@ -38,6 +36,7 @@ final class Mishaps implements Monitor {
     this.cluster = cluster;
     this.watch = watch;
     this.tracing = tracing;
+    alarms = new Alarms(cluster, watch.checkers.configurations());
   }
 
   @Override
@@ -70,8 +69,8 @@ final class Mishaps implements Monitor {
     Step logged = new Step.Logged(level, message);
     watch.note(nanos, machine.name(), logged.toString());
     onEvent(machine, -1, logged);
-    if ((level == Environment.Level.ALARM || message.contains(DAMAGE_REPORT))
-        && !hasCause(message)) {
+    if ((level == Environment.Level.ALARM || message.contains(Alarms.DAMAGE_REPORT))
+        && !alarms.isExplained(machine, message)) {
       watch.verdicts.broken("alarm", -1, machine + ": " + message);
     }
     if (message.contains(Channel.REFUSED_VALUE)) {
@@ -86,23 +85,6 @@ final class Mishaps implements Monitor {
     if (message.equals(SharedLog.NEW_DISK_ALARM) && hasServedSinceItsDamage(machine)) {
       watch.verdicts.broken("P4", -1, machine + " gave up its copies for damage that was old");
     }
-  }
-
-  private boolean hasCause(String complaint) {
-    return cluster.mayAlarm()
-        || ((complaint.contains(" are unavailable") || complaint.contains(DAMAGE_REPORT))
-            && anyPartition(config -> config.forcedAt() > config.evidence().floor().term()))
-        || (complaint.contains(OUT_OF_REACH)
-            && anyPartition(config -> config.completeMembers() < config.members().size()))
-        || (complaint.contains(LONE_REBOOT)
-            && anyPartition(config -> Prospects.voters(config).size() == 1));
-  }
-
-  private boolean anyPartition(Predicate<Config> condition) {
-    Configurations configurations = watch.checkers.configurations();
-    return IntStream.range(0, configurations.partitions())
-        .mapToObj(configurations::of)
-        .anyMatch(config -> config != null && condition.test(config));
   }
 
   /** The check of P4 takes any damage that comes to light for a harm, so it cannot see this. */

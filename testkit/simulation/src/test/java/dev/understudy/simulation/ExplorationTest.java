@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,13 @@ class ExplorationTest {
     Map<String, Long> counts = explorer.threads(1).explore(1, 0).coverage().counts();
     assertTrue(counts.size() > 30);
     assertEquals(Set.of(0L), Set.copyOf(counts.values()));
+  }
+
+  @Test
+  void someSeedsMakeBackups() {
+    assertTrue(
+        LongStream.rangeClosed(1, 20)
+            .anyMatch(seed -> explorer.scenario(seed).settings().flag("backup", false)));
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
+import dev.understudy.env.Environment.Level;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Partitioning;
@@ -40,6 +41,7 @@ final class Story implements AutoCloseable {
   final StoryClient client;
   final Harms harms;
   private final Watch watch;
+  private final Mishaps mishaps;
   private final int partitions;
   private final List<Sighting> sightings = new ArrayList<>();
 
@@ -63,7 +65,8 @@ final class Story implements AutoCloseable {
     watch.checkers.expectRecoveries();
     cluster = new Cluster(world, scenario, watch);
     harms = new Harms(world, cluster, watch.checkers, scenario.settings());
-    world.monitor(new Mishaps(world, cluster, watch, harms, true));
+    mishaps = new Mishaps(world, cluster, watch, harms, true);
+    world.monitor(mishaps);
     cluster.start();
     await(watch.checkers::allHaveStarted);
     client = new StoryClient(this);
@@ -144,6 +147,11 @@ final class Story implements AutoCloseable {
       }
     }
     throw new AssertionError("no log holds " + text);
+  }
+
+  /** Shows the checkers a line as if that process had logged it. */
+  void raise(Machine machine, Level level, String message) {
+    mishaps.onLog(world.nanos(), machine, level, message);
   }
 
   void wipe(int node) {

@@ -98,6 +98,9 @@ final class ScenarioDraw {
     if (base == null && inbox && new Dice(SeededRandom.mix(seed, 77)).oneIn(4)) {
       draw.set("settings.misbehaving", true);
     }
+    if (base == null && inbox && new Dice(SeededRandom.mix(seed, 80)).oneIn(4)) {
+      draw.set("settings.backup", true);
+    }
     if (base == null) {
       draw.set("settings.workers", new Dice(SeededRandom.mix(seed, 78)).pick(1, 2, 3, 5));
     }

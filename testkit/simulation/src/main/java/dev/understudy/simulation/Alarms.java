@@ -1,0 +1,88 @@
+package dev.understudy.simulation;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Monitor.Harm;
+import dev.understudy.log.SharedLog;
+import dev.understudy.protocol.Config;
+import dev.understudy.simulation.check.Configurations;
+import dev.understudy.simulation.check.Prospects;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Says whether what has been done to a cluster explains an alarm. */
+final class Alarms {
+  static final String DAMAGE_REPORT = " found its copies ";
+
+  private static final String OUT_OF_REACH = "no copy in reach";
+  private static final String LONE_REBOOT = "goes on from one rebooted disk";
+  private static final String ANOTHER_HISTORY = "a copy of another history";
+
+  /** A process says these of its own disk. */
+  private static final List<String> OF_OWN_DAMAGE =
+      List.of(
+          SharedLog.NEW_DISK_ALARM,
+          "are damaged on disk",
+          "partitions are damaged, and must be repaired",
+          "this manager's directory is damaged",
+          "is damaged, and needs a full copy",
+          "The disk store is damaged",
+          "The store is unreadable");
+
+  private static final List<String> OF_FORGETFUL_MANAGERS =
+      List.of(
+          "that the managers had forgotten",
+          "that the managers have not issued",
+          "newer than what the managers know",
+          "rejoins as a learner");
+
+  /** No fault of a disk makes a primary skip entries. */
+  private static final String GAP = "a gap before ";
+
+  private final Cluster cluster;
+  private final Configurations configurations;
+
+  Alarms(Cluster cluster, Configurations configurations) {
+    this.cluster = cluster;
+    this.configurations = configurations;
+  }
+
+  boolean isExplained(Machine machine, String alarm) {
+    Host host = cluster.hostOf(machine);
+    if (alarm.contains(GAP)) {
+      return false;
+    } else if (OF_OWN_DAMAGE.stream().anyMatch(alarm::contains)) {
+      return host != null && host.mayHalt && host.harms.contains(Harm.DAMAGED);
+    } else if (alarm.equals(SharedLog.OLD_IMAGE_ALARM)) {
+      return host != null && host.mayHalt && !host.harms.isEmpty();
+    } else if (alarm.startsWith("cannot write ")) {
+      return host != null && host.mayHalt;
+    } else if (OF_FORGETFUL_MANAGERS.stream().anyMatch(alarm::contains)) {
+      return cluster.managers.stream().anyMatch(manager -> manager.mayHalt);
+    } else if (alarm.contains(ANOTHER_HISTORY)) {
+      return anyPartition(config -> config.forcedAt() > 0) || anyHost(each -> each.mayHalt && each.harms.contains(Harm.RESTORED));
+    }
+    return isExplainedByCluster(alarm);
+  }
+
+  /** The other alarms tell of partitions or of the managers' group, which any disk may have hurt. */
+  private boolean isExplainedByCluster(String alarm) {
+    return anyHost(each -> each.mayHalt)
+        || ((alarm.contains(" are unavailable") || alarm.contains(DAMAGE_REPORT))
+            && anyPartition(config -> config.forcedAt() > config.evidence().floor().term()))
+        || (alarm.contains(OUT_OF_REACH)
+            && anyPartition(config -> config.completeMembers() < config.members().size()))
+        || (alarm.contains(LONE_REBOOT)
+            && anyPartition(config -> Prospects.voters(config).size() == 1));
+  }
+
+  private boolean anyHost(Predicate<Host> condition) {
+    return cluster.nodes.stream().anyMatch(condition) || cluster.managers.stream().anyMatch(condition);
+  }
+
+  private boolean anyPartition(Predicate<Config> condition) {
+    return IntStream.range(0, configurations.partitions())
+        .mapToObj(configurations::of)
+        .anyMatch(config -> config != null && condition.test(config));
+  }
+}
