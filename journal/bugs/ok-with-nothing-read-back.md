@@ -10,6 +10,8 @@ Exploration allows unread keys, since its faults may last for good, and counts s
 
 **Not chosen.** Refusing a late fault when the file is read: a scenario is changed one key at a time, and the shrinker shortens runs. Exploration does refuse it, as its report cannot tell a file's faults from drawn ones.
 
-**Cost.** Scenarios that end unavailable need a line. Seven saved ones did: five wait for a node that never returns, one for `recover`, and one ends in an excused loss.
+**Cost.** Scenarios that end unavailable need a line.
+
+**The saved regressions** get the allowance that exploration gives. We first named the seven that ended unread, in a wait that P4 allows or an excused loss. After the next few changes of timing two more did.
 
 **Tests.** `IncompleteRunsTest`, `CheckerTest.aWrittenKeyWhoseLastReadGotNoAnswerIsNotOk`.

@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** A disk loses its id for a bad tail beside new damage, and for nothing that only looks so. */
 class OldDamageTest {
-  private static final LogSettings SETTINGS = new LogSettings(8 << 10, 24 << 10, 1 << 20, 1 << 20, 0);
+  private static final LogSettings SETTINGS =
+      new LogSettings(8 << 10, 24 << 10, 1 << 20, 1 << 20, 0);
 
   private final Host host = new Host(1, SETTINGS).open();
   private final Member first = host.log().self();
@@ -149,18 +150,22 @@ class OldDamageTest {
       killed.machine.kill();
       // So it is when a process is killed while it fills its next segment with zeros.
       Disk disk = killed.machine.start().disk();
-      disk.open(new Segment(9, 0).name(), Disk.Lane.BULK).write(0, new byte[oddBytes], oddBytes, any -> {});
+      disk.open(new Segment(9, 0).name(), Disk.Lane.BULK)
+          .write(0, new byte[oddBytes], oddBytes, any -> {});
       killed.settle();
       killed.machine.kill();
       killed.open();
       BooleanSupplier reused =
-          () -> killed.segments().stream().anyMatch(name -> killed.drive.read(name).length == oddBytes);
+          () ->
+              killed.segments().stream()
+                  .anyMatch(name -> killed.drive.read(name).length == oddBytes);
       while (!reused.getAsBoolean()) {
         assertTrue(killed.partition(1).lastIndex() < 5000, "the file was never used again");
         killed.partition(1).checkpointed(killed.partition(1).durableIndex());
         killed.append(1, 10);
         killed.world.runFor(Duration.ofNanos(1));
-        killed.world.await(() -> reused.getAsBoolean() || killed.log().stalledNanos() == 0, Host.PATIENCE);
+        killed.world.await(
+            () -> reused.getAsBoolean() || killed.log().stalledNanos() == 0, Host.PATIENCE);
       }
       killed.machine.powerLoss();
       assertFalse(killed.open().log().lostUnknownPartitions(), "seed " + seed);

@@ -60,12 +60,15 @@ final class Alarms {
     } else if (OF_FORGETFUL_MANAGERS.stream().anyMatch(alarm::contains)) {
       return cluster.managers.stream().anyMatch(manager -> manager.mayHalt);
     } else if (alarm.contains(ANOTHER_HISTORY)) {
-      return anyPartition(config -> config.forcedAt() > 0) || anyHost(each -> each.mayHalt && each.harms.contains(Harm.RESTORED));
+      return anyPartition(config -> config.forcedAt() > 0)
+          || anyHost(each -> each.mayHalt && each.harms.contains(Harm.RESTORED));
     }
     return isExplainedByCluster(alarm);
   }
 
-  /** The other alarms tell of partitions or of the managers' group, which any disk may have hurt. */
+  /**
+   * The other alarms tell of partitions or of the managers' group, which any disk may have hurt.
+   */
   private boolean isExplainedByCluster(String alarm) {
     return anyHost(each -> each.mayHalt)
         || ((alarm.contains(" are unavailable") || alarm.contains(DAMAGE_REPORT))
@@ -77,7 +80,8 @@ final class Alarms {
   }
 
   private boolean anyHost(Predicate<Host> condition) {
-    return cluster.nodes.stream().anyMatch(condition) || cluster.managers.stream().anyMatch(condition);
+    return cluster.nodes.stream().anyMatch(condition)
+        || cluster.managers.stream().anyMatch(condition);
   }
 
   private boolean anyPartition(Predicate<Config> condition) {

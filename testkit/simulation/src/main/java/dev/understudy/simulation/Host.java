@@ -1,6 +1,7 @@
 package dev.understudy.simulation;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
 import dev.understudy.state.disk.EmulatedStore;
@@ -13,7 +14,6 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import dev.understudy.emulator.Monitor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

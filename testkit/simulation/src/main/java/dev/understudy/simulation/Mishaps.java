@@ -5,16 +5,11 @@ import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
 import dev.understudy.log.SharedLog;
-import dev.understudy.protocol.Config;
 import dev.understudy.protocol.wire.Channel;
-import dev.understudy.simulation.check.Configurations;
-import dev.understudy.simulation.check.Prospects;
 import dev.understudy.simulation.trace.Sighting;
 import dev.understudy.simulation.trace.Step;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * Judges how processes end and what they complain of: only a fault that explains it is an excuse.

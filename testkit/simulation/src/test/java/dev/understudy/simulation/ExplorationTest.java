@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.simulation.explore.Explorer;
+import dev.understudy.workload.scenario.ReportNumbers;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -65,8 +66,10 @@ class ExplorationTest {
   void aScenarioThatOnceFailedPasses(Path file) throws IOException {
     long seed =
         Long.parseLong(Files.readAllLines(file).get(0).replaceAll(".*--seed ([0-9]+).*", "$1"));
+    // As in exploration: the faults may last for good, and P4 judges each read that got no answer.
+    Scenario saved = Scenario.read(file);
+    Scenario scenario = saved.withLimit(ReportNumbers.UNREAD_KEYS, saved.workload().users());
     assertEquals(
-        List.of(),
-        new Simulation(Scenario.read(file), Subject.inbox(), seed).run().report().violations());
+        List.of(), new Simulation(scenario, Subject.inbox(), seed).run().report().violations());
   }
 }

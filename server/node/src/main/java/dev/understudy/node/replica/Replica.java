@@ -167,7 +167,10 @@ final class Replica {
   /** Whether a copy ends in a later term than the log has there, which then never committed. */
   private boolean copyReplacesTail() {
     Position end = copy == Copy.UNMATCHED && !state.isInLog() ? state.recoverableEnd() : null;
-    return end != null && end.index() > log.baseIndex() && end.index() <= log.lastIndex() && end.term() > log.termAt(end.index());
+    return end != null
+        && end.index() > log.baseIndex()
+        && end.index() <= log.lastIndex()
+        && end.term() > log.termAt(end.index());
   }
 
   /** What this node's answer to a fence is worth. */

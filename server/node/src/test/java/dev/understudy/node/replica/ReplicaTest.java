@@ -8,6 +8,7 @@ import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
 import dev.understudy.log.LogSettings;
 import dev.understudy.log.NodeLog;
+import dev.understudy.log.PartitionLog;
 import dev.understudy.log.SharedLog;
 import dev.understudy.node.Timing;
 import dev.understudy.node.link.NodeClock;
@@ -24,18 +25,17 @@ import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.Service;
 import dev.understudy.state.NodeState;
 import dev.understudy.state.NodeStates;
-import dev.understudy.state.StateSettings;
-import dev.understudy.log.PartitionLog;
 import dev.understudy.state.PartitionState;
+import dev.understudy.state.StateSettings;
 import dev.understudy.state.machine.Position;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** One replica on a real log, in a state that a whole cluster reaches only by rare timing. */
@@ -156,25 +156,27 @@ class ReplicaTest {
                 }),
             idle(Managers.class),
             Observer.NONE);
-    return new Replica(new Replicas(parts, env.nanos(), TERM, List.of(), partition -> {}), config(TERM, MEMBER, log.self()));
+    return new Replica(
+        new Replicas(parts, env.nanos(), TERM, List.of(), partition -> {}),
+        config(TERM, MEMBER, log.self()));
   }
 
   private static Config config(long term, Member primary, Member learner) {
     return new Config(
-            0,
-            term,
-            term,
-            primary,
-            List.of(MEMBER),
-            List.of(new Config.Learner(0, learner.disk(), 1)),
-            List.of(),
-            List.of(),
-            List.of(),
-            Config.Evidence.NONE,
-            false,
-            NodeIds.NONE,
-            Config.Solo.TAKEN,
-            0);
+        0,
+        term,
+        term,
+        primary,
+        List.of(MEMBER),
+        List.of(new Config.Learner(0, learner.disk(), 1)),
+        List.of(),
+        List.of(),
+        List.of(),
+        Config.Evidence.NONE,
+        false,
+        NodeIds.NONE,
+        Config.Solo.TAKEN,
+        0);
   }
 
   private <T> T await(Consumer<Consumer<T>> open) {
@@ -186,7 +188,8 @@ class ReplicaTest {
 
   /** A part that this test never gives anything to do. */
   private static <T> T idle(Class<T> type) {
-    return proxy(type, (self, method, arguments) -> method.getReturnType() == boolean.class ? false : null);
+    return proxy(
+        type, (self, method, arguments) -> method.getReturnType() == boolean.class ? false : null);
   }
 
   private static <T> T proxy(Class<T> type, InvocationHandler handler) {

@@ -29,9 +29,13 @@ final class HintedOrder {
     for (int i = 0; i < narrowed.size(); i++) {
       Request request = narrowed.get(i);
       Signature method = service.description().method(request.op());
-      if (method.write() && request.outcome() != Outcome.REFUSED && !ModelJudge.wasDropped(request)) {
-        Reruns.Inputs inputs = Objects.requireNonNullElse(reruns.inputsOf(request), ModelJudge.GUESSED_INPUTS);
-        byte[] result = model.write(ModelJudge.command(method, request), inputs.wallMillis(), inputs.seed());
+      if (method.write()
+          && request.outcome() != Outcome.REFUSED
+          && !ModelJudge.wasDropped(request)) {
+        Reruns.Inputs inputs =
+            Objects.requireNonNullElse(reruns.inputsOf(request), ModelJudge.GUESSED_INPUTS);
+        byte[] result =
+            model.write(ModelJudge.command(method, request), inputs.wallMillis(), inputs.seed());
         if (!request.answered()) {
           narrowed.set(i, answered(request, method, result));
         }
