@@ -6,7 +6,9 @@ import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.report.ReportMessage.Holding;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ final class Offers {
 
   private final Map<Integer, TreeMap<Long, Offer>> byPartition = new TreeMap<>();
   private final Map<Integer, Long> lapsedThrough = new TreeMap<>();
+  private final Set<Integer> open = new TreeSet<>();
 
   /**
    * What a dry run promised to keep, of a partition with that floor.
@@ -48,6 +51,7 @@ final class Offers {
   void add(long version, Inspection dryRun, List<Integer> silent, long nanos) {
     TreeMap<Long, Offer> offers =
         byPartition.computeIfAbsent(dryRun.config.partition(), unused -> new TreeMap<>());
+    open.add(dryRun.config.partition());
     offers.merge(
         version,
         new Offer(dryRun.best(), dryRun.config.evidence().floor(), silent, nanos),
@@ -57,14 +61,14 @@ final class Offers {
     }
   }
 
-  boolean isEmpty() {
-    return byPartition.isEmpty();
+  boolean haveAllLapsed() {
+    return open.isEmpty();
   }
 
   /** Ends the partition's dry runs so far. They are still listed, so that a command can say so. */
   void lapse(int partition) {
     TreeMap<Long, Offer> offers = byPartition.get(partition);
-    if (offers != null) {
+    if (offers != null && open.remove(partition)) {
       lapsedThrough.put(partition, offers.lastKey());
     }
   }

@@ -94,7 +94,7 @@ final class Recoveries {
 
   /** What a partition saves from now on, no dry run so far has offered to give up. */
   void onReport(NodeView node) {
-    if (!offers.isEmpty()) {
+    if (!offers.haveAllLapsed()) {
       for (int partition : node.entry().partitions()) {
         Config config = state.config(partition);
         if (config.primary().node() == node.node() && view.isServing(config)) {
