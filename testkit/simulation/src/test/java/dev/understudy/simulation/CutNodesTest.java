@@ -77,6 +77,22 @@ class CutNodesTest {
     }
   }
 
+  /** Each is outvoted by the other two in its turn, and is back a moment later. */
+  @ParameterizedTest
+  @CsvSource({"29, 1, 3222", "362, 4, 19019", "1, 4, 0", "2, 4, 3000", "3, 4, 19000"})
+  void soDoThreeThatAreAllCutApart(long seed, int partitions, long laterMillis) {
+    try (Story story =
+        new Story(seed, "fleet.replicas", 2, "fleet.racks", 2, "fleet.partitions", partitions)) {
+      story.client.append("before");
+      story.run(ofSeconds(3));
+      cut(story, 0, 1);
+      cut(story, 0, 2);
+      cut(story, 1, 2);
+      story.run(ofMillis(laterMillis));
+      assertEquals(2L, story.client.append("alone"));
+    }
+  }
+
   /** The two take turns as the primary meanwhile. */
   @ParameterizedTest
   @ValueSource(longs = {1500, 3000, 3300, 3600, 4200, 6000, 20_000, 70_000})

@@ -82,10 +82,11 @@ final class StandIns {
           || (report != null && report.diverged().contains(draft.partition))) {
         continue;
       }
-      if (view.health().isAlive() && !leavesFirst(view, draft)) {
+      boolean isCut = facts.cuts.isLasting(draft.primary().node(), view.node());
+      if (isCut || (view.health().isAlive() && !leavesFirst(view, draft))) {
         // Its failure would bring no review, unless the partition names it.
         facts.agenda.reviewAt(draft.partition, facts.agenda.now() + OUT_NANOS / 2);
-        if (!facts.cuts.isLasting(draft.primary().node(), view.node())) {
+        if (!isCut) {
           return false;
         }
       } else {

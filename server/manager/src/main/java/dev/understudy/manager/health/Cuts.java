@@ -23,8 +23,11 @@ public final class Cuts {
   /** A cut counts as lasting once it has been seen for this long, which no lost packets explain. */
   private static final long LASTING_NANOS = 3_000_000_000L;
 
-  /** Longer than the gap between two tries of a link that a partition needs. */
-  private static final long SPELL_GAP_NANOS = 5_000_000_000L;
+  /**
+   * Longer than the gap between two tries of a link that a partition needs, with another primary's
+   * turn between.
+   */
+  private static final long SPELL_GAP_NANOS = 7_000_000_000L;
 
   private final Fleet fleet;
   private final Backoff penalties;
@@ -56,7 +59,7 @@ public final class Cuts {
     fleet.agenda.after(untilNanos(one, other) - fleet.agenda.now(), fleet::reviewStarved);
   }
 
-  /** One end of a recorded cut still complains of the other. */
+  /** One live node complains of another, whether that makes a cut or outvotes the suspect. */
   void onSeen(NodeView accuser, NodeView suspect) {
     penalties.noteOffence(key(accuser.node(), suspect.node()));
     long key = machinesKey(accuser.node(), suspect.node());

@@ -197,6 +197,7 @@ public final class Suspicions {
     if (fleet.isLenient() || now - aired < LONE_NANOS) {
       return false;
     }
+    open.forEach(complaint -> cuts.onSeen(complaint.accuser, suspect));
     if (!isJustBack(suspect) && isMostPeers(all.size(), suspect) && spanMachines(all)) {
       agenda.reached("manager: a live node is outvoted by its peers");
       fleet.judge(suspect, Health.DOWN, Event.Kind.NODE_STALLED, "is alive but stalled" + count);
