@@ -67,3 +67,21 @@ Or the second machine had been starting for over 7.5 s, and the managers knew no
 | A hung disk among slow ones | It is told apart only after 5 s: see [slow-disks.md](slow-disks.md). |
 
 None of these is proved impossible. Stores that share their syncs, or a wait of 8 s that counts from the write's first attempt, would each remove one.
+
+## The four cases as stories
+
+`SlowHardwareTest` has them, with syncs of 1 s. These are the longest write waits, emulated.
+
+| Case | Wait | |
+|---|---|---|
+| Nodes with five disk stores lose power | 23 s | Open. Stores that have no checkpoint yet take 12 s. |
+| The last machine restarts, and goes on alone | 18 to 20 s | Open. Counting the 8 s from the write's first attempt would let the first machine that returns from a blackout go on alone at once, so we did not. |
+| A hung disk among slow ones, beside a dead machine | 19 s | Open. With both backups alive, and syncs of 0.8 s, it took 5 to 8 s. |
+| A stand-in after a `recover` | Under 15 s | We could not make it fail. If the managers' disks are as slow, `recover` itself may be refused, or get no answer. We have not traced that. |
+
+Writing them showed that [slow managers passed the leadership round](bugs/slow-managers-pass-the-leadership-round.md).
+
+Two loads are more than the hardware carries. An emulated connection that loses a fifth, with a round trip of 80 ms, echoes 15 KB/s in frames of 1.5 KB (`NetworkTest`), where 250 requests/s offer 170 KB/s.
+One key of a heap service behind a gateway takes a command every 3.2 s while syncs take 0.8 s (`HeapOnSlowDisksTest`), since such a service takes no chains.
+
+A read still waits for the writes that ran before it, so a time-out shorter than a sync gets no answer from a busy partition. Reading the committed rows instead needs a second instance of the service, as the first may have cached what is not committed.

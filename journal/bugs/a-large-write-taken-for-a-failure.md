@@ -13,6 +13,7 @@ The client gives an upload time while its backlog shrinks, and then up to 4 s fo
 Pieces are made above the transport, so they work alike under TLS, in fault files, in recordings and in the emulator.
 
 **Tests.** `SlowLinksTest`. On real processes the 4 MB write now takes 3.3 s, and a change of 16 MB 11.4 s, with no failover.
+Exploration now gives one seed in 40 links of 20 to 100 Mbit/s, and writes of up to 2 MB.
 
 **What failed.**
 

@@ -20,6 +20,7 @@ final class Storage {
   private static final long BATCH_BYTES = 2 << 20;
   private static final long SLACK_BYTES = 8 << 20;
   private static final long STALL_NANOS = 1_000_000_000;
+  private static final long LONGEST_STALL_NANOS = 3_000_000_000L;
   private static final long SLOW_NANOS = 50_000_000;
   private static final long RETRY_NANOS = 250_000_000;
   private static final int KEPT_MARKS = 2 * RaftOptions.MAX_MANAGERS;
@@ -97,9 +98,13 @@ final class Storage {
     return Math.min(Math.max(lastSyncNanos, runningNanos), STALL_NANOS);
   }
 
-  /** False while writes fail, or one has taken too long. */
+  /**
+   * False while writes fail, or one has taken too long. A disk that is steadily slow has not
+   * stopped, or managers that all had one would pass the leadership round for ever.
+   */
   boolean isHealthy() {
-    return !failing && (writingSinceNanos == 0 || env.nanos() - writingSinceNanos < STALL_NANOS);
+    long limitNanos = Math.max(STALL_NANOS, Math.min(lastSyncNanos * 3 / 2, LONGEST_STALL_NANOS));
+    return !failing && (writingSinceNanos == 0 || env.nanos() - writingSinceNanos < limitNanos);
   }
 
   void promise(Promises next) {

@@ -45,6 +45,11 @@ final class LossFigures {
 
   /** The round trips of frames that are sent at a steady rate and echoed, in ascending order. */
   static List<Long> roundTrips(long latencyNanos, double loss, int rate, int connections) {
+    return roundTrips(latencyNanos, loss, rate, connections, FRAME_BYTES);
+  }
+
+  static List<Long> roundTrips(
+      long latencyNanos, double loss, int rate, int connections, int frameBytes) {
     World world =
         new World(
             1, new Hardware(latencyNanos, 10_000, 0, 1_000_000, 200, new Prices(work -> 0)), 1);
@@ -62,7 +67,7 @@ final class LossFigures {
       Runnable send =
           () ->
               connection.send(
-                  ByteBuffer.allocate(FRAME_BYTES).putLong(env.nanos()).array(), FRAME_BYTES);
+                  ByteBuffer.allocate(frameBytes).putLong(env.nanos()).array(), frameBytes);
       for (long frame = 0; frame < (long) rate * SECONDS; frame++) {
         env.schedule(SECOND + frame * SECOND / rate, send);
       }

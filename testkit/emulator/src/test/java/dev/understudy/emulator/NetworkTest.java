@@ -101,6 +101,15 @@ class NetworkTest {
     assertTrue(LossFigures.millis(trips, 1) < 15_000);
   }
 
+  /** The last of 30 s of frames is later by as much as the link is slower than the offer. */
+  @Test
+  void aLinkThatLosesAFifthCarriesLessThanAHundredKilobytesASecond() {
+    List<Long> trips = LossFigures.roundTrips(40_000_000, 0.2, 110, 1, 1500);
+    double seconds = 30 + LossFigures.millis(trips, 1) / 1000.0;
+    double bytesPerSecond = trips.size() * 1500 / seconds;
+    assertTrue(bytesPerSecond < 100_000, bytesPerSecond + " bytes a second");
+  }
+
   @Test
   void aReaderThatStopsMakesTheBacklogGrow() {
     Connection connection = connected();

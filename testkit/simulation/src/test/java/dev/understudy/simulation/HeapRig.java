@@ -177,8 +177,11 @@ final class HeapRig implements AutoCloseable {
   }
 
   private Client connect(String name) {
-    Client made =
-        Client.start(world.add(name).start(), managers, ClientSettings.DEFAULTS, () -> {});
+    return connect(world.add(name).start());
+  }
+
+  Client connect(Environment env) {
+    Client made = Client.start(env, managers, ClientSettings.DEFAULTS, () -> {});
     await(made::isReady);
     return made;
   }

@@ -104,6 +104,10 @@ final class ScenarioDraw {
     if (base == null) {
       draw.set("settings.workers", new Dice(SeededRandom.mix(seed, 78)).pick(1, 2, 3, 5));
     }
+    Dice links = new Dice(SeededRandom.mix(seed, 79));
+    if (base == null && inbox && links.oneIn(40)) {
+      draw.slowLinks(links);
+    }
     Scenario drawn = draw.scenario;
     List<Fault> faults = new ArrayList<>(drawn.faults());
     faults.addAll(new FaultDraw(draw.dice, drawn, stormMillis).faults());
@@ -204,6 +208,18 @@ final class ScenarioDraw {
       long at = dice.below((int) stormMillis) * 1_000_000L;
       scenario = scenario.withBursts(List.of(new Burst(at, 200_000_000L, 3000, users)));
     }
+  }
+
+  /** Writes that take a link longer than a heartbeat, at a rate that it can carry. */
+  private void slowLinks(Dice links) {
+    int mbit = links.pick(20, 50, 100);
+    set("fleet.network_mbit", mbit);
+    set("fleet.ballast", "0B");
+    set("workload.body_bytes", List.of(16, mbit * 20_000));
+    set("workload.mix", Map.of("append", 1.0, "unread", 3.0));
+    set("workload.rate", 3);
+    set("workload.keep", 3);
+    scenario = scenario.withBursts(List.of());
   }
 
   private void set(String key, Object value) {

@@ -1,0 +1,193 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.client.Client;
+import dev.understudy.client.ClientSettings;
+import dev.understudy.client.Outcome;
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.operations.OperatorMessage.Recover;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.workload.report.Report;
+import dev.understudy.workload.scenario.Scenario;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Where the 15 s run out when every sync takes a second, or every link loses a fifth. */
+class SlowHardwareTest {
+  private static final Duration SYNC = ofSeconds(1);
+  private static final String SLOW_DISKS =
+      """
+      [fleet]
+      nodes = 3
+      partitions = %d
+      [settings]
+      store = "%s"
+      workers = 5
+      segment_bytes = "%3$s"
+      checkpoint_bytes = "%3$s"
+      [workload]
+      users = 100
+      rate = 100
+      duration = "12s"
+      [expect]
+      longest_write_wait_ms = 15_000
+      [[fault]]
+      at = "1s"
+      do = "slow_disk"
+      target = "all"
+      sync = "1s"
+      """;
+
+  @Test
+  void managersWithEquallySlowDisksDoNotPassTheLeadershipRound() {
+    try (Story story = new Story(1)) {
+      story.managers().forEach(manager -> manager.drive().slow(ofMillis(1200)));
+      story.client.append("before");
+      story.run(ofSeconds(10));
+      Seen elected = Seen.decided(Event.Kind.MANAGER_ELECTED);
+      long elections = story.count(elected);
+      story.stop(story.primary(), Machine::kill);
+      story.client.append("after");
+      story.run(ofSeconds(20));
+      assertEquals(elections, story.count(elected));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "each store syncs on its own", withExceptions = AssertionError.class)
+  void nodesWithFiveDiskStoresRestartInTime() {
+    run(
+        SLOW_DISKS.formatted(12, "disk", "2KB")
+            + fault("6s", "power_loss", "nodes")
+            + "for = '100ms'");
+  }
+
+  @Test
+  @ExpectedToFail(value = "the 8 s begin after the start", withExceptions = AssertionError.class)
+  void theLastMachineRestartsAndGoesOnAloneInTime() {
+    run(
+        SLOW_DISKS.formatted(1, "memory", "1MB")
+            + fault("6s", "kill", "backups:u0")
+            + fault("6s", "kill", "primary:u0")
+            + "for = '100ms'");
+  }
+
+  @Test
+  @ExpectedToFail(value = "it is told apart late", withExceptions = AssertionError.class)
+  void aHungDiskAmongSlowOnesIsLeftInTimeForTheLastMachineToGoOn() {
+    run(
+        SLOW_DISKS.formatted(1, "memory", "1MB")
+            + fault("6s", "power_loss", "backup:u0")
+            + fault("6s", "stall_disk", "primary:u0"));
+  }
+
+  @Test
+  void aStandInServesInTimeAfterARecovery() {
+    recover(1, story -> story.nodes().forEach(node -> node.drive().slow(SYNC)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "it is refused, or unanswered", withExceptions = AssertionError.class)
+  void aRecoveryIsCarriedOutWhileTheManagersAreSlowToo() {
+    for (long seed = 1; seed <= 8; seed++) {
+      recover(seed, SlowHardwareTest::slowDown);
+    }
+  }
+
+  private static void recover(long seed, Consumer<Story> slowDown) {
+    try (Story story = Story.withSmallLog(seed, "memory", "2KB", "settings.log_bytes", "8KB")) {
+      List<Integer> members = List.of(story.primary(), story.backups().get(1));
+      int source = story.backups().get(0);
+      story.client.append("kept");
+      story.stop(source, Machine::powerLoss);
+      for (int i = 0; i < 200; i++) {
+        story.client.append("lost".repeat(50));
+      }
+      members.forEach(member -> story.stop(member, Machine::powerLoss));
+      story.start(source);
+      story.run(ofSeconds(10));
+      slowDown.accept(story);
+      StoryOperator operator = new StoryOperator(story);
+      Recovery offer = operator.ask(new Recover(0, 0), Recovery.class);
+      assertTrue(operator.ask(new Recover(0, offer.version()), Recovery.class).done());
+      story.start(members.get(0));
+      story.client.append("new");
+      assertEquals(List.of("kept", "new"), story.client.bodies());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "a read waits for others' writes", withExceptions = AssertionError.class)
+  void aClientWhoseTimeOutIsShorterThanASyncCanRead() {
+    try (Story story = new Story(1)) {
+      Client impatient =
+          Client.start(
+              story.world.add("impatient").start(),
+              story.cluster.managerAddresses,
+              ClientSettings.DEFAULTS.withTimeoutNanos(ofMillis(600).toNanos()),
+              () -> {});
+      story.await(impatient::isReady);
+      slowDown(story);
+      byte[] read = story.inbox.contract().method("unread").encode(Story.USER);
+      List<Outcome> outcomes = new ArrayList<>();
+      for (int i = 0; i < 25; i++) {
+        story.client.sendAppend("another client's");
+        story.run(ofMillis(50));
+        impatient.read(Story.USER, read, (outcome, body) -> outcomes.add(outcome));
+        story.run(ofMillis(550));
+      }
+      assertTrue(outcomes.contains(Outcome.OK), outcomes.toString());
+    }
+  }
+
+  /** {@code NetworkTest} measures that such a link carries less than this offers. */
+  @Test
+  @ExpectedToFail(value = "more than the link carries", withExceptions = AssertionError.class)
+  void aBusyPartitionKeepsUpWhileEveryLinkLosesAFifth() {
+    run(
+        """
+        [fleet]
+        nodes = 3
+        partitions = 1
+        [workload]
+        rate = 250
+        body_bytes = [16, 3000]
+        duration = "20s"
+        [expect]
+        longest_write_wait_ms = 15_000
+        [[fault]]
+        at = "1s"
+        do = "bad_network"
+        target = ["all", "clients"]
+        loss = 0.1
+        delay = "20ms"
+        """);
+  }
+
+  private static void slowDown(Story story) {
+    story.nodes().forEach(node -> node.drive().slow(SYNC));
+    story.managers().forEach(manager -> manager.drive().slow(SYNC));
+    story.run(ofSeconds(5));
+  }
+
+  private static String fault(String at, String kind, String target) {
+    return "[[fault]]\nat = '%s'\ndo = '%s'\ntarget = '%s'\n".formatted(at, kind, target);
+  }
+
+  private static void run(String scenario) {
+    for (long seed = 1; seed <= 8; seed++) {
+      Report report =
+          new Simulation(Scenario.parse(scenario), Subject.inbox(), seed).run().report();
+      assertTrue(report.ok(), report.toText());
+    }
+  }
+}
