@@ -12,6 +12,8 @@
 
 If the operator writes the unheard node off, the others go on as doubted members, and a later rebuild records the leap as a gap. Either way a node that returns with the forgotten writes keeps them.
 
+The new draw found that naming a returned node for its old copy gave a held partition a new version (seed 7200564). That now waits too. A registration that loses a disk still changes it; the rebuild ranks such a version as the image's.
+
 **Rejected.** Only marking the members as doubted: a member that the partition has left deletes its copy, counts as lost, and lets the others go on. Adopting what each node shows: it may name nodes that the image never had.
 
 **Cost.** If a majority of the managers loses power while a member is away, its partitions wait for it or for `write-off`, though the others are sure. No process can tell that run from the one above.

@@ -187,6 +187,29 @@ class RestoredManagersTest {
     }
   }
 
+  /** A new version of an old configuration would take the place of a forgotten one on the nodes. */
+  @Test
+  void aNodeThatReturnsWithAnOldCopyChangesNoPartitionThatWaits() {
+    try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
+      story.client.append("before");
+      int old = story.backups().get(0);
+      story.stop(old, Machine::kill);
+      story.await(() -> !story.config().nodes().contains(old));
+      int absent = story.backups().get(0);
+      story.cluster.managers.forEach(manager -> manager.hold(Machine::powerLoss));
+      story.stop(absent, Machine::powerLoss);
+      long version = story.config().version();
+      story.cluster.managers.forEach(Host::release);
+      story.start(old);
+      story.run(ofSeconds(10));
+      assertEquals(version, story.config().version());
+
+      new StoryOperator(story).writeOff(absent);
+      assertTrue(story.config().nodes().contains(old));
+      assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
   @Test
   void afterACleanRebootOfEverythingTheyGoOnWithoutAnAbsentMember() {
     try (Story story = new Story(1)) {

@@ -1,11 +1,14 @@
 package dev.understudy.manager.decide;
 
+import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Proposal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -14,16 +17,19 @@ import java.util.TreeSet;
 final class Holds {
   private final ClusterState state;
   private final Agenda agenda;
+  private final Fleet fleet;
 
   /** Heard in this leadership, which is committed no later than whatever rests on it. */
   private final Set<Integer> heard = new TreeSet<>();
 
   private final Map<Integer, Set<Integer>> heldFor = new TreeMap<>();
   private final Map<Integer, Proposal> parked = new TreeMap<>();
+  private final Map<Integer, List<Member>> parkedCopies = new TreeMap<>();
 
-  Holds(ClusterState state, Agenda agenda) {
-    this.state = state;
-    this.agenda = agenda;
+  Holds(Facts facts) {
+    state = facts.state;
+    agenda = facts.agenda;
+    fleet = facts.fleet;
   }
 
   boolean awaits(int node) {
@@ -45,6 +51,22 @@ final class Holds {
     parked.put(proposal.partition(), proposal);
   }
 
+  /** Has the partition name that life for its copy, once it may change. */
+  void parkCopy(int partition, Member life) {
+    parkedCopies.computeIfAbsent(partition, unused -> new ArrayList<>()).add(life);
+  }
+
+  private void nameCopies(int partition, Round round) {
+    if (parkedCopies.containsKey(partition) && !isHeld(partition)) {
+      Draft draft = round.draft(partition);
+      for (Member life : Objects.requireNonNull(parkedCopies.remove(partition))) {
+        if (fleet.find(life.node()) != null && !draft.names(life.node())) {
+          draft.keepCopyOf(life);
+        }
+      }
+    }
+  }
+
   /** Gives the proposals that waited for the node. */
   List<Proposal> release(int node, Round round) {
     List<Proposal> released = new ArrayList<>();
@@ -53,6 +75,7 @@ final class Holds {
       round.batch.heard.add(node);
       for (int partition : heldFor.getOrDefault(node, Set.of())) {
         agenda.review(partition);
+        nameCopies(partition, round);
         Proposal proposal = parked.remove(partition);
         if (proposal != null) {
           released.add(proposal);

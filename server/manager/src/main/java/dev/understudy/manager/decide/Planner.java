@@ -141,7 +141,8 @@ public final class Planner {
     this.policy = policy;
     facts = new Facts(state, agenda, fleet, judges.cuts(), judges.silence());
     crowd = new Crowd(facts);
-    registrar = new Registrar(facts, crowd, replies);
+    holds = new Holds(facts);
+    registrar = new Registrar(facts, crowd, holds, replies);
     proposals = new Proposals(facts);
     succession = new Succession(facts);
     dismissals = new Dismissals(facts);
@@ -152,7 +153,7 @@ public final class Planner {
     repairs = new Repairs(facts, slots, policy);
     balancer = new Balancer(facts, handovers, repairs);
     tally = new Tally(agenda);
-    holds = new Holds(state, agenda);
+
     for (int partition : state.isLaidOut() ? state.unsettled() : new int[0]) {
       slots.track(new Draft(state.config(partition), state.notes(partition)));
       agenda.review(partition);

@@ -22,6 +22,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Commits nodes' new boots together with what they have lost, and the schema that all can run. */
@@ -37,13 +39,15 @@ final class Registrar {
   private final ClusterState state;
   private final Fleet fleet;
   private final Crowd crowd;
+  private final Holds holds;
   private final Planner.Replies replies;
   private final Map<Integer, Application> waiting = new LinkedHashMap<>();
   private boolean schemaInDoubt = true;
 
   private record Application(NodeLink link, ReportMessage.Register form, long sinceNanos) {}
 
-  Registrar(Facts facts, Crowd crowd, Planner.Replies replies) {
+  Registrar(Facts facts, Crowd crowd, Holds holds, Planner.Replies replies) {
+    this.holds = holds;
     this.crowd = crowd;
     this.facts = facts;
     this.state = facts.state;
@@ -80,8 +84,7 @@ final class Registrar {
     ReportMessage.Register form = application.form();
     NodeView view = fleet.find(link.life().node());
     if (view != null && view.life().equals(link.life())) {
-      unknownCopies(link, form).forEach(each -> round.draft(each).keepCopyOf(link.life()));
-      round.afterCommit.add(() -> replies.onRegistered(link, form.held()));
+      answer(link, form, round);
       return true;
     }
     if (form.replacedBoot() != (view == null ? 0 : view.life().boot())) {
@@ -102,15 +105,29 @@ final class Registrar {
       return true;
     }
     register(view, link.life(), form, round);
-    List<Integer> unknown = unknownCopies(link, form);
-    if (view == null && !unknown.isEmpty()) {
+    if (view == null && !unknownCopies(link, form).isEmpty()) {
       // A configuration can name only a node that is committed.
       return false;
     }
     // In the same batch, or the news that has waited for the node would reach it first.
-    unknown.forEach(each -> round.draft(each).keepCopyOf(link.life()));
-    round.afterCommit.add(() -> replies.onRegistered(link, form.held()));
+    answer(link, form, round);
     return true;
+  }
+
+  /**
+   * Of a held partition that cannot name it yet, the node is told nothing, and so keeps its copy.
+   */
+  private void answer(NodeLink link, ReportMessage.Register form, Round round) {
+    Set<Integer> told = new TreeSet<>(form.held());
+    for (int partition : unknownCopies(link, form)) {
+      if (holds.isHeld(partition)) {
+        holds.parkCopy(partition, link.life());
+        told.remove(partition);
+      } else {
+        round.draft(partition).keepCopyOf(link.life());
+      }
+    }
+    round.afterCommit.add(() -> replies.onRegistered(link, List.copyOf(told)));
   }
 
   /** A second process with a running node's number would otherwise wipe out that node's copies. */
