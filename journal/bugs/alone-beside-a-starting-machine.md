@@ -15,7 +15,7 @@
 
 The delay is the managers' and not the primary's, because a third kind of offer would have changed the stored configurations.
 
-**What remains.** A machine that needs longer than that cannot be had within 15 s, and the partition goes on alone beside it. The "two machines" check still reports that, as it counts a machine from the start of its process. To stand in before the store is open would need a node that registers with its log alone. That was not tried.
+**What remains.** A machine that needs longer than that cannot be had within 15 s, and the partition goes on alone beside it. The "two machines" check still reports that, as it counts a machine from the start of its process. To stand in before the store is open would need a node that registers with its log alone. That was not tried, and `GoingAloneTest.aMachineWhoseStoresAreSlowToOpenStandsInMeanwhile` is expected to fail.
 
 **Cost.** Beside a machine whose start hangs, a partition goes on alone after 12 s and not 8.
 

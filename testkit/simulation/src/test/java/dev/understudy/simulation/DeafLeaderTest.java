@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leading manager reaches the other managers, but not the nodes. */
 class DeafLeaderTest {
@@ -103,21 +104,38 @@ class DeafLeaderTest {
   void nodesThatReachOnlyTheLeaderCannotHaveOneDroppedThatReachesTheRest(long laterMillis) {
     try (Story story = new Story(1)) {
       story.client.append("before");
-      Machine leader = story.managers().get(story.cluster.managerLeader());
-      List<Machine> holders =
-          List.of(story.node(story.primary()), story.node(story.backups().get(0)));
-      List<Machine> healthy = List.of(story.node(story.backups().get(1)));
-      List<Machine> rest = new ArrayList<>(story.managers());
-      rest.remove(leader);
-      rest.add(story.client.machine);
-      story.world.cut(holders, healthy);
-      story.world.cut(List.of(leader), healthy);
-      story.world.cut(holders, rest);
-      story.world.after(
-          Duration.ofMillis(laterMillis), () -> story.world.cutOneWay(rest, List.of(leader)));
-      story.client.append("after");
-      assertEquals(List.of("before", "after"), story.client.bodies());
+      assertGoesOnThroughASplit(story, laterMillis);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a leader is believed without its followers for its first moment",
+      withExceptions = AssertionError.class)
+  void norCanTheyJustAfterAnElection() {
+    try (Story story = new Story(1, "fleet.managers", 5)) {
+      story.client.append("before");
+      story.cluster.managers.get(story.cluster.managerLeader()).hold(Machine::kill);
+      story.awaitEvent(decided(Event.Kind.MANAGER_ELECTED));
+      assertGoesOnThroughASplit(story, 600);
+    }
+  }
+
+  private static void assertGoesOnThroughASplit(Story story, long laterMillis) {
+    Machine leader = story.managers().get(story.cluster.managerLeader());
+    List<Machine> holders =
+        List.of(story.node(story.primary()), story.node(story.backups().get(0)));
+    List<Machine> healthy = List.of(story.node(story.backups().get(1)));
+    List<Machine> rest = new ArrayList<>(story.managers());
+    rest.remove(leader);
+    rest.add(story.client.machine);
+    story.world.cut(holders, healthy);
+    story.world.cut(List.of(leader), healthy);
+    story.world.cut(holders, rest);
+    story.world.after(
+        Duration.ofMillis(laterMillis), () -> story.world.cutOneWay(rest, List.of(leader)));
+    story.client.append("after");
+    assertEquals(List.of("before", "after"), story.client.bodies());
   }
 
   @Test

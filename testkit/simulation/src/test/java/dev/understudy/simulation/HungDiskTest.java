@@ -19,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only a sync shows that a disk has hung (L5), so a node with nothing to write must make one. */
 class HungDiskTest {
@@ -107,6 +108,21 @@ class HungDiskTest {
       List<Machine> backups = story.backups().stream().map(story::node).toList();
       story.world.cut(List.of(story.node(story.primary())), backups.subList(0, 1));
       backups.forEach(backup -> backup.drive().stall(true));
+      assertEquals(2L, story.client.append("alone"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the wait for a second machine starts only when the last good node leads",
+      withExceptions = AssertionError.class)
+  void theLastGoodNodeGoesOnInTimeIfItWasABackup() {
+    try (Story story = new Story(1, "fleet.replicas", 2)) {
+      story.client.append("before");
+      Machine last = story.node(story.backups().get(0));
+      List<Machine> others = story.nodes().stream().filter(node -> !node.equals(last)).toList();
+      story.world.cut(List.of(last), others);
+      others.forEach(other -> other.drive().stall(true));
       assertEquals(2L, story.client.append("alone"));
     }
   }
