@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that take a link seconds to carry, with heartbeats waiting behind them. */
 class SlowLinksTest {
@@ -81,6 +82,16 @@ class SlowLinksTest {
       story.run(ofMillis(500));
       calls.addAll(writeToEveryPartition(story));
       assertAllSucceedWithin(ofSeconds(seconds), story, calls);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "it looks as if all were slow", withExceptions = AssertionError.class)
+  void aPrimaryBehindTheOnlySlowLinkGivesWay() {
+    try (Story story = new Story(1)) {
+      story.node(story.primary()).limitNetwork(4);
+      StoryClient.Pending large = story.client.sendAppend(kilobytes(4000));
+      assertAllSucceedWithin(Story.LIMIT, story, List.of(large));
     }
   }
 
