@@ -17,7 +17,7 @@ the configuration first. So whoever took the first step beyond V is a member of 
 **That argument had a hole,** which one seed in 87,000 found (46324107). A primary proposes a learner and dies before it stores the answer. The learner takes over, and is wiped with
 all that followed. Every member of V is intact and knows nothing. So V's learners must have their copies too, and a primary proposes a learner only once it has stored the version that names it.
 7,900 seeds that all lost the managers had not shown it. Nor had the model, whose primary was never succeeded. It now may be, and the model fails without either half of the fix.
-In the product, the wait for the stored version has no test of its own.
+In the product, `NewConfigurationTest` guards the wait for the stored version.
 
 **The price.** One wiped, damaged or written-off node beside the loss of the managers now stops that node's partitions until `recover`, though mostly nothing is lost.
 A story that wrote off the primary during a rebuild and expected service now expects the wait. The rebuild that starts by itself after a blackout declines in that case, as the absent manager knows more.

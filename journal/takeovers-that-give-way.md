@@ -32,7 +32,7 @@ A new node with the empty state can thus take over for two members that are cut 
 | The undecided key, 30323102 | Reads from a recovered history that had applied nothing, as in [30827605](bugs/two-reports-of-loss.md). That seed's fix alone decides it on the old build. | | |
 
 These have no story, and rest on their seeds having passed: a primary or a stand-in that the managers cannot tell is replaced (30390254, 30714297), a displaced former has had
-its turn (45326804), and a coordinator starts again when a node is promised to a later epoch (30781942). Our story for the first passed with the fix out.
+its turn (45326804), and a coordinator starts again when a node is promised to a later epoch (30781942). Our story for the first passed with the fix out. The first two [have tests now](bugs/any-disk-excused-any-alarm.md), as far as they concern a primary.
 
 Some were errors of the P4 check, which counted on a state that a filling copy no longer had, or on a manager that had missed a rebuild.
 

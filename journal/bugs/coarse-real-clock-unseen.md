@@ -10,4 +10,4 @@
 
 **Left.** Calls inside libraries or the JDK, and method references such as `LocalDate::now` and `Date::new`, still see the true time.
 
-**Test.** `RealClockTest`.
+**Test.** `RealClockTest`, in which the case of `LocalDate::now` is expected to fail.

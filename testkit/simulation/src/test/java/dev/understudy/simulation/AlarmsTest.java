@@ -8,6 +8,7 @@ import dev.understudy.log.SharedLog;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An alarm is excused only by a fault that explains it. */
 class AlarmsTest {
@@ -33,6 +34,14 @@ class AlarmsTest {
     raiseAfter(story -> story.damage(0, "a message to damage"), DAMAGED);
     assertUnexplained(story -> story.damage(1, "a message to damage"), DAMAGED);
     assertUnexplained(story -> story.wipe(1), SharedLog.OLD_IMAGE_ALARM);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an alarm about partitions is excused by any harmed disk",
+      withExceptions = AssertionError.class)
+  void oneEmptiedDiskOfThreeExplainsNoUnavailablePartition() {
+    assertUnexplained(story -> story.wipe(1), "1 partitions are unavailable");
   }
 
   @Test

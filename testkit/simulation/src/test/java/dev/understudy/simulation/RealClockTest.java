@@ -14,9 +14,11 @@ import java.util.Calendar;
 import java.util.Date;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A heap service that reads the real clock is found, however coarsely it does. */
 public class RealClockTest {
@@ -40,7 +42,9 @@ public class RealClockTest {
   private static final class Days {
     static long today(String source) {
       LongSupplier reference = System::currentTimeMillis;
+      Supplier<LocalDate> supplier = LocalDate::now;
       return switch (source) {
+        case "supplier" -> supplier.get().toEpochDay();
         case "millis" -> System.currentTimeMillis() / DAY_MILLIS;
         case "nanos" -> System.nanoTime() / 1_000_000 / DAY_MILLIS;
         case "reference" -> reference.getAsLong() / DAY_MILLIS;
@@ -80,6 +84,14 @@ public class RealClockTest {
       })
   void replicasDiffer(String source) {
     assertEquals("divergence", run(source).firstRule());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a reference to a date's now() is not shifted",
+      withExceptions = AssertionError.class)
+  void replicasDifferForAMethodReferenceToADate() {
+    assertEquals("divergence", run("supplier").firstRule());
   }
 
   @Test

@@ -28,7 +28,10 @@ import dev.understudy.protocol.operations.Event;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -149,6 +152,33 @@ class DecisionsTest {
     }
   }
 
+  /** A member that comes back and yields again displaces each former before it has got anywhere. */
+  @Test
+  void aFormerThatWasDisplacedLetsTheOtherHaveATurn() {
+    try (Table table = new Table("up down down up")) {
+      table.decide();
+      table.propose(
+          Proposal.Kind.MEMBERS,
+          List.of(firstLife(0), firstLife(3)),
+          new Proposal.Basis(FLOOR, List.of(), List.of()));
+      assertEquals("0 leads [0, 3], vouchers [1, 2], floor 10", table.decide());
+      for (int former = 1; former <= 2; former++) {
+        table.fleet.judge(table.fleet.view(former), Health.UP, Event.Kind.NODE_BACK, "is back");
+      }
+      table.fleet.judge(table.fleet.view(3), Health.DOWN, Event.Kind.NODE_SILENT, "is silent");
+      Set<Integer> tried = new TreeSet<>();
+      for (int step = 0; step < 150; step++) {
+        table.runFor(Duration.ofMillis(100));
+        Config config = table.state.config(0);
+        tried.add(config.primary().node());
+        if (config.member(config.primary().node()) != null) {
+          table.propose(Proposal.Kind.YIELD, List.of(), null);
+        }
+      }
+      assertTrue(tried.containsAll(List.of(1, 2)), "only these led: " + tried);
+    }
+  }
+
   /** Rebooted members could take over only by hearing the primary. */
   @ParameterizedTest
   @CsvSource(
@@ -255,6 +285,11 @@ class DecisionsTest {
       planner.propose(
           firstLife(0),
           new Proposal(0, state.config(0).version(), Proposal.Kind.DROP, subjects, null));
+    }
+
+    void propose(Proposal.Kind kind, List<Member> subjects, Proposal.@Nullable Basis basis) {
+      Config config = state.config(0);
+      planner.propose(config.primary(), new Proposal(0, config.version(), kind, subjects, basis));
     }
 
     String decide() {
