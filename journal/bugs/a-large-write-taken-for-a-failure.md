@@ -18,8 +18,10 @@ Exploration now gives one seed in 40 links of 20 to 100 Mbit/s, and writes of up
 **What failed.**
 
 - An excuse with no limit. One backup behind 4 to 9 Mbit/s was never dropped, and held all its primary's partitions for 25 s. Hence the limits of 3 s and 9 s.
+- Pieces for every frame of over 32 KB. That took in frames that are merely full of small messages: a start with 7,600 partitions made 46,747 reconfigurations (`RegistrationTest`), and a return took longer (`ManyPartitionsTest`).
+  Both pass now that such frames travel whole. We did not trace how the pieces led to that.
 - A least rate for each connection. Sixteen writes of 3 MB that shared one link among four loops made healthy nodes silent.
 - For a sole backup, a limit on one heartbeat's delay or on one write's wait. Four writes that were admitted one after another stayed just under it. The limit now counts the whole congestion.
 
-**Costs.** A frame of over 32 KB is copied twice more. A peer that pauses on a congested link is found after 2.1 s, not 0.4 s. One slow backup holds its primary's partitions for 3 to 6 s, where it was 0.9 s.
+**Costs.** A frame of over 128 KB is copied twice more. A peer that pauses on a congested link is found after 2.1 s, not 0.4 s. One slow backup holds its primary's partitions for 3 to 6 s, where it was 0.9 s.
 Partitions that share a link wait behind a large write. A primary whose own link is too slow for its writes keeps its role.

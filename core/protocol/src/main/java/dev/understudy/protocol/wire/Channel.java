@@ -15,6 +15,9 @@ public final class Channel<M> {
   /** A frame this long goes out without waiting for the end of the turn. */
   static final int FULL_BYTES = 64 << 10;
 
+  /** A frame that is merely full of small messages stays below this, and travels whole. */
+  private static final int LONG_BYTES = 2 * FULL_BYTES;
+
   /** Is logged when a handler has thrown, which no message of a right program makes it do. */
   public static final String REFUSED_VALUE = "a message could not be handled: ";
 
@@ -102,7 +105,7 @@ public final class Channel<M> {
     Encoder full = buffer;
     if (full != null) {
       buffer = null;
-      if (connection != null && pieces != null && full.length() > 2 * Pieces.BYTES) {
+      if (connection != null && pieces != null && full.length() > LONG_BYTES) {
         Pieces.send(connection, full.array(), full.length());
       } else if (connection != null) {
         connection.send(full.array(), full.length());
