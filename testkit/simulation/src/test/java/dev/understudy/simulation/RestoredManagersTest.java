@@ -55,6 +55,29 @@ class RestoredManagersTest {
     }
   }
 
+  /** No node has stored the configuration under which the write was committed. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void aWriteThatADropLetCommitOutlivesManagersThatForgetTheDrop(long seed) {
+    try (Story story = new Story(seed, "fleet.disk_sync", "25ms")) {
+      story.client.append("before");
+      story.run(ofSeconds(2));
+      List<Drive.Snapshot> images = images(story);
+      int dropped = story.backups().get(0);
+      List<Integer> rest = others(List.of(dropped), 3);
+      story.node(dropped).isolate();
+      story.client.append("without the third");
+      rest.forEach(node -> story.stop(node, Machine::powerLoss));
+
+      story.leaveTheModel();
+      restore(story, images);
+      story.node(dropped).rejoin();
+      story.run(ofSeconds(10));
+      rest.forEach(story::start);
+      assertEquals(List.of("before", "without the third"), story.client.bodies());
+    }
+  }
+
   /** Whether the forgotten writes are of the image's term depends on whose primary is left. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

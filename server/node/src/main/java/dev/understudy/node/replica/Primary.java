@@ -57,6 +57,11 @@ final class Primary implements Role {
 
   // Kept from the configuration, as every ack would otherwise walk its lists.
   private boolean allowedToCommit;
+  private List<Member> members = List.of();
+
+  /** Restored managers would trust a member that has left, unless this disk shows them wrong. */
+  private boolean isDropUnsynced;
+
   private boolean nothingToPropose;
 
   /** Since when a caller has waited for a commit and none has come, or 0. */
@@ -206,6 +211,11 @@ final class Primary implements Role {
     Config config = replica.config();
     proposer.onConfigured();
     allowedToCommit = config.allowsCommits();
+    // A member joins only after the configuration that names it as a learner has been synced.
+    isDropUnsynced |=
+        members.stream().anyMatch(each -> config.member(each.node()) == null)
+            && config.members().stream().allMatch(each -> Member.on(each.node(), members) != null);
+    members = config.members();
     nothingToPropose =
         allowedToCommit
             && config.members().contains(replica.node.self)
@@ -326,8 +336,12 @@ final class Primary implements Role {
   /** Commits what this node and every required follower has synced (P1). */
   private void commit() {
     long index = Math.min(replica.log.durableIndex(), followers.ackedByAll());
+    isDropUnsynced = isDropUnsynced && !replica.log.isNoteDurable();
     // An entry of an earlier term is safe only under one of this term.
-    if (index < firstIndex || index <= replica.commitIndex() || !allowedToCommit) {
+    if (index < firstIndex
+        || index <= replica.commitIndex()
+        || !allowedToCommit
+        || isDropUnsynced) {
       return;
     }
     Invariant.COMMIT_ON_TWO_MACHINES.require(
