@@ -11,6 +11,7 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Config;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -94,5 +95,19 @@ class GoingAloneTest {
     story.run(ofMillis(7500));
     assertEquals(Config.Solo.TAKEN, story.config().solo());
     assertEquals(2L, write.result());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the other machines are tried one by one, and each must be seen to fail for 3 s",
+      withExceptions = AssertionError.class)
+  void theLastMemberGoesOnInTimeThoughItIsCutFromManyMachines() {
+    try (Story story = new Story(1, "fleet.nodes", 12, "fleet.replicas", 2)) {
+      Machine last = story.node(story.primary());
+      story.stop(story.backups().get(0), Machine::powerLoss);
+      story.world.cut(
+          List.of(last), story.nodes().stream().filter(node -> !node.equals(last)).toList());
+      assertEquals(1L, story.client.sendAppend("waits for every machine's turn").result());
+    }
   }
 }
