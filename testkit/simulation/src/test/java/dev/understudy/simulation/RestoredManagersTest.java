@@ -1,5 +1,8 @@
 package dev.understudy.simulation;
 
+import dev.understudy.simulation.trace.Step;
+import dev.understudy.protocol.operations.OperatorMessage.Recover;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -75,6 +78,39 @@ class RestoredManagersTest {
       story.run(ofSeconds(10));
       rest.forEach(story::start);
       assertEquals(List.of("before", "without the third"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void aRecoveryUnderRestoredManagersDeletesNoCopyThatTheyDidNotKnowOf() {
+    try (Story story = new Story(1, "fleet.nodes", 6, "settings.copy_delay", "1s")) {
+      story.client.append("before");
+      story.run(ofSeconds(2));
+      List<Drive.Snapshot> images = images(story);
+      List<Integer> first = story.config().nodes();
+      for (int node : first) {
+        story.wipe(node);
+        story.await(() -> !story.config().nodes().contains(node));
+      }
+      story.client.append("after the image");
+      story.run(ofSeconds(1));
+      List<Integer> latest = story.config().nodes();
+      latest.forEach(node -> story.stop(node, Machine::kill));
+
+      story.leaveTheModel();
+      restore(story, images);
+      first.forEach(story::start);
+      story.run(ofSeconds(15));
+      StoryOperator operator = new StoryOperator(story);
+      Recovery offer = operator.ask(new Recover(0, 0), Recovery.class);
+      operator.ask(new Recover(0, offer.version()), Recovery.class);
+      story.client.append("since");
+      latest.forEach(story::start);
+      story.run(ofSeconds(30));
+
+      for (int node : latest) {
+        assertEquals(0, story.count(Seen.event(Step.CopyDeleted.class).on(story.node(node))), "deleted");
+      }
     }
   }
 
