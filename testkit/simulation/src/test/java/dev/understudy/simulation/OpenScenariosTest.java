@@ -1,0 +1,51 @@
+package dev.understudy.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.workload.report.Report;
+import dev.understudy.workload.scenario.Scenario;
+import java.io.IOException;
+import java.io.InputStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Failures from exploration that have no story yet. A seed fits one build, so one that starts to
+ * pass does not show that its bug is gone.
+ */
+class OpenScenariosTest {
+  @Test
+  @ExpectedToFail(value = "no stand-in is ever reached", withExceptions = AssertionError.class)
+  void aLastMemberThatNoNodeHearsGoesOnInTime() throws IOException {
+    assertHolds("mute-last-member", 940017231);
+  }
+
+  @Test
+  @ExpectedToFail(value = "it goes on alone too late", withExceptions = AssertionError.class)
+  void twoNodesCutApartBesideAHungDiskGoOnInTime() throws IOException {
+    assertHolds("cut-pair-beside-hung-disk", 940018930);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a lossy link passes for a cut", withExceptions = AssertionError.class)
+  void largeWritesOnLossyLinksStayOnTwoMachines() throws IOException {
+    assertHolds("alone-on-lossy-links", 940003239);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a write waits for over 15 s", withExceptions = AssertionError.class)
+  void aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks() throws IOException {
+    assertHolds("recovered-on-lossy-links", 940017959);
+  }
+
+  private static void assertHolds(String name, long seed) throws IOException {
+    try (InputStream file =
+        requireNonNull(OpenScenariosTest.class.getResourceAsStream("/open/" + name + ".toml"))) {
+      Scenario scenario = Scenario.parse(new String(file.readAllBytes(), UTF_8));
+      Report report = new Simulation(scenario, Subject.inbox(), seed).run().report();
+      assertTrue(report.ok(), report.toText());
+    }
+  }
+}
