@@ -211,3 +211,31 @@ These are as strict, or stricter:
 | A retry's entry is found as a repeat, not by its command. | The entry no longer holds the command. The inbox is checked as before. |
 | `RepairTest`'s held-up report, `OutdatedKnowledgeTest`'s followers, `checks/planted/guards`. | Stricter: the two stories passed with their fixes out, and the guards now run in CI. |
 | `PacingTest`, `EntryCodecsTest`, `UncommittedRowsTest`, `DamageTest`, `ReleasedDataTest`. | They follow a changed mechanism, and assert as much. |
+
+## Since 6434e623
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `Rescuer` runs no `recover` while every manager is an old image | **Looser, not justified.** Two seeds failed the retention check, and the emulated operator was changed instead of the product. Only newly drawn scenarios are affected, but a real operator can do this. A story was then added, `RestoredManagersTest.aRecoveryUnderRestoredManagersDeletesNoCopyThatTheyDidNotKnowOf`. It passes, so the two seeds' cause is still untraced, and the exclusion is still to be taken back. |
+| P4 is not owed while a holder is unheard (`Prospects`, `Circumstances`, `ManagerDisks`) | **Looser and justified.** Uncleanly rebooted managers look like old images, P1 comes first, and the promises now state the wait. It is a weaker promise, though. The checker also counts wiped, damaged and unseated managers. |
+| `Rebuilds` believes 12 refusals, not 6 | **Looser and justified.** A leader can outlast its followers by 4.8 s, so 3 s misled the checker. Service is owed up to 3 s later in that case; the 15 s limit on a rebuild stays. |
+| `Harms` spares the last node that knows the cluster | **Looser and justified.** Nothing can be rebuilt once every disk that knew the cluster is gone. |
+| The draw of scenarios | **Looser and justified** for single seeds: a quarter of the disasters, and the few seeds with slow links, now stand for other scenarios, without planned restarts or bursts respectively. Wider overall, with restored managers, blackouts and backups. |
+| `ReplayRulesTest` exempts `CallingThread` | **Looser and justified.** The one class returns the thread's identity, which is only compared. It is exempt from every forbidden type, not only threads. |
+| `VerdictsTest` awaits another alarm | **As strict** on the data, since such managers now rebuild. The alarm "adopted a version" is still in the product, and no test awaits that text any more. |
+| `Alarms` replaces `Mishaps.hasCause` | **Stricter:** a disk's alarm needs a cause on that machine. One rule is looser and justified: "a copy of another history" is excused after a `recover`, which makes one. |
+| P4 counts a machine that is cut off as absent | **Stricter.** Service is owed where it was excused. |
+| `ExplorationTest` and drawn scenarios allow unread keys; drawn ones also unfired faults | **As strict**, since neither was checked before. Undecided keys now fail everywhere, which is stricter. |
+| `Checker`, `Verdict`, `Report`, `ModelJudge`, `CheckerTest` | **Stricter.** Undecided and unread keys fail, and more findings are certain. |
+| `Story.leaveTheModel` | **As strict** for existing stories: only new ones call it. It turns off all verdicts, those on crashes and alarms too. |
+| `aHashTableInAnotherOrderRaisesNoAlarm` replaces `listsInAnotherOrderRaiseNoAlarm` | **Stricter.** The old test demanded silence about a reversed list, which was the bug. The new one has real hash tables, a copy and a failover, and its neighbours demand the alarm. |
+| The learner story of `OldDiskTest` became two | **Stricter.** One demands the writes back, and the other keeps the old assertions for a late learner. The old timing, with the learner running throughout, is in neither. |
+| `DamageTest`, damage found by a compaction | **Stricter.** It drops the message's text, but demands exactly one report, and that the neighbour survives a crash. |
+| Runtime `NetworkTest` and `FaultsTest` | **As strict.** A greeting precedes the same frames. The limit still closes clients; that peers pass it is intended, and asserted. |
+| `HelloTest`, `RecoveryTest`, `SlowDisksTest`, `RebuildTest` | **As strict** or stricter: the next revision and format, more seeds, and a story that must now pass. |
+| Planted bugs, audit and model | **As strict.** The plants follow renamed code, and the rest only adds. The two new guards were not run. |
+| `ReplicaTest`, `SlowCallTest`, `DecisionsTest`, `OldDamageTest`, `LeasesTest`, `BallotTest`, `FormatTest`, `ReadAheadTest`, `RequestIdsTest`, `ReleasedClusterTest`, `DashboardTest` | **As strict**, by their removed lines: helpers, arguments and a skip message. |
+
+Judged by reading; nothing was run. Not read: the changes to the emulator and the load driver, `HintedOrder`, `TrueOrder`, `Gaps`, the model's code, test rigs other than `Story`, the two new guards, the stories that leave the model, and tests that only gained lines.

@@ -4,4 +4,4 @@ Found by seeds 940003239 (one copy beside a second machine) and 940017959 (P4). 
 
 Tests: `OpenScenariosTest.largeWritesOnLossyLinksStayOnTwoMachines` and `aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks`.
 
-Open: no fix was tried, for lack of time. The scenarios are not shrunk, and whether 6434e623 has the bug is not established.
+Open: no fix was tried, for lack of time. The scenarios are not shrunk. 6434e623 fails the first seed as P4 and passes the second.

@@ -4,4 +4,4 @@ Found by seed 940018930 (P4). All three nodes restart, one disk hangs, and the o
 
 Test: `OpenScenariosTest.twoNodesCutApartBesideAHungDiskGoOnInTime`.
 
-Open: no fix was tried, for lack of time. The scenarios are not shrunk, and whether 6434e623 has the bug is not established.
+Open: no fix was tried, for lack of time. The scenarios are not shrunk. 6434e623 passes this seed, and both builds pass the scenario with two others.

@@ -1,8 +1,5 @@
 package dev.understudy.simulation;
 
-import dev.understudy.simulation.trace.Step;
-import dev.understudy.protocol.operations.OperatorMessage.Recover;
-import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -13,6 +10,9 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
+import dev.understudy.protocol.operations.OperatorMessage.Recover;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.simulation.trace.Step;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -109,7 +109,8 @@ class RestoredManagersTest {
       story.run(ofSeconds(30));
 
       for (int node : latest) {
-        assertEquals(0, story.count(Seen.event(Step.CopyDeleted.class).on(story.node(node))), "deleted");
+        assertEquals(
+            0, story.count(Seen.event(Step.CopyDeleted.class).on(story.node(node))), "deleted");
       }
     }
   }
