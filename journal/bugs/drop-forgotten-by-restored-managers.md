@@ -10,9 +10,9 @@ images. They took the backup, which had run on, for a sure member, and it led wi
 **Fix.** After a member has left, the primary commits only once the configuration is on its disk. The first try waited after every such change, and cost a failover
 with a stand-in one sync more than `SlowDisksTest` allows. There the primary has already synced the configuration that names the stand-in, so it does not wait.
 
-**Not covered.** Images that were taken while a stand-in was joining are not shown wrong, nor any
-if the primary's disk is lost too. Left to try: after such managers' election, take no member for sure.
+**The second half.** That left the write unguarded if the primary's disk was lost too, or a stand-in was joining. Doubting every member after such an election would have given each partition a new term.
+Only a primary can be alone in knowing of a drop, so the managers now note each life that ended before its node was heard, and the term that follows such a primary has no sure backup.
 
-**Cost.** One sync when a backup is dropped.
+**Cost.** One sync when a backup is dropped. The term after such a primary must hear every member and voucher, unless that primary has a proof.
 
-**Test.** `RestoredManagersTest.aWriteThatADropLetCommitOutlivesManagersThatForgetTheDrop`.
+**Test.** `RestoredManagersTest.aWriteThatADropLetCommitOutlivesManagersThatForgetTheDrop` and `suchAWriteOutlivesThePrimarysDiskToo`.

@@ -1,11 +1,15 @@
-# One dead node stops its partitions after two managers reboot
+# One dead node stops its partitions after most managers reboot
 
-**Found by** a tester of the changes to the managers, on real processes of `014d4fa8`. **It is not fixed, and has no test yet.**
+**Found by** a tester of the changes to the managers, on real processes. Two of three managers lost power and one node died. All managers came back, and two members of each partition had never stopped, yet that node's partitions waited for it. 6434e623 serves. The first line of `status` also counted them as serving.
 
-Steps (3 managers, 4 nodes, 3 replicas, 12 partitions, each process with its own /dev/shm, 40 calls/s):
-1. kill -9 the two managers that do not lead, and n0. Empty those two managers' /dev/shm (power loss).
-2. After 6 s start the two managers. Leave n0 down for 28 s more.
+**Cause.** It is the price of [doubting restored managers](restored-managers-lose-writes.md).
 
-Shows: all three managers are up, one of them and two members of each partition never stopped, yet all 6 partitions of n0 are unavailable until n0 returns or is written off ("may know of decisions that the rebooted managers have forgotten"). Status's headline says "9 of 12 serving, 0 under-replicated" above a warning that 6 are unavailable.
-Release 6434e623: 12 of 12 serve; longest wait 10.1 s, including the 6 s with no majority. No wrong answers in either.
-Cause: Ballot.footing gives DOUBTED, Doubts.raise marks every node unheard, and Planner.java:397,470 neither take proposals for nor review a held partition.
+**Fixed:** `status` no longer counts a partition as serving whose writes wait for that reason. Test: `RestoredManagersTest.afterAPowerLossTheyWaitForAnAbsentMemberUntilItIsWrittenOff`.
+
+**Open: the wait.** Take two runs. In the first, two managers lose power and a node dies. In the second, those three are cut off from the rest; the two managers drop the other members, the node goes on alone and saves a write; then it dies, and the two managers are restored from images.
+Every process that is up has seen the same in both: silence, and then two rebooted managers with logs that agree with the third's. Serving in the first means answering without a saved write in the second.
+
+I weighed two ways out. Trusting a manager that ran on fails in the second run, where one did. The length of the silence rules out going alone only if it is under 8 s, and no machine reboots that fast.
+Lost writes are worse than a wait that `write-off` ends, so the fix stays.
+
+**Test.** `RestoredManagersTest.membersThatRanOnServeThoughMostManagersRebootedAndTheThirdIsAbsent`, expected to fail.

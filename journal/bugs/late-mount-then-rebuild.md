@@ -1,13 +1,11 @@
-# A late mount still needs `recover` if a manager is late at the reboot that mends the mounts
+# A late mount needed `recover` if a manager was late at the reboot that mended the mounts
 
-**Found by** a tester of the changes to the managers, on real processes of `014d4fa8`. **It is not fixed, and has no test yet.**
+**Found by** a tester of the changes to the managers, on real processes. With every process up and every disk intact, no partition served, and `status` said that a member's copy was gone.
 
-Steps (3 managers, 3 nodes, 6 partitions, memory store, each process with its own /dev/shm):
-1. SIGTERM the nodes, empty their /dev/shm, move their directories aside, start them on empty ones until all three are "restarted with another disk".
-2. SIGTERM the nodes and then the managers, empty every /dev/shm, put the untouched directories back.
-3. Start everything but m2. Start m2 once a manager logs "rebuilt from 3 nodes" (the unasked rebuild).
+**Cause.** The managers rebuilt themselves unasked, and carried over neither the notes of displaced members nor the records of replaced disks. The remembered configuration, which had no members, outranked those on the disks.
 
-Shows: with every process up and every disk intact, 0 of 6 partitions serve. Status says, wrongly, "a member's copy is gone ... run `understudy recover`". `recover --accept-loss` then brought all back with no loss.
-Control (m2 in time): serves unaided.
+**Fix.** A rebuild keeps both, with every displaced member doubted, and judges a returned disk by its own marks. If such a disk is damaged or an image, the notes are dropped and the partition waits for `recover`, as for any member.
 
-Cause (by reading): Census.state (Census.java:262) carries over neither the `displaced` notes nor `replacedDisks`, and the remembered configuration with no members outranks those on the disks. Census.leavesAvoidableDoubt (:199) does not stop the unasked rebuild, since isLatest is vacuously true with no members; waiting for m2 would have mended it.
+**What failed first.** The rebuild then declined, because a learner of the memberless configuration had been on a blank disk that was now gone. With no member, no learner can have gone on, so they are no longer asked for.
+
+**Test.** `LateMountTest.aRebuildOfTheManagersRemembersWhoseVolumesAreAwaited`. `oldImagesAreFoundOutAcrossARebuild` guards the other side.

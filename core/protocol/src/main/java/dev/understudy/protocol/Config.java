@@ -72,8 +72,11 @@ public record Config(
       return afterTerm < term && term < beforeTerm;
     }
 
-    /** The latest of those gaps, and then this one. */
+    /** The latest of those gaps, and then this one, unless they have it already. */
     public List<Gap> after(List<Gap> earlier) {
+      if (earlier.stream().anyMatch(each -> each.beforeTerm == beforeTerm)) {
+        return earlier;
+      }
       return Stream.concat(
               earlier.stream().skip(Math.max(0, earlier.size() + 1 - KEPT)), Stream.of(this))
           .toList();
@@ -165,6 +168,12 @@ public record Config(
     return !evidence.gaps().isEmpty()
         && evidence.gaps().stream()
             .anyMatch(gap -> gap.contains(lastTerm) && !gap.waived().contains(node));
+  }
+
+  /** Whether an operator has given up a copy on that node, from the gap that has that term. */
+  public boolean hasWaived(int node, long term) {
+    return evidence.gaps().stream()
+        .anyMatch(gap -> gap.contains(term) && gap.waived().contains(node));
   }
 
   /** Every node that the configuration names in any role, each once. */

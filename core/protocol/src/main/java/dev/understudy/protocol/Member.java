@@ -47,6 +47,10 @@ public record Member(int node, long disk, long boot) {
     return new Member(node, disk, LOST);
   }
 
+  public Member asDoubted() {
+    return new Member(node, disk, DOUBTED);
+  }
+
   /** Whether both are the same node on the same disk. */
   public boolean sameDisk(Member other) {
     return node == other.node && disk == other.disk;

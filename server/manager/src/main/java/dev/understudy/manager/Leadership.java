@@ -94,7 +94,7 @@ final class Leadership implements NodeLinks.Listener {
       planner.onAccused();
       return false;
     }
-    planner.onAgrees(link.life().node());
+    planner.onAgrees(link.life());
     return true;
   }
 

@@ -45,7 +45,14 @@ final class Harms {
     if (host != null) {
       host.harms.add(harm);
     }
-    tell(machine, node -> checkers.disks().onHarm(node, harm), id -> managers.onHarm(id, harm));
+    tell(machine, node -> checkers.disks().onHarm(node, harm), id -> onManagerHarm(id, harm));
+  }
+
+  private void onManagerHarm(int id, Monitor.Harm harm) {
+    managers.onHarm(id, harm);
+    if (managers.areAllImages()) {
+      checkers.onManagersRestored();
+    }
   }
 
   void onDamageFound(Machine machine) {

@@ -154,9 +154,7 @@ final class Rescuer {
    */
   private boolean isBeyondHelp(int partition) {
     Config config = config(partition);
-    // Restored managers are not in the state by which this operator judges.
-    return !harms.managers.areAllImages()
-        && !watch.checkers.hasForked(partition)
+    return !watch.checkers.hasForked(partition)
         && (harms.allowsDisasters() || config.members().isEmpty())
         && config.members().stream().noneMatch(each -> cluster.node(each.node()).isRunning())
         && waits(config);

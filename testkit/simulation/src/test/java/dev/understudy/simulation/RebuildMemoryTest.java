@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import static dev.understudy.simulation.RebuildTest.wipeManagers;
 import static dev.understudy.simulation.Seen.decided;
 import static dev.understudy.simulation.Seen.logged;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -22,6 +23,7 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Services;
 import dev.understudy.simulation.RebuildTest.Command;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +73,26 @@ class RebuildMemoryTest {
 
       story.assertWaits(ofSeconds(10));
       assertTrue(story.count(logged(Level.ALARM, "less than it synced")) > 0);
+    }
+  }
+
+  @Test
+  void oneSlowCommitDoesNotPutTheMarksOff() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      story.run(ofSeconds(4));
+      story.managers().forEach(manager -> manager.drive().slow(ofMillis(400)));
+      story.client.append("to be marked");
+      story.run(ofSeconds(2));
+      story.managers().forEach(manager -> manager.drive().slow(Duration.ZERO));
+      List<Drive.Snapshot> images = IntStream.range(0, 3).mapToObj(story::image).toList();
+      story.client.append("after the images");
+      story.run(ofSeconds(3));
+
+      IntStream.range(0, 3).forEach(node -> story.rollBack(node, images.get(node)));
+      rebuild(story, 0, List.of(0, 1, 2));
+
+      story.assertWaits(ofSeconds(10));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.understudy.simulation;
 
 import static dev.understudy.simulation.Seen.logged;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -13,6 +14,7 @@ import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.simulation.trace.Step;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -81,6 +83,37 @@ class RestoredManagersTest {
     }
   }
 
+  /** Only the primary had stored the drop, and the write is on one other disk. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void suchAWriteOutlivesThePrimarysDiskToo(long seed) {
+    try (Story story = new Story(seed, "fleet.disk_sync", "25ms")) {
+      story.client.append("before");
+      story.run(ofSeconds(2));
+      List<Drive.Snapshot> images = images(story);
+      int primary = story.primary();
+      int dropped = story.backups().get(0);
+      int last = story.backups().get(1);
+      story.node(dropped).isolate();
+      StoryClient.Pending write = story.client.sendAppend("without the third");
+      story.run(ofMillis(100));
+      story.node(last).drive().stall(true);
+      story.await(() -> write.outcome != null);
+      story.stop(last, Machine::powerLoss);
+      story.wipe(primary);
+      story.leaveTheModel();
+
+      restore(story, images);
+      story.node(last).drive().stall(false);
+      story.node(dropped).rejoin();
+      story.run(ofSeconds(10));
+      story.start(primary);
+      story.start(last);
+
+      assertEquals(List.of("before", "without the third"), story.client.bodies());
+    }
+  }
+
   @Test
   void aRecoveryUnderRestoredManagersDeletesNoCopyThatTheyDidNotKnowOf() {
     try (Story story = new Story(1, "fleet.nodes", 6, "settings.copy_delay", "1s")) {
@@ -112,6 +145,35 @@ class RestoredManagersTest {
         assertEquals(
             0, story.count(Seen.event(Step.CopyDeleted.class).on(story.node(node))), "deleted");
       }
+    }
+  }
+
+  /** With six nodes, one that holds the forgotten history is unknown to the managers. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void aRecoveryUnderRestoredManagersIsNotUndoneByTheNodesThatItGaveUp(int nodes) {
+    try (Story story = new Story(1, "fleet.nodes", nodes, "settings.copy_delay", "1s")) {
+      story.client.append("before");
+      story.run(ofSeconds(2));
+      List<Drive.Snapshot> images = images(story);
+      int stale = story.primary();
+      story.stop(stale, Machine::kill);
+      story.client.append("given up");
+      story.run(ofSeconds(5));
+      List<Integer> rest = others(List.of(stale), nodes);
+      rest.forEach(node -> story.stop(node, Machine::kill));
+      story.leaveTheModel();
+      restore(story, images);
+      story.start(stale);
+      story.run(ofSeconds(10));
+      StoryOperator operator = new StoryOperator(story);
+      Recovery offer = operator.ask(new Recover(0, 0), Recovery.class);
+      assertTrue(operator.ask(new Recover(0, offer.version()), Recovery.class).done());
+
+      rest.forEach(story::start);
+      story.run(ofSeconds(20));
+
+      assertEquals(List.of("before"), story.client.bodies());
     }
   }
 
@@ -242,8 +304,27 @@ class RestoredManagersTest {
       StoryOperator operator = new StoryOperator(story);
       String warnings = operator.status().warnings().toString();
       assertTrue(warnings.contains("write-off node:" + absent), warnings);
+      assertEquals(0, operator.status().serving());
       operator.writeOff(absent);
       assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  /** The two may have led without the third, let the absent node go on alone, and been restored. */
+  @Test
+  @ExpectedToFail(
+      value = "the rebooted managers may have forgotten that the absent node went on alone",
+      withExceptions = AssertionError.class)
+  void membersThatRanOnServeThoughMostManagersRebootedAndTheThirdIsAbsent() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      List<Host> followers = new ArrayList<>(story.cluster.managers);
+      followers.remove(story.cluster.managerLeader());
+      followers.forEach(manager -> manager.hold(Machine::powerLoss));
+      story.stop(story.backups().get(0), Machine::kill);
+      followers.forEach(Host::release);
+
+      story.client.append("after");
     }
   }
 

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /**
  * One partition's next configuration, while a batch is being decided. A node changes its role only
- * by {@link #admit}, {@link #drop}, {@link #lose} {@link #reinstate} and {@link #forgetFormers}.
+ * by {@link #admit}, {@link #drop}, {@link #lose}, {@link #reinstate} and {@link #forgetFormers}.
  */
 final class Draft {
   /**
@@ -84,6 +84,10 @@ final class Draft {
 
   List<Member> formers() {
     return Collections.unmodifiableList(formers);
+  }
+
+  List<Member> displaced() {
+    return List.copyOf(displaced);
   }
 
   /** The members that hold the whole state. */
@@ -186,33 +190,42 @@ final class Draft {
     vouchers.add(member.node());
   }
 
-  /** Loses a node that has started with another disk, and notes a member whose own may return. */
-  void displace(int node) {
+  /**
+   * Loses a node that has started with another disk, and notes a member whose own may return.
+   *
+   * @param hasCopy whether this disk is a known one that still holds the partition
+   */
+  void displace(Member life, boolean hasCopy) {
+    int node = life.node();
     Member member = isFilling(node) ? null : Member.on(node, members);
     member = member == null ? Member.on(node, displaced) : member;
     lose(node);
-    if (member != null) {
+    if (member != null && (hasCopy || !member.sameDisk(life))) {
       displaced.add(member);
     }
   }
 
   /** Has the next term begin as after a blackout, so that it records where others may hold more. */
   void doubtMembers() {
-    members.replaceAll(member -> new Member(member.node(), member.disk(), Member.DOUBTED));
+    members.replaceAll(Member::asDoubted);
     vacate();
   }
 
-  /** Gives a displaced member its place again, in a new term, if that life has its disk. */
-  void reinstate(Member life) {
-    Member member = Member.on(life.node(), displaced);
-    if (member != null && member.sameDisk(life)) {
-      displaced.remove(member);
-      forget(life.node());
-      removeLearner(life.node());
-      members.add(member);
-      members.sort(Comparator.comparingInt(Member::node));
-      vacate();
+  /** Leaves no member sure but the last primary, which alone knew what its term had come to. */
+  void doubtBackups() {
+    if (!forced) {
+      members.replaceAll(each -> each.node() == base.primary().node() ? each : each.asDoubted());
     }
+  }
+
+  /** Gives a displaced member its place again, in a new term. */
+  void reinstate(Member member) {
+    displaced.remove(member);
+    forget(member.node());
+    removeLearner(member.node());
+    members.add(member);
+    members.sort(Comparator.comparingInt(Member::node));
+    vacate();
   }
 
   /** Takes a node's vote, and any role that rests on its disk (rule 2). */
@@ -231,6 +244,11 @@ final class Draft {
     }
     // The new version makes a proposal that is on its way to admit this copy fail.
     touched = true;
+  }
+
+  /** Records terms that the managers may have forgotten, for a restart to waive. */
+  void addGap(Config.Gap gap) {
+    gaps = gap.after(gaps);
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.understudy.manager.decide;
 
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Proposal;
@@ -64,6 +65,26 @@ final class Holds {
           draft.keepCopyOf(life);
         }
       }
+    }
+  }
+
+  /** Notes which life of a node that is awaited has answered. */
+  void onAnswer(Member life, Round round) {
+    NodeEntry entry = state.find(life.node());
+    if (awaits(life.node()) && entry != null && !entry.record().life().equals(life)) {
+      round.batch.endedUnheard.add(entry.record().life());
+    }
+  }
+
+  /**
+   * A primary that ended unheard may have been the only node to know of a forgotten drop, so the
+   * next term must not rest on one backup that is sure by the managers' records.
+   */
+  void guardSuccession(Draft draft, Round round) {
+    Member last = draft.base.primary();
+    if (draft.hasNewTerm()
+        && (state.doubts().hasEndedUnheard(last) || round.batch.endedUnheard.contains(last))) {
+      draft.doubtBackups();
     }
   }
 

@@ -4,6 +4,7 @@ import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.Doubts;
 import dev.understudy.manager.state.Notes;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
@@ -45,7 +46,8 @@ final class Overrides {
     round.raiseVersionFloor(held.version());
   }
 
-  static void force(Draft draft, Planner.Restart restart, Fleet fleet, Agenda agenda) {
+  static void force(
+      Draft draft, Planner.Restart restart, Doubts doubts, Fleet fleet, Agenda agenda) {
     Member source = restart.source();
     EntryId kept = restart.kept();
     NodeView view = fleet.find(source.node());
@@ -62,6 +64,7 @@ final class Overrides {
     restart.others().stream()
         .filter(life -> !draft.names(life.node()) && fleet.find(life.node()) != null)
         .forEach(draft::keepCopyOf);
+    doubts.gapsAfter(draft.base).forEach(draft::addGap);
     draft.restartFrom(source, kept);
     String reason = restart.by() + " restarted partition " + draft.partition + " on " + view.name();
     agenda.note(Event.Kind.PARTITION_FORCED, draft.partition, reason);

@@ -56,6 +56,11 @@ public final class Planner {
   /** Nothing waits for marks, so they may hold a decision up for one part in this many. */
   private static final int COMMITS_PER_MARKS = 16;
 
+  /** An image that is younger than the last marks passes, so slow commits get more of the time. */
+  private static final long OLDEST_MARKS_NANOS = 2_000_000_000L;
+
+  private static final int LEAST_COMMITS_PER_MARKS = 4;
+
   private static final long SLOW_COMMIT_NANOS = 100_000_000L;
   private static final int GATHERINGS_PER_COMMIT = 8;
 
@@ -222,9 +227,13 @@ public final class Planner {
   }
 
   /** Takes a node's word that it knows of nothing that the managers have forgotten. */
-  public void onAgrees(int node) {
-    if (holds.awaits(node)) {
-      submit(round -> release(node, round));
+  public void onAgrees(Member life) {
+    if (holds.awaits(life.node())) {
+      submit(
+          round -> {
+            holds.onAnswer(life, round);
+            release(life.node(), round);
+          });
     }
   }
 
@@ -274,7 +283,7 @@ public final class Planner {
     submit(
         round -> {
           suspended.remove(restart.partition());
-          Overrides.force(round.draft(restart.partition()), restart, fleet, agenda);
+          Overrides.force(round.draft(restart.partition()), restart, state.doubts(), fleet, agenda);
         });
   }
 
@@ -332,7 +341,8 @@ public final class Planner {
   }
 
   private void storeMarks() {
-    if (agenda.now() - marksStoredNanos >= COMMITS_PER_MARKS * commitNanos) {
+    long longest = Math.max(OLDEST_MARKS_NANOS, LEAST_COMMITS_PER_MARKS * commitNanos);
+    if (agenda.now() - marksStoredNanos >= Math.min(COMMITS_PER_MARKS * commitNanos, longest)) {
       marksDue = true;
       agenda.wake();
     }
@@ -496,6 +506,7 @@ public final class Planner {
     Outcomes batch = round.batch;
     round.drafts.values().removeIf(draft -> !draft.isChanged());
     for (Draft draft : round.drafts.values()) {
+      holds.guardSuccession(draft, round);
       batch.configs.add(draft.checkedConfig());
       if (!draft.notes().isEmpty()) {
         batch.notes.add(draft.notes());

@@ -226,7 +226,10 @@ final class Registrar {
     if (replaced) {
       String which = last == null ? " restarted with another disk" : " has an earlier disk again";
       agenda.note(Event.Kind.DISK_REPLACED, node, view.name() + which);
-      Arrays.stream(view.entry().partitions()).forEach(each -> round.draft(each).displace(node));
+      for (int partition : view.entry().partitions()) {
+        boolean hasCopy = last != null && Collections.binarySearch(form.held(), partition) >= 0;
+        round.draft(partition).displace(now.life(), hasCopy);
+      }
     }
     if (last == null) {
       return;
@@ -239,7 +242,7 @@ final class Registrar {
       agenda.note(Event.Kind.DISK_DAMAGED, node, view.name() + " restarted with a damaged log");
     } else {
       if (replaced) {
-        reinstate(view, now.life(), form, round);
+        agenda.reached("manager: a replaced disk returns");
       }
       String how =
           now.provenBoots().isEmpty() ? " restarted, with no proof of its disk" : " restarted";
@@ -251,13 +254,6 @@ final class Registrar {
     for (int partition : view.entry().partitions()) {
       round.draft(partition).lose(node);
     }
-  }
-
-  private void reinstate(NodeView view, Member life, ReportMessage.Register form, Round round) {
-    facts.agenda.reached("manager: a replaced disk returns");
-    Arrays.stream(view.entry().partitions())
-        .filter(each -> Collections.binarySearch(form.held(), each) >= 0)
-        .forEach(each -> round.draft(each).reinstate(life));
   }
 
   void onDamage(NodeView view, List<Integer> partitions, Round round) {

@@ -21,6 +21,7 @@ final class Succession {
   }
 
   void review(Draft draft) {
+    reinstateReturned(draft);
     if (draft.members().isEmpty() || !draft.names(draft.primary().node())) {
       draft.vacate();
     }
@@ -44,6 +45,17 @@ final class Succession {
       if (draft.hasNewTerm()) {
         facts.yields.onDisplaced(draft, former);
       }
+    }
+  }
+
+  /** One that is not sure may be an old image, and must not stand for those that may yet return. */
+  private void reinstateReturned(Draft draft) {
+    List<Member> displaced = draft.displaced();
+    List<Member> back = Facts.those(displaced, each -> facts.view(each).life().sameDisk(each));
+    if (!draft.members().isEmpty()
+        || back.size() == displaced.size()
+        || Facts.any(back, facts::isSure)) {
+      back.forEach(draft::reinstate);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.understudy.manager.decide.BootHistory;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
+import dev.understudy.manager.state.KnownDisk;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.state.Outcomes;
@@ -29,6 +30,7 @@ import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a cluster's nodes what they store, in rounds, and makes the managers' state of it. */
@@ -183,16 +185,33 @@ final class Census {
 
   /** A disk that is later than the manager's memory has been judged by managers that knew more. */
   private boolean isRolledBack(Answer answer) {
-    NodeEntry entry = remembered.find(answer.life.node());
-    return entry != null
+    KnownDisk last = lastOnDisk(answer.life);
+    return last != null
         && answer.inventory.syncedVersion() == 0
-        && entry.record().life().sameDisk(answer.life)
-        && !entry.record().life().equals(answer.life)
+        && !last.record().life().equals(answer.life)
         && storedVersions.getOrDefault(answer.life, 0L) <= remembered.version()
         && BootHistory.isRolledBack(
-            entry.record(),
-            Math.max(entry.markPosition(), latestMarks.applyAsLong(entry.record().life())),
+            last.record(),
+            Math.max(last.markPosition(), latestMarks.applyAsLong(last.record().life())),
             answer.inventory.earlierBoots());
+  }
+
+  private @Nullable KnownDisk lastOnDisk(Member life) {
+    NodeEntry entry = remembered.find(life.node());
+    return entry != null && entry.record().life().sameDisk(life)
+        ? new KnownDisk(entry.record(), entry.markPosition())
+        : remembered.replacedDisk(life);
+  }
+
+  /**
+   * Those whose disks the partition waited for, if that is the configuration that is remembered.
+   */
+  private List<Member> displacedIn(Config config) {
+    int partition = config.partition();
+    return remembered.hasPartition(partition)
+            && remembered.config(partition).version() == config.version()
+        ? remembered.notes(partition).displaced()
+        : List.of();
   }
 
   /** Whether an absent manager might spare a partition the wait for an operator. */
@@ -201,9 +220,10 @@ final class Census {
     List<Integer> images = rolledBack();
     return highest.size() < Objects.requireNonNull(plan).partitions()
         || highest.values().stream()
-            .filter(config -> !rebuilt.isLatest(config))
-            .anyMatch(
-                config -> !config.members().stream().map(Member::node).allMatch(images::contains));
+            .filter(config -> !rebuilt.isLatest(config, displacedIn(config)))
+            .flatMap(
+                config -> Stream.concat(config.members().stream(), displacedIn(config).stream()))
+            .anyMatch(member -> !images.contains(member.node()));
   }
 
   int answered() {
@@ -243,7 +263,9 @@ final class Census {
   long partitionsInDoubt() {
     RebuiltState rebuilt = rebuilt(epoch);
     return Objects.requireNonNull(plan).partitions()
-        - highest.values().stream().filter(rebuilt::isLatest).count();
+        - highest.values().stream()
+            .filter(each -> rebuilt.isLatest(each, displacedIn(each)))
+            .count();
   }
 
   private RebuiltState rebuilt(long newEpoch) {
@@ -275,11 +297,15 @@ final class Census {
     RebuiltState rebuilt = rebuilt(newEpoch);
     for (int partition = 0; partition < Objects.requireNonNull(plan).partitions(); partition++) {
       Config last = highest.get(partition);
-      batch.configs.add(
-          last == null
-              ? rebuilt.unknown(partition, holders(partition, everyone))
-              : rebuilt.after(last, forgotten));
+      if (last == null) {
+        batch.configs.add(rebuilt.unknown(partition, holders(partition, everyone)));
+      } else {
+        rebuilt.addAfter(last, displacedIn(last), forgotten, batch);
+      }
     }
+    remembered.replacedDisks().stream()
+        .filter(disk -> everyone.contains(disk.record().node()))
+        .forEach(batch.replacedDisks::add);
     rebuilt.complete(batch);
     return batch;
   }

@@ -64,6 +64,7 @@ final class Latecomers {
     if (forgotten.isEmpty()
         || found.config.members().isEmpty()
         || found.config.forcedAt() != state.config(partition).forcedAt()
+        || isPartlyGivenUp(forgotten.get(), found.config)
         || found.writtenTerm() >= forgotten.get().term()) {
       planner.setSuspended(partition, false);
       return;
@@ -92,6 +93,12 @@ final class Latecomers {
         .map(life -> found.of(life).stored())
         .filter(Objects::nonNull)
         .max(Comparator.comparingLong(Config::version));
+  }
+
+  /** It can then never be shown to be the latest, and the operator has chosen against it. */
+  private static boolean isPartlyGivenUp(Config forgotten, Config present) {
+    return forgotten.members().stream()
+        .anyMatch(member -> present.hasWaived(member.node(), forgotten.term()));
   }
 
   /** Each member knew that nobody leads when it said what it holds. */

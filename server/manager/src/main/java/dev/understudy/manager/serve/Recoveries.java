@@ -149,7 +149,7 @@ final class Recoveries {
   }
 
   private String displacement(int partition) {
-    List<Integer> nodes = state.notes(partition).displaced().stream().map(Member::node).toList();
+    List<Integer> nodes = Wait.withoutTheirDisks(partition, state);
     return nodes.isEmpty()
         ? ""
         : " Every write is on the disk that %s had before; if it was only not mounted, restart with it instead."

@@ -234,6 +234,7 @@ public final class StatusView {
     ReportMessage.Report report = reportOf(config.primary().node());
     return report != null
         && isLed(config)
+        && !isStalledByDoubt(config)
         && report.syncedVersion() >= config.term()
         && !report.notServing().contains(config.partition());
   }

@@ -42,8 +42,7 @@ record Wait(Cause cause, List<Integer> absent) {
     List<Integer> absent =
         config.nodes().stream().filter(node -> !isAlive(node, state)).sorted().toList();
     Awaited awaited = Awaited.by(config, state);
-    List<Integer> displaced =
-        state.notes(config.partition()).displaced().stream().map(Member::node).toList();
+    List<Integer> displaced = withoutTheirDisks(config.partition(), state);
     List<Integer> unheard = state.doubts().awaitedBy(config);
     if (config.members().isEmpty() && !displaced.isEmpty()) {
       return new Wait(Cause.DISKS_REPLACED, displaced);
@@ -70,6 +69,14 @@ record Wait(Cause cause, List<Integer> absent) {
         : new Wait(Cause.STATE_ABSENT, holders);
   }
 
+  /** The displaced members that still have another disk. */
+  static List<Integer> withoutTheirDisks(int partition, ClusterState state) {
+    return state.notes(partition).displaced().stream()
+        .filter(each -> !state.entry(each.node()).record().life().sameDisk(each))
+        .map(Member::node)
+        .toList();
+  }
+
   /** Whether it is for answers that a takeover needs, which a write-off does without. */
   boolean isForEvidence() {
     return cause == Cause.MANAGERS_DOUBTED
@@ -87,7 +94,7 @@ record Wait(Cause cause, List<Integer> absent) {
           "waiting for %s, which may know of decisions that the rebooted managers have forgotten; if gone for good, run `understudy write-off %s`"
               .formatted(names, writeOffArguments());
       case DISKS_REPLACED ->
-          "no member has an intact copy, as %s started with an empty or other disk; if a volume was not mounted, restart its node with it, and only if all are gone for good run `understudy recover`"
+          "no copy is known to have every write, as %s started with an empty or other disk; if a volume was not mounted, restart its node with it, and only if those disks are gone for good run `understudy recover`"
               .formatted(names);
       case MEMBERS_ABSENT ->
           "waiting for %s, as no member is up; if gone for good, run `understudy recover`"

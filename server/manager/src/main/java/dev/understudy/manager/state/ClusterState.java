@@ -41,7 +41,7 @@ public final class ClusterState {
   /** The last records of the nodes that an operator has removed, until they join anew. */
   final Map<Integer, NodeRecord> removed = new TreeMap<>();
 
-  final Map<Integer, List<KnownDisk>> replacedDisks = new TreeMap<>();
+  private final Map<Integer, List<KnownDisk>> replacedDisks = new TreeMap<>();
   private final Doubts doubts = new Doubts();
   private final ArrayDeque<Event> history = new ArrayDeque<>();
   private final PartitionSet unsettled = new PartitionSet();
@@ -125,6 +125,7 @@ public final class ClusterState {
       doubts.restore(batch.savedDoubts);
     }
     batch.heard.forEach(doubts::onHeard);
+    batch.endedUnheard.forEach(doubts::onEndedUnheard);
     if (batch.doubtsConfirmed) {
       doubts.confirm();
     }
@@ -193,6 +194,10 @@ public final class ClusterState {
         .filter(each -> each.record().life().sameDisk(life))
         .findFirst()
         .orElse(null);
+  }
+
+  public List<KnownDisk> replacedDisks() {
+    return replacedDisks.values().stream().flatMap(List::stream).toList();
   }
 
   public Doubts doubts() {

@@ -7,8 +7,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,7 @@ public final class Doubts {
 
   private final List<Leap> leaps = new ArrayList<>();
   private final Set<Integer> unheard = new TreeSet<>();
+  private final Map<Integer, Member> endedUnheard = new TreeMap<>();
   private boolean confirmed;
 
   /**
@@ -41,7 +45,7 @@ public final class Doubts {
     }
   }
 
-  record Saved(List<Leap> leaps, List<Integer> unheard) {}
+  record Saved(List<Leap> leaps, List<Integer> unheard, List<Member> endedUnheard) {}
 
   /** Returns the version to go on from. */
   long raise(Raised raised, long from, long raftTerm, Collection<Integer> nodes) {
@@ -61,17 +65,29 @@ public final class Doubts {
     unheard.remove(node);
   }
 
+  void onEndedUnheard(Member life) {
+    endedUnheard.put(life.node(), life);
+  }
+
+  /** Whether that life was over before its node was heard, and so never said what it knew. */
+  public boolean hasEndedUnheard(Member life) {
+    return life.equals(endedUnheard.get(life.node()));
+  }
+
   void confirm() {
     confirmed = true;
   }
 
   @Nullable Saved save() {
-    return leaps.isEmpty() ? null : new Saved(List.copyOf(leaps), List.copyOf(unheard));
+    return leaps.isEmpty()
+        ? null
+        : new Saved(List.copyOf(leaps), List.copyOf(unheard), List.copyOf(endedUnheard.values()));
   }
 
   void restore(Saved saved) {
     leaps.addAll(saved.leaps());
     unheard.addAll(saved.unheard());
+    saved.endedUnheard().forEach(this::onEndedUnheard);
   }
 
   /** Whether a node has shown that the managers have forgotten decisions. They make no more. */
@@ -86,8 +102,17 @@ public final class Doubts {
 
   /** The leaps over any of those versions, as terms of which later configurations know nothing. */
   public List<Config.Gap> gapsAround(List<Long> versions) {
+    return gapsOf(leap -> versions.stream().anyMatch(leap::isOver));
+  }
+
+  /** The leaps over versions that may have followed that configuration, if it is held. */
+  public List<Config.Gap> gapsAfter(Config config) {
+    return awaitedBy(config).isEmpty() ? List.of() : gapsOf(leap -> leap.from >= rank(config));
+  }
+
+  private List<Config.Gap> gapsOf(Predicate<Leap> chosen) {
     return leaps.stream()
-        .filter(leap -> versions.stream().anyMatch(leap::isOver))
+        .filter(chosen)
         .map(leap -> new Config.Gap(leap.from, leap.to, List.of()))
         .toList();
   }

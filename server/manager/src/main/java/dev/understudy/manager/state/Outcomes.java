@@ -3,6 +3,7 @@ package dev.understudy.manager.state;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ConfigList;
 import dev.understudy.protocol.wire.Codec;
@@ -11,7 +12,9 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,11 +53,14 @@ public final class Outcomes {
   /** Nodes that have known of nothing that the managers have forgotten, or are written off. */
   public final List<Integer> heard = new ArrayList<>();
 
+  /** See {@link Doubts#hasEndedUnheard}. */
+  public final Set<Member> endedUnheard = new LinkedHashSet<>();
+
   /** See {@link Doubts#areConfirmed}. */
   public boolean doubtsConfirmed;
 
   Doubts.@Nullable Saved savedDoubts;
-  final List<KnownDisk> replacedDisks = new ArrayList<>();
+  public final List<KnownDisk> replacedDisks = new ArrayList<>();
   @Nullable Totals totals;
 
   /**
@@ -77,6 +83,7 @@ public final class Outcomes {
       List<Notes> notes,
       Doubts.@Nullable Raised doubt,
       List<Integer> heard,
+      List<Member> endedUnheard,
       boolean doubtsConfirmed,
       Doubts.@Nullable Saved savedDoubts,
       List<KnownDisk> replacedDisks) {
@@ -135,7 +142,15 @@ public final class Outcomes {
         out);
     ConfigList.CODEC.encode(configs, out);
     Rest.CODEC.encode(
-        new Rest(notes, doubt, heard, doubtsConfirmed, savedDoubts, replacedDisks), out);
+        new Rest(
+            notes,
+            doubt,
+            heard,
+            List.copyOf(endedUnheard),
+            doubtsConfirmed,
+            savedDoubts,
+            replacedDisks),
+        out);
     return out.toBytes();
   }
 
@@ -154,6 +169,7 @@ public final class Outcomes {
       batch.notes.addAll(rest.notes());
       batch.doubt = rest.doubt();
       batch.heard.addAll(rest.heard());
+      batch.endedUnheard.addAll(rest.endedUnheard());
       batch.doubtsConfirmed = rest.doubtsConfirmed();
       batch.savedDoubts = rest.savedDoubts();
       batch.replacedDisks.addAll(rest.replacedDisks());

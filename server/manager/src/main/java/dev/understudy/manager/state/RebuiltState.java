@@ -53,12 +53,18 @@ public final class RebuiltState {
    * answer, and a later version of this term needs its primary, which may have proposed any
    * learner. Each stores the later one first, and may go on alone or with strangers from there, so
    * only all of them together can deny it.
+   *
+   * @param displaced see {@link Notes}. One whose disk is still away is heard when it returns.
    */
-  public boolean isLatest(Config last) {
+  public boolean isLatest(Config last, List<Member> displaced) {
     Member primary = last.primary();
     return (primary.equals(Member.NOBODY) || answers(last, primary.node(), primary.disk()))
         && last.members().stream().allMatch(each -> answers(last, each.node(), each.disk()))
-        && last.learners().stream().allMatch(each -> answers(last, each.node(), each.disk()));
+        && (last.members().isEmpty()
+            || last.learners().stream().allMatch(each -> answers(last, each.node(), each.disk())))
+        && displaced.stream()
+            .filter(each -> disks.getOrDefault(each.node(), NO_DISK).id == each.disk())
+            .allMatch(each -> answers(last, each.node(), each.disk()));
   }
 
   private boolean answers(Config last, int node, long disk) {
@@ -66,16 +72,25 @@ public final class RebuiltState {
   }
 
   /**
-   * What follows the highest version that any node stores. A later one that only the old managers
-   * knew can have admitted this one's learners, formers or primary, so all of them vouch.
+   * Adds what follows the highest version that any node stores. A later one that only the old
+   * managers knew can have admitted this one's learners, formers or primary, so all of them vouch.
    *
    * @param forgotten what restored managers leapt over, and may have gone on without
    */
-  public Config after(Config last, List<Config.Gap> forgotten) {
+  public void addAfter(
+      Config last, List<Member> displaced, List<Config.Gap> forgotten, Outcomes batch) {
+    boolean latest = isLatest(last, displaced);
+    batch.configs.add(after(last, latest, forgotten));
+    if (latest && !displaced.isEmpty()) {
+      List<Member> doubted = displaced.stream().map(Member::asDoubted).toList();
+      batch.notes.add(new Notes(last.partition(), NodeIds.NONE, doubted));
+    }
+  }
+
+  private Config after(Config last, boolean latest, List<Config.Gap> forgotten) {
     List<Member> members = new ArrayList<>();
     List<Member> formers = new ArrayList<>();
     List<Integer> filling = new ArrayList<>();
-    boolean latest = isLatest(last);
     for (Member member : last.members()) {
       (latest ? members : formers).add(doubted(last, member.node(), member.disk()));
     }

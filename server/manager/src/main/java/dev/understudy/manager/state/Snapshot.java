@@ -25,7 +25,7 @@ public final class Snapshot implements Iterator<byte[]> {
     state.removedNodes().forEach(first::addRemoved);
     first.savedDoubts = state.doubts().save();
     first.doubtsConfirmed = state.doubts().areConfirmed();
-    state.replacedDisks.values().forEach(first.replacedDisks::addAll);
+    first.replacedDisks.addAll(state.replacedDisks());
     chunks.add(() -> first);
     addNodes(List.copyOf(state.entries()));
     addConfigs(

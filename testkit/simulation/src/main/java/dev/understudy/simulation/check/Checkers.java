@@ -108,6 +108,11 @@ public final class Checkers {
     accepted.get(partition).onAccepted(keptIndex);
   }
 
+  /** Every manager has been put back to an image. */
+  public void onManagersRestored() {
+    retention.onManagersRestored();
+  }
+
   /** Whether a recovered partition has left its old history. A second such loss is not excused. */
   public boolean hasForked(int partition) {
     return accepted.get(partition).hasForked();

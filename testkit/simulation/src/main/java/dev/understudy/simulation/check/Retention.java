@@ -4,6 +4,7 @@ import dev.understudy.manager.state.RebuiltState;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -17,6 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class Retention {
   private final Map<Integer, Map<Integer, Member>> keepers = new HashMap<>();
   private final Map<Integer, Set<Integer>> unknownSinceRebuild = new HashMap<>();
+
+  /** The partitions that have not changed since all the managers were put back to images. */
+  private final BitSet underImages = new BitSet();
+
+  /** Keepers that such managers did not know of when they recovered the partition. */
+  private final Map<Integer, Set<Integer>> unknownToImages = new HashMap<>();
+
   private final Configurations configurations;
   private final Copies copies;
   private final Disks disks;
@@ -30,6 +38,10 @@ final class Retention {
     this.disks = disks;
     this.replicas = replicas;
     this.verdicts = verdicts;
+  }
+
+  void onManagersRestored() {
+    underImages.set(0, configurations.partitions());
   }
 
   void onConfigured(@Nullable Config before, Config config) {
@@ -48,7 +60,8 @@ final class Retention {
       }
     }
     keeping.values().removeIf(life -> !disks.isIntact(life));
-    Set<Integer> unknown = unknownKeepers(config, keeping);
+    Set<Integer> unknown = new HashSet<>(unknownKeepers(config, keeping));
+    unknown.addAll(forgottenKeepers(config, keeping));
     if (config.completeMembers() >= replicas) {
       if (keeping
           .keySet()
@@ -81,6 +94,19 @@ final class Retention {
     }
     unknown.removeAll(config.nodes());
     return unknown;
+  }
+
+  /** They cannot be named, but must keep their copies as if they were. */
+  private Set<Integer> forgottenKeepers(Config config, Map<Integer, Member> keeping) {
+    int partition = config.partition();
+    Set<Integer> forgotten = unknownToImages.computeIfAbsent(partition, key -> new HashSet<>());
+    if (underImages.get(partition) && config.forcedAt() == config.version()) {
+      forgotten.addAll(keeping.keySet());
+    }
+    underImages.clear(partition);
+    forgotten.removeAll(config.nodes());
+    forgotten.retainAll(keeping.keySet());
+    return forgotten;
   }
 
   /** A state may be on a disk unseen, so only a copy that comes later shows that it was not. */
