@@ -146,23 +146,42 @@ class RebuildTroublesTest {
   }
 
   @Test
+  void aRebuildThatWasBrokenOffIsFinishedByTheLeaderThatTheNodesRefuse() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      breakOffARebuild(story);
+
+      story.awaitEvent(decided(Event.Kind.LAID_OUT));
+
+      assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  /** With a node away, nothing ends it unasked. */
+  @Test
   void statusNamesTheCommandWhenARebuildWasBrokenOff() {
     try (Story story = new Story(1)) {
-      Machine alone = story.managers().get((story.cluster.managerLeader() + 1) % 3);
-      List<Machine> old = story.managers().stream().filter(each -> !each.equals(alone)).toList();
-      story.world.cut(old, List.of(alone));
-      Runnable mend = story.world.cut(old, story.nodes());
-      story.cluster.managers.forEach(manager -> manager.mayHalt = true);
-      story.run(ofSeconds(6));
-      story.node(0).drive().slow(ofMillis(500));
-      new Command(story, List.of(alone.address())).order();
-      story.awaitEvent(sent(Inventory.class, inventory -> inventory.askedEpoch() > 0));
-      story.cluster.managers.get(story.managers().indexOf(alone)).hold(Machine::kill);
-      mend.run();
+      breakOffARebuild(story);
+      story.stop(0, Machine::kill);
       story.run(ofSeconds(10));
 
       assertAdvisesARebuild(story);
     }
+  }
+
+  /** Its coordinator dies when some nodes have promised, and the old group meets them again. */
+  private static void breakOffARebuild(Story story) {
+    Machine alone = story.managers().get((story.cluster.managerLeader() + 1) % 3);
+    List<Machine> old = story.managers().stream().filter(each -> !each.equals(alone)).toList();
+    story.world.cut(old, List.of(alone));
+    Runnable mend = story.world.cut(old, story.nodes());
+    story.cluster.managers.forEach(manager -> manager.mayHalt = true);
+    story.run(ofSeconds(6));
+    story.node(0).drive().slow(ofMillis(500));
+    new Command(story, List.of(alone.address())).order();
+    story.awaitEvent(sent(Inventory.class, inventory -> inventory.askedEpoch() > 0));
+    story.cluster.managers.get(story.managers().indexOf(alone)).hold(Machine::kill);
+    mend.run();
   }
 
   @ParameterizedTest

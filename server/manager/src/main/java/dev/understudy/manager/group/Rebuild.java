@@ -85,6 +85,9 @@ final class Rebuild {
      * could.
      */
     UNASKED,
+    /** Nodes that have run on refuse the leader, for a rebuild that nobody carries on. */
+    BROKEN_OFF,
+
     /** No wait can mend the group: its founder has gone too soon, or it has forgotten decisions. */
     UNAVOIDABLE;
 
@@ -136,7 +139,7 @@ final class Rebuild {
         && switch (cause) {
           case DRY_RUN -> false;
           case ORDER -> otherIsOrdered && otherIsFirst;
-          case UNASKED, UNAVOIDABLE -> otherIsOrdered || phase == Phase.SURVEY;
+          case UNASKED, BROKEN_OFF, UNAVOIDABLE -> otherIsOrdered || phase == Phase.SURVEY;
         };
   }
 
@@ -290,7 +293,9 @@ final class Rebuild {
 
   /** The absent manager can say what the nodes cannot, so it is better waited for. */
   private boolean leavesDoubtUnasked() {
-    return cause == Cause.UNASKED && census != null && census.leavesAvoidableDoubt();
+    return (cause == Cause.UNASKED || cause == Cause.BROKEN_OFF)
+        && census != null
+        && census.leavesAvoidableDoubt();
   }
 
   private boolean isOther(long cluster) {

@@ -25,6 +25,7 @@ import dev.understudy.raft.Wait;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -86,26 +87,23 @@ public final class Rebuilds {
     }
     if (!(needsNodesEvidence() || isBeyondMending()) || (own != null && !own.hasEnded())) {
       blackoutDueNanos = env.nanos() + BLACKOUT_PATIENCE_NANOS;
-    } else if (env.nanos() >= blackoutDueNanos && isBeyondMending()) {
-      own =
-          new Rebuild(
-              self,
-              managers(),
-              Rebuild.Cause.UNAVOIDABLE,
-              () -> raft.isLeaderless() || hasForgotten(),
-              released,
-              abandoned);
-    } else if (env.nanos() >= blackoutDueNanos
-        && self.links().all().stream().allMatch(link -> link.pingedVersion() == 0)) {
-      own =
-          new Rebuild(
-              self,
-              managers(),
-              Rebuild.Cause.UNASKED,
-              this::needsNodesEvidence,
-              released,
-              abandoned);
+    } else if (env.nanos() >= blackoutDueNanos) {
+      beginUnasked();
     }
+  }
+
+  private void beginUnasked() {
+    if (isBeyondMending()) {
+      begin(Rebuild.Cause.UNAVOIDABLE, () -> raft.isLeaderless() || hasForgotten());
+    } else if (self.links().all().stream().allMatch(link -> link.pingedVersion() == 0)) {
+      begin(Rebuild.Cause.UNASKED, this::needsNodesEvidence);
+    } else if (raft.isLeader() && isLongRefused()) {
+      begin(Rebuild.Cause.BROKEN_OFF, this::needsNodesEvidence);
+    }
+  }
+
+  private void begin(Rebuild.Cause cause, BooleanSupplier groupHasFailed) {
+    own = new Rebuild(self, managers(), cause, groupHasFailed, released, abandoned);
   }
 
   private List<Address> seats() {
@@ -176,8 +174,7 @@ public final class Rebuilds {
       if (hasForgotten()) {
         return whileForgotten(request);
       }
-      boolean refused = isOutdated() && env.nanos() - outdatedSinceNanos >= LAPSE_NANOS;
-      return refused && request instanceof AskStatus
+      return isLongRefused() && request instanceof AskStatus
           ? new Leaderless(REFUSED, List.of(), List.of())
           : null;
     } else if (!own.isOverdue()) {
@@ -233,6 +230,10 @@ public final class Rebuilds {
   /** Whether nodes have lately refused this group. */
   private boolean isOutdated() {
     return outdatedEpoch == raft.epoch() && env.nanos() < outdatedUntilNanos;
+  }
+
+  private boolean isLongRefused() {
+    return isOutdated() && env.nanos() - outdatedSinceNanos >= LAPSE_NANOS;
   }
 
   private boolean isLed() {
