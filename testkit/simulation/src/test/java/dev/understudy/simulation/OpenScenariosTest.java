@@ -37,7 +37,10 @@ class OpenScenariosTest {
   @Test
   @ExpectedToFail(value = "a write waits for over 15 s", withExceptions = AssertionError.class)
   void aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks() throws IOException {
-    assertHolds("recovered-on-lossy-links", 940017959);
+    // One seed in four shows it, and which ones changes with the build.
+    for (long seed = 940017959; seed < 940017999; seed++) {
+      assertHolds("recovered-on-lossy-links", seed);
+    }
   }
 
   private static void assertHolds(String name, long seed) throws IOException {
