@@ -9,6 +9,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A class and its annotated interface, as a byte-level service. See {@link Services#bind}. */
@@ -106,11 +107,13 @@ public final class BoundService implements Service {
   private final class Machine implements StateMachine {
     private final @Nullable WriteContext context;
     private final RowGuard guard = new RowGuard();
-    private final Object instance;
+    private final Supplier<Object> instances;
+    private Object instance;
 
     Machine(Store store, Runnable onContextUsed) {
       WriteContext offered = new WriteContext(onContextUsed);
-      instance = factory.create(store, offered, guard);
+      instances = () -> factory.create(store, offered, guard);
+      instance = instances.get();
       context = factory.usesContext() ? offered : null;
     }
 
@@ -121,6 +124,11 @@ public final class BoundService implements Service {
 
     @Override
     public byte[] write(byte[] bytes, int offset, int length, long wallMillis, long seed) {
+      if (usesStore() && guard.hasReadInPart()) {
+        // Its fields are only a cache. The write must read such a row itself, so that it is seen.
+        guard.onNewInstance();
+        instance = instances.get();
+      }
       if (context != null) {
         context.begin(wallMillis, seed);
       }

@@ -2,21 +2,29 @@ package dev.understudy.service;
 
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.MalformedException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 
 /**
  * Keeps an instance from rewriting a row without the fields that a later version gave it. Two
  * versions run side by side during an upgrade.
  */
 final class RowGuard {
-  /** The shapes with which the running write has read only part of a row. */
-  private final List<Shape> readInPart = new ArrayList<>(0);
+  /** The shapes with which the instance has read only part of a row, on any thread. */
+  private final Set<Shape> readInPart = new CopyOnWriteArraySet<>();
 
   private boolean isWriting;
 
-  void beginWrite() {
+  /** If so, the instance's fields may hold a row that lacks something. */
+  boolean hasReadInPart() {
+    return !readInPart.isEmpty();
+  }
+
+  void onNewInstance() {
     readInPart.clear();
+  }
+
+  void beginWrite() {
     isWriting = true;
   }
 
@@ -26,13 +34,9 @@ final class RowGuard {
 
   void onDecoded(Shape shape, byte[] row) {
     try {
-      if (isWriting) {
-        shape.walk(new Decoder(row), Scalars::skip);
-      }
+      shape.walk(new Decoder(row), Scalars::skip);
     } catch (MalformedException laterField) {
-      if (!readInPart.contains(shape)) {
-        readInPart.add(shape);
-      }
+      readInPart.add(shape);
     }
   }
 

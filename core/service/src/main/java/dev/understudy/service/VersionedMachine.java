@@ -26,6 +26,7 @@ public final class VersionedMachine implements StateMachine {
   private @Nullable Schema schema;
   private long schemaVersion;
   private byte[] memo = {};
+  private int savedBytes;
   private byte @Nullable [] imposedResult;
   private boolean repeatsEarlierRelease;
   private OrderProbe probe = new OrderProbe(this::reload);
@@ -65,6 +66,21 @@ public final class VersionedMachine implements StateMachine {
     byte[] saved = saved(instance());
     Fingerprint state = fingerprintOf(saved);
     return new Sample(state.content(), state.orders(), saved.length);
+  }
+
+  /** Why the state cannot be saved, or null if it can. */
+  public @Nullable Throwable tryToSave() {
+    try {
+      saved(instance());
+      return null;
+    } catch (IOException | RuntimeException | Error unsaved) {
+      return unsaved;
+    }
+  }
+
+  /** The size of the state when it was last loaded, sampled or tried. */
+  public int savedBytes() {
+    return savedBytes;
   }
 
   /** Compares two recent samples that have one digest. */
@@ -201,9 +217,10 @@ public final class VersionedMachine implements StateMachine {
     return bytes;
   }
 
-  private static byte[] saved(StateMachine machine) throws IOException {
+  private byte[] saved(StateMachine machine) throws IOException {
     ByteArrayOutputStream saved = new ByteArrayOutputStream();
     machine.save(new DataOutputStream(saved));
+    savedBytes = saved.size();
     return saved.toByteArray();
   }
 

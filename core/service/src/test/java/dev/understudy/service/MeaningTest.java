@@ -8,12 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Codec;
 import dev.understudy.api.Key;
+import dev.understudy.api.Read;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -158,6 +160,11 @@ class MeaningTest {
   }
 
   interface Editor {
+    @Read
+    default String look(@Key String key, byte[] row) {
+      return peek(key, row);
+    }
+
     @Write
     byte[] noted(@Key String key);
 
@@ -208,7 +215,7 @@ class MeaningTest {
   /** Keeps the last row that it has read. */
   static final class Caching implements Editor {
     private final Editing editing;
-    private Row cached = new Row("", "");
+    private @Nullable Row cached;
 
     Caching(Store store, Codec<Row> old, Codec<Noted> next) {
       editing = new Editing(store, old, next);
@@ -227,7 +234,7 @@ class MeaningTest {
 
     @Override
     public byte[] rewrite(String key, byte[] row) {
-      return editing.old.encode(cached);
+      return editing.old.encode(cached != null ? cached : editing.old.decode(row));
     }
 
     @Override
@@ -237,9 +244,6 @@ class MeaningTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A row is followed only within one call",
-      withExceptions = AssertionError.class)
   void anOldVersionThatWouldRewriteACachedRowWithoutItsNewFieldIsDropped() {
     BoundService service = Services.bind(Caching.class);
     StateMachine machine = service.open(BindingTest.NO_STORE);
@@ -247,6 +251,20 @@ class MeaningTest {
     call(service, machine, "peek", "k", row);
 
     assertThrows(Error.class, () -> call(service, machine, "rewrite", "k", row));
+  }
+
+  @Test
+  void soIsOneThatAReadHasCachedAndNoOtherWriteIs() {
+    BoundService service = Services.bind(Caching.class);
+    StateMachine machine = service.open(BindingTest.NO_STORE);
+    Object row = call(service, machine, "noted", "k");
+    byte[] look = service.contract().method("look").encode("k", row);
+
+    machine.read(look);
+    call(service, machine, "fresh", "k");
+    machine.read(look);
+
+    assertThrows(VersionGap.class, () -> call(service, machine, "rewrite", "k", row));
   }
 
   private static Object call(

@@ -20,6 +20,7 @@ import dev.understudy.service.Services;
 import dev.understudy.service.Versions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +79,20 @@ public class HeapReplicasTest {
   }
 
   public static class WithFee extends Plain {
+    @Override
+    public long deposit(String key, int cents) {
+      return super.deposit(key, cents - 1);
+    }
+  }
+
+  /** Too large to be saved for a single call. */
+  public static class Large extends Plain {
+    public Large() {
+      deposits.addAll(Collections.nCopies(1_100_000, 0));
+    }
+  }
+
+  public static class LargeWithFee extends Large {
     @Override
     public long deposit(String key, int cents) {
       return super.deposit(key, cents - 1);
@@ -180,6 +195,8 @@ public class HeapReplicasTest {
 
   private static final BoundService PLAIN = Services.bind(Plain.class);
   private static final BoundService WITH_FEE = Services.bind(WithFee.class);
+  private static final BoundService LARGE = Services.bind(Large.class);
+  private static final BoundService LARGE_WITH_FEE = Services.bind(LargeWithFee.class);
   private static final BoundService OVERFLOWING = Services.bind(Overflowing.class);
 
   private HeapRig rig;
@@ -327,13 +344,8 @@ public class HeapReplicasTest {
   }
 
   @Test
-  void ifOnlyTheDeadPrimaryHadWhatWasReadThePartitionGoesOnWithAnAlarm() {
-    rig = new HeapRig(PLAIN, WITH_FEE);
-    int primary = rig.primary();
-    rig.restart((primary + 1) % 3, PLAIN);
-    rig.restart((primary + 2) % 3, PLAIN);
-    rig.call("give", "k", 100);
-    assertEquals(99L, rig.call("balance", "k"));
+  void ifOnlyTheDeadPrimaryHadWhatWasReadFromALargeStateThePartitionGoesOnWithAnAlarm() {
+    int primary = readFromAPrimaryThatDiffers(LARGE, LARGE_WITH_FEE);
 
     rig.nodes.get(primary).kill();
 
@@ -540,19 +552,36 @@ public class HeapReplicasTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A read that differs may only have looked at the clock",
-      withExceptions = AssertionError.class)
   void whatWasReadFromTheDeadPrimaryAloneIsNeverContradicted() {
-    rig = new HeapRig(PLAIN, WITH_FEE);
-    int primary = rig.primary();
-    rig.restart((primary + 1) % 3, PLAIN);
-    rig.restart((primary + 2) % 3, PLAIN);
-    rig.call("give", "k", 100);
-    rig.call("balance", "k");
+    int primary = readFromAPrimaryThatDiffers(PLAIN, WITH_FEE);
+
+    rig.nodes.get(primary).kill();
+
+    assertSays("until an operator resumes it: give", rig.call("balance", "k"));
+    rig.start(primary, WITH_FEE);
+    rig.run(10);
+    assertEquals(99L, rig.call("balance", "k"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A large state is not sampled for a read, which may only have looked at the clock",
+      withExceptions = AssertionError.class)
+  void norIsWhatWasReadFromALargeState() {
+    int primary = readFromAPrimaryThatDiffers(LARGE, LARGE_WITH_FEE);
 
     rig.nodes.get(primary).kill();
 
     assertNotEquals(100L, rig.call("balance", "k"));
+  }
+
+  private int readFromAPrimaryThatDiffers(BoundService usual, BoundService withFee) {
+    rig = new HeapRig(PLAIN, withFee);
+    int primary = rig.primary();
+    rig.restart((primary + 1) % 3, usual);
+    rig.restart((primary + 2) % 3, usual);
+    rig.call("give", "k", 100);
+    assertEquals(99L, rig.call("balance", "k"));
+    return primary;
   }
 }

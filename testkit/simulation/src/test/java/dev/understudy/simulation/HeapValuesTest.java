@@ -120,7 +120,8 @@ public class HeapValuesTest {
 
   @Test
   void aStateThatCannotBeSavedRaisesOneAlarmOnEachNodeAndCanBeMended() {
-    rig = new HeapRig(PAPERS, PAPERS);
+    startWithALargeState();
+    rig.run(120);
     rig.call("blank", "k");
     rig.run(3);
     rig.call("compound", "k", 1);
@@ -147,12 +148,57 @@ public class HeapValuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A state is not saved after each write, so the write is not dropped",
-      withExceptions = AssertionError.class)
   void aWriteThatLeavesAStateThatCannotBeSavedIsDropped() {
     rig = new HeapRig(PAPERS, PAPERS);
 
     assertTrue(String.valueOf(rig.call("blank", "k")).contains("it changed nothing"));
+  }
+
+  @Test
+  void ofWritesThatAreOpenTogetherOnlyThoseThatSpoilTheStateAreDropped() {
+    rig = new HeapRig(PAPERS, PAPERS);
+
+    var before = rig.send("cut", "k", "abc", 1);
+    var bad = rig.send("blank", "k");
+    var between = rig.send("cut", "other", "abc", 2);
+    var worse = rig.send("blank", "other");
+
+    assertEquals(List.of("a", "ab"), List.of(rig.await(before), rig.await(between)));
+    assertTrue(String.valueOf(rig.await(bad)).contains("null is not a valid string"));
+    assertTrue(String.valueOf(rig.await(worse)).contains("it changed nothing"));
+    assertEquals(List.of(), rig.alarms);
+    replaceEveryDisk();
+    assertEquals("a", rig.call("preview", "k"));
+    assertEquals("ab", rig.call("preview", "other"));
+  }
+
+  @Test
+  void aSuccessorDropsSuchAWriteIfItsPrimaryDiesFirst() {
+    rig = new HeapRig(PAPERS, PAPERS);
+    rig.call("cut", "k", "a", 1);
+    int primary = rig.primary();
+    var answer = rig.send("blank", "k");
+    rig.await(() -> rig.world.coverage().counts().containsKey("a heap state stops"));
+
+    rig.nodes.get(primary).kill();
+
+    assertTrue(String.valueOf(rig.await(answer)).contains("it changed nothing"));
+    assertEquals("a", rig.call("preview", "k"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Saving a large state after each write would stall its worker",
+      withExceptions = AssertionError.class)
+  void aWriteThatLeavesALargeStateThatCannotBeSavedIsDropped() {
+    startWithALargeState();
+
+    assertTrue(String.valueOf(rig.call("blank", "k")).contains("it changed nothing"));
+  }
+
+  private void startWithALargeState() {
+    rig = new HeapRig(PAPERS, PAPERS);
+    int length = 1_100_000;
+    rig.call("cut", "large", "a".repeat(length), length);
   }
 }

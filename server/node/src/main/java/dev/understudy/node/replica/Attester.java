@@ -101,7 +101,7 @@ final class Attester {
       return false;
     }
     if (rerun instanceof HeapCalls calls && replica.state.appliedIndex() >= primary.firstIndex()) {
-      calls.runAll();
+      calls.runAllAsPrimary();
     }
     Stop stop = rerun.stop();
     if (stop == null) {

@@ -6,6 +6,7 @@ import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.heap.HeapCalls;
 import dev.understudy.state.heap.Note;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /**
  * Logs a heap service's digests, and holds each answer back until the digest that vouches for it
@@ -13,7 +14,8 @@ import java.util.ArrayDeque;
  * digest covers has been seen by nobody.
  *
  * <p>A read of a state that has been sampled is answered at once. Any other is logged and answered
- * like a write, since it may show what the results of the writes before it did not.
+ * like a write, since it may show what the results of the writes before it did not. If that can be
+ * afforded a sample goes before it, since a read that differs may only have looked at the clock.
  */
 final class HeldAnswers {
   private static final byte[] NOTHING = {};
@@ -30,6 +32,9 @@ final class HeldAnswers {
   private long statedSampleIndex;
 
   private long statedAtIndex;
+
+  /** The last of the reads in a row that follow a sample for their sake, or 0. */
+  private long sampledThroughIndex;
 
   private record Held(Answer caller, Status status, byte[] result) {}
 
@@ -66,9 +71,20 @@ final class HeldAnswers {
         Answer again =
             (outcome, found) ->
                 caller.accept(outcome == Status.OK ? outcome : Status.NOT_PRIMARY, found);
-        calls.await(primary.writes.log(new Note.Ask(command)), forWrite(again));
+        sampleForRead(calls);
+        long askIndex = primary.writes.log(new Note.Ask(command));
+        sampledThroughIndex = sampledThroughIndex == askIndex - 1 ? askIndex : 0;
+        calls.await(askIndex, forWrite(again));
       }
     };
+  }
+
+  /** The check that lets the read's answer go states this sample too, if no earlier one has. */
+  private void sampleForRead(HeapCalls calls) {
+    if (sampledThroughIndex != primary.writes.lastIndex() && calls.takeSampleForRead()) {
+      sampledThroughIndex = primary.writes.log(new Note.Check(0, NOTHING, true, List.of()));
+      openSampleIndex = openSampleIndex == 0 ? sampledThroughIndex : openSampleIndex;
+    }
   }
 
   private boolean isSampled(HeapCalls calls) {

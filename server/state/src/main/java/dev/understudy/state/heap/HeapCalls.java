@@ -41,6 +41,7 @@ public final class HeapCalls implements Rerun {
   final Track track = new Track();
   private final Host host;
   private final SlowWrites slowWrites;
+  private final Budgets budgets;
   private final Owner owner;
   private final Unproven unproven = new Unproven();
   private final Unlogged unlogged = new Unlogged();
@@ -59,6 +60,7 @@ public final class HeapCalls implements Rerun {
   private long changedIndex;
   private long wentBackAtIndex;
   private long queuedBytes;
+  private int savedBytes;
 
   private sealed interface Stage {}
 
@@ -77,9 +79,13 @@ public final class HeapCalls implements Rerun {
    */
   public record Owner(Runnable reload, Runnable checkpoint, Runnable onReady) {}
 
-  public HeapCalls(CallHost shared, SlowWrites slowWrites, int partition, Owner owner) {
+  /** A loop's partitions share these. */
+  public record Budgets(SaveBudget afterWrites, SaveBudget beforeReads) {}
+
+  public HeapCalls(CallHost shared, SlowWrites slowWrites, Budgets budgets, int partition, Owner owner) {
     this.shared = shared;
     this.slowWrites = slowWrites;
+    this.budgets = budgets;
     this.partition = partition;
     this.owner = owner;
     host = shared.host;
@@ -94,6 +100,7 @@ public final class HeapCalls implements Rerun {
     unlogged.clear();
     replayTime.onPassBegun();
     Pass pass = new Pass(machine, host.service());
+    savedBytes = pass.savedBytes();
     stage = new Running(pass);
     onCheckpointed(index);
     if (resumptions.forgetSkipsThrough(index)) {
@@ -156,33 +163,37 @@ public final class HeapCalls implements Rerun {
     } else if (!(stage instanceof Running running)) {
       passOver(entry, answer);
     } else if (answer != null) {
-      runAll();
-      send(running.pass, entry, answer);
+      runAllAsPrimary();
+      send(running.pass, entry, answer, true);
     } else {
       unproven.add(entry);
       for (Entry next = unproven.pollProven(); next != null; next = unproven.pollProven()) {
-        send(running.pass, next, null);
+        send(running.pass, next, null, false);
       }
     }
   }
 
   /** Runs the writes that a backup would hold back until their primary had got past them. */
-  public void runAll() {
+  public void runAllAsPrimary() {
+    runAll(true);
+  }
+
+  private void runAll(boolean isPrimary) {
     for (Entry next = unproven.poll(); next != null; next = unproven.poll()) {
       if (stage instanceof Running running) {
-        send(running.pass, next, null);
+        send(running.pass, next, null, isPrimary);
       } else {
         passOver(next, null);
       }
     }
   }
 
-  private void send(Pass pass, Entry entry, @Nullable Answer answer) {
+  private void send(Pass pass, Entry entry, @Nullable Answer answer, boolean isPrimary) {
     if (queuedBytes == 0) {
       replayTime.onBusy();
     }
     queuedBytes += entry.weightBytes();
-    shared.queue.add(new Apply(pass, entry, answer));
+    shared.queue.add(new Apply(pass, entry, answer, isPrimary));
   }
 
   private void goBack() {
@@ -220,11 +231,11 @@ public final class HeapCalls implements Rerun {
       running.pass.ended = true;
     }
     stage = next;
-    runAll();
+    runAll(false);
   }
 
   public void read(byte[] command, Answer answer) {
-    runAll();
+    runAllAsPrimary();
     if (stage instanceof Running running) {
       shared.queue.add(new HeapRead(this, running.pass, command, answer));
     } else {
@@ -241,7 +252,7 @@ public final class HeapCalls implements Rerun {
   public <T> void save(
       long appliedIndex, Supplier<T> saving, Consumer<T> then, Consumer<IOException> failed) {
     if (stage instanceof Running running && maySave(appliedIndex)) {
-      runAll();
+      runAll(false);
       shared.queue.add(new HeapSave<>(this, running.pass, saving, then, failed));
     } else {
       failed.accept(new IOException("the state has stopped"));
@@ -299,6 +310,11 @@ public final class HeapCalls implements Rerun {
     return unlogged.isSampleDue(host.env().nanos());
   }
 
+  /** Returns whether the state may be sampled for the sake of a read, and charges for it. */
+  public boolean takeSampleForRead() {
+    return budgets.beforeReads.take(savedBytes, host.env().nanos()) > 0;
+  }
+
   /** Takes the digests that have not been logged. It is null if there is nothing to log. */
   public Note.@Nullable Check takeCheck(boolean samples) {
     return unlogged.take(samples);
@@ -331,9 +347,11 @@ public final class HeapCalls implements Rerun {
     private final boolean heedsChecks;
     private final boolean heedsDoubts;
     private final boolean isGivenUp;
+    private final int chargedBytes;
     private Pass.@Nullable Outcome outcome;
+    private int savedBytesAfter;
 
-    Apply(Pass pass, Entry entry, @Nullable Answer answer) {
+    Apply(Pass pass, Entry entry, @Nullable Answer answer, boolean isPrimary) {
       super(HeapCalls.this, pass);
       this.entry = entry;
       note = Note.of(entry);
@@ -345,6 +363,12 @@ public final class HeapCalls implements Rerun {
           skipReason == null
               && !retries.covers(entry.index())
               && slowWrites.isGivenUp(partition, entry.index());
+      // Only a primary can have a write skipped, and only one whose result nobody has seen.
+      boolean mayBeDropped = isPrimary && note instanceof Note.Held && !hasEndedWell();
+      chargedBytes =
+          mayBeDropped && skipReason == null
+              ? budgets.afterWrites.take(savedBytes, host.env().nanos())
+              : 0;
     }
 
     @Override
@@ -352,7 +376,8 @@ public final class HeapCalls implements Rerun {
       if (isGivenUp) {
         throw new Breach("has twice been slow and not ended well, so this node runs it no more");
       }
-      outcome = pass.apply(entry, note, skipReason, heedsChecks, heedsDoubts);
+      outcome = pass.apply(entry, note, skipReason, heedsChecks, heedsDoubts, chargedBytes);
+      savedBytesAfter = pass.savedBytes();
     }
 
     /** Saving and loading take as long, and as much room, as the state is large. */
@@ -445,6 +470,7 @@ public final class HeapCalls implements Rerun {
         return;
       }
       finishedIndex = index;
+      savedBytes = savedBytesAfter;
       if (skipReason == null) {
         slowWrites.forget(partition, index, index);
       }

@@ -181,9 +181,11 @@ final class Ledger {
       }
       boolean agrees = line.agreesWith(check.digestAt(line.index));
       if (agrees && line.kind == Kind.SAMPLE) {
-        erraticReads.clear();
+        if (!isForRead(line)) {
+          erraticReads.clear();
+        }
         doubts.stream()
-            .filter(each -> each.kind == Kind.READ)
+            .filter(each -> each.kind == Kind.READ && !erraticReads.contains(each.method))
             .forEach(read -> erraticReads.add(read.method));
         doubts.clear();
         difference = settleOrders(line, check, state);
@@ -195,6 +197,12 @@ final class Ledger {
     }
     orders.removeIf(each -> each.index() < check.endIndex());
     return difference;
+  }
+
+  /** Such samples come too often to show that a method has stopped being erratic. */
+  private boolean isForRead(Line sample) {
+    Line next = lines.peek();
+    return next != null && next.kind == Kind.READ && next.index == sample.index + 1;
   }
 
   private @Nullable String settleOrders(Line sample, Note.Check check, VersionedMachine state) {

@@ -9,6 +9,7 @@ import dev.understudy.service.Likeness;
 import dev.understudy.service.Service;
 import dev.understudy.service.VersionedMachine;
 import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.work.Invocation.Breach;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -23,11 +24,17 @@ final class Pass {
   private static final VersionedMachine.Sample UNSAVED =
       new VersionedMachine.Sample(1, List.of(), 0);
 
+  /** The writes that were queued ahead of one may have made the state so many times larger. */
+  private static final int MOST_GROWTH = 4;
+
   private final PartitionMachine machine;
   private final Service service;
   private final VersionedMachine instance;
   private final Ledger ledger;
   private boolean isUnsavable;
+
+  /** Whether the state was tried after its last change. */
+  private boolean isKnownSavable;
 
   /** Once set, by any thread, no more work begins. */
   volatile boolean ended;
@@ -71,19 +78,25 @@ final class Pass {
     return instance.likenessToLoaded();
   }
 
+  int savedBytes() {
+    return instance.savedBytes();
+  }
+
   /**
    * Applies an entry and its note.
    *
    * @param skipReason null unless the service's code is to be left out
    * @param heedsChecks false if an operator has accepted the differences up to here
    * @param heedsDoubts false if a later entry says to go on whatever reads have shown
+   * @param chargedBytes what was paid for trying to save the state after a write, or 0
    */
   Outcome apply(
       Entry entry,
       @Nullable Note note,
       @Nullable String skipReason,
       boolean heedsChecks,
-      boolean heedsDoubts) {
+      boolean heedsDoubts,
+      int chargedBytes) {
     String difference = note instanceof Note.Check check ? ledger.settle(check, instance) : null;
     String doubt = entry.term() == machine.position().term() ? null : ledger.takeDoubt();
     if (difference != null && heedsChecks) {
@@ -93,10 +106,20 @@ final class Pass {
     }
     instance.impose(skipReason == null ? null : Dropped.result(skipReason));
     instance.repeatEarlierRelease(!(note instanceof Note.Held));
+    // A state that is spoilt already is no fault of this write, which may be on the way to mend it.
+    boolean mustStaySavable =
+        chargedBytes > 0
+            && savedBytes() <= MOST_GROWTH * chargedBytes
+            && (isKnownSavable || instance.tryToSave() == null);
     byte[] result = machine.apply(entry);
     Status status = machine.status();
     Write write = entry.write();
     if (write != null) {
+      Throwable unsaved = mustStaySavable ? instance.tryToSave() : null;
+      if (unsaved != null) {
+        throw new Breach("left a state that cannot be saved: " + unsaved);
+      }
+      isKnownSavable = mustStaySavable;
       int digest = Note.Check.digestOf(status, result);
       ledger.onWrite(entry.index(), callOf(service, write), digest);
       return new Outcome(status, result, digest, null, false, null, null);
@@ -152,6 +175,7 @@ final class Pass {
       if (index == 1) {
         instance.beginWith(use.version());
       } else if (instance.version() != use.version() && instance.version() != use.orKeep()) {
+        isKnownSavable = false;
         instance.switchTo(use.version());
         return true;
       }

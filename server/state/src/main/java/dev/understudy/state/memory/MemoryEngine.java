@@ -7,6 +7,8 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.heap.HeapCalls;
+import dev.understudy.state.heap.SaveBudget;
 import dev.understudy.state.heap.SlowWrites;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Slabs;
@@ -29,6 +31,7 @@ public final class MemoryEngine implements Engine {
 
   final Host host;
   final SlowWrites slowWrites;
+  final HeapCalls.Budgets saveBudgets = new HeapCalls.Budgets(new SaveBudget(), new SaveBudget());
   final CheckpointFiles files;
   final Turns saves = new Turns(SAVES_AT_ONCE);
   final Turns smallFreezes = new Turns(Pack.SLOTS);

@@ -1,0 +1,29 @@
+package dev.understudy.state.heap;
+
+/**
+ * How much state a loop may save for the sake of single calls. A save takes as long as the state is
+ * large, so one for every call would stall the worker.
+ */
+public final class SaveBudget {
+  private static final int SMALLEST_CHARGE_BYTES = 1 << 10;
+  private static final int LARGEST_STATE_BYTES = 1 << 20;
+
+  /** That is 4 MB a second. */
+  private static final long NANOS_PER_BYTE = 250;
+
+  /** How much unused time counts. */
+  private static final long SAVED_UP_NANOS = 1_000_000_000;
+
+  private long paidUntilNanos = Long.MIN_VALUE;
+
+  /** Returns how many bytes were charged for saving such a state, or 0 if it may not be saved. */
+  int take(int stateBytes, long nanos) {
+    int charge = Math.max(stateBytes, SMALLEST_CHARGE_BYTES);
+    long until = Math.max(paidUntilNanos, nanos - SAVED_UP_NANOS) + charge * NANOS_PER_BYTE;
+    if (stateBytes > LARGEST_STATE_BYTES || until > nanos) {
+      return 0;
+    }
+    paidUntilNanos = until;
+    return charge;
+  }
+}

@@ -1,0 +1,29 @@
+package dev.understudy.state.heap;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SaveBudgetTest {
+  private static final long SECOND = 1_000_000_000;
+
+  private final SaveBudget budget = new SaveBudget();
+
+  private long savesAt(long nanos, int stateBytes) {
+    return IntStream.range(0, 10_000).filter(i -> budget.take(stateBytes, nanos) > 0).count();
+  }
+
+  @Test
+  void itAllowsFourMegabytesASecondAndSavesUpForOne() {
+    assertEquals(400, savesAt(0, 10_000));
+    assertEquals(200, savesAt(SECOND / 2, 10_000));
+    assertEquals(400, savesAt(60 * SECOND, 10_000));
+  }
+
+  @Test
+  void aTinyStateIsNotFreeAndALargeOneIsNeverSaved() {
+    assertEquals(0, savesAt(0, 1_100_000));
+    assertEquals(3906, savesAt(0, 0));
+  }
+}
