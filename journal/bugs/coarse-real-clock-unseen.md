@@ -8,6 +8,8 @@
 
 **Not chosen.** Refusing any class that names the clock would blame a service that only logs how long it took.
 
-**Left.** Calls inside libraries or the JDK, and method references such as `LocalDate::now` and `Date::new`, still see the true time.
+A method reference such as `LocalDate::now` or `Date::new` escaped at first. It now names a bridge method, whose call is turned like any other.
 
-**Test.** `RealClockTest`, in which the case of `LocalDate::now` is expected to fail.
+**Left.** Calls inside libraries or the JDK still see the true time. Loading every library twice would break those with native code.
+
+**Test.** `RealClockTest`, in which the case of a library is expected to fail.

@@ -7,6 +7,6 @@
 **Fix.** The class loader marks where each initialiser begins and ends, and the thread is neither unwound nor interrupted in between. The caller is answered at once as before.
 An initialiser that never ends now keeps its thread, with the alarm for such calls.
 
-**Still open:** an `Error` that the JVM itself throws in an initialiser, such as a stack overflow, breaks the class until a restart.
+An `Error` that the JVM itself throws there [was mended later](initialiser-runs-out-of-room.md).
 
-**Tests:** `LeashedLoaderTest`, in which the open case is expected to fail.
+**Test:** `LeashedLoaderTest`.

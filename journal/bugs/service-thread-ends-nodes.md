@@ -9,6 +9,6 @@
 **Fix.** `OwnThreads` lists the threads that a server needs, and only their failures halt it. Any other is logged. Marking the service's threads instead would miss those of the common pool and of static initialisers.
 `JdkCalls` also rewrites method references, `Runtime.exit` and `Runtime.halt`.
 
-**Not covered.** An exit by reflection.
+[An exit by reflection](exit-by-reflection.md) was mended later.
 
 **Test.** `HarmfulCallTest`.

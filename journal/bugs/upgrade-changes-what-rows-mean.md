@@ -17,6 +17,6 @@ A write that decodes a row with unknown fields and then encodes that type is dro
 
 **Cost:** a `Codec` can no longer be removed. A write walks each row that it decodes once more.
 
-**Still open:** parameters have no names without `javac -parameters`. [Cached rows](cached-row-loses-a-field.md) came later.
+[Parameters without names](swapped-parameters-without-names.md) and [cached rows](cached-row-loses-a-field.md) came later.
 
 **Test:** `MeaningTest`.

@@ -17,11 +17,13 @@ class HarmfulCallTest {
   private static final String SERVICE =
       """
       import dev.understudy.api.*;
+      import java.lang.invoke.*;
       import java.util.function.*;
       interface Deeds { @Read int act(@Key String how) throws Exception; }
       public class Impl implements Deeds {
         static final java.util.List<byte[]> KEPT = new java.util.ArrayList<>();
         public Impl(Store store) {}
+        private int same(int number) { return number; }
         public int act(String how) throws Exception {
           switch (how) {
             case "thread" -> {
@@ -32,6 +34,12 @@ class HarmfulCallTest {
             case "reference" -> ((IntConsumer) System::exit).accept(3);
             case "bound" -> ((IntConsumer) Runtime.getRuntime()::exit).accept(3);
             case "halt" -> Runtime.getRuntime().halt(3);
+            case "reflection" -> System.class.getMethod("exit", int.class).invoke(null, 3);
+            case "handle" -> MethodHandleProxies.asInterfaceInstance(IntConsumer.class, MethodHandles.lookup()
+                .findStatic(System.class, "exit", MethodType.methodType(void.class, int.class))).accept(3);
+            case "unreflected" -> MethodHandleProxies.asInterfaceInstance(IntConsumer.class, MethodHandles.lookup()
+                .unreflect(Runtime.class.getMethod("halt", int.class)).bindTo(Runtime.getRuntime())).accept(3);
+            case "private" -> { return (int) Impl.class.getDeclaredMethod("same", int.class).invoke(this, 2); }
             case "hoard" -> { for (int i = 0; i < 300; i++) KEPT.add(new byte[100_000]); }
             default -> {}
           }
@@ -93,9 +101,10 @@ class HarmfulCallTest {
 
   @Test
   void everyWayToExitFailsOnlyItsCall() throws Exception {
-    for (String how : new String[] {"reference", "bound", "halt"}) {
+    for (String how : new String[] {"reference", "bound", "halt", "reflection", "handle", "unreflected"}) {
       act(how).refuses(1, "a service may not");
     }
+    assertEquals("2", act("private").exits(0));
     assertEquals("1", act("nothing").exits(0));
   }
 }

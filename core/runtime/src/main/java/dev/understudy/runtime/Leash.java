@@ -1,6 +1,9 @@
 package dev.understudy.runtime;
 
 import dev.understudy.env.LeftThread;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Method;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -79,6 +82,29 @@ public final class Leash extends Thread implements LeftThread {
   @SuppressWarnings("DoNotCallSuggester") // Only rewritten classes call it.
   public static void exit(Runtime runtime, int status) {
     throw new Error("a service may not end the process, as it tried to with status " + status);
+  }
+
+  /** Comes before a call by reflection. */
+  public static void checkMethod(Method method) {
+    if (exits(method)) {
+      throw new Error("a service may not end the process, as it tried to by reflection");
+    }
+  }
+
+  /** Takes a handle that has just been looked up, and gives the stand-in for one that exits. */
+  public static MethodHandle checked(MethodHandle found) throws ReflectiveOperationException {
+    try {
+      return exits(MethodHandles.reflectAs(Method.class, found))
+          ? MethodHandles.lookup().findStatic(Leash.class, "exit", found.type())
+          : found;
+    } catch (IllegalArgumentException | ClassCastException ofNoPlainMethod) {
+      return found;
+    }
+  }
+
+  private static boolean exits(Method method) {
+    return (method.getDeclaringClass() == System.class || method.getDeclaringClass() == Runtime.class)
+        && (method.getName().equals("exit") || method.getName().equals("halt"));
   }
 
   // These take a stream that the JDK makes from nothing, and may fill the heap with.

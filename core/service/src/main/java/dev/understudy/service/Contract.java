@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 
 /** A service's annotated interface, checked and ready to encode calls. It is immutable. */
 public final class Contract {
@@ -24,6 +25,10 @@ public final class Contract {
 
   /** Throws {@link IllegalArgumentException} with every mistake, and how to mend each. */
   public static Contract of(Class<?> type) {
+    return of(type, ParameterNames::of);
+  }
+
+  static Contract of(Class<?> type, Function<Method, List<String>> parameterNames) {
     if (!isDeclaredBy(type)) {
       throw new IllegalArgumentException(
           type.getName() + " is not a service: that is an interface with @Write or @Read methods");
@@ -38,7 +43,7 @@ public final class Contract {
         continue;
       }
       try {
-        TypedMethod typed = new TypedMethod(method);
+        TypedMethod typed = new TypedMethod(method, parameterNames.apply(method));
         methods.forEach(earlier -> checkDistinct(earlier.signature(), typed.signature()));
         methods.add(typed);
       } catch (IllegalArgumentException bad) {

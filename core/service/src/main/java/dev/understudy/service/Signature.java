@@ -128,7 +128,7 @@ public record Signature(
 
   /** The calls that both versions of a method understand, or null if they are incompatible. */
   public @Nullable Signature common(Signature other) {
-    // A parameter may be renamed, and has a name only under javac's -parameters.
+    // A parameter may be renamed, and a class file need not have its name.
     List<Field> shared = Shape.commonFields(parameters, other.parameters, false);
     Shape returned = result.common(other.result);
     if (shared == null || returned == null) {

@@ -33,14 +33,14 @@ public final class TypedMethod {
   private int resultRoomBytes = 16;
 
   /** Throws {@link IllegalArgumentException}, saying how to mend the declaration. */
-  TypedMethod(Method method) {
+  TypedMethod(Method method, List<String> parameterNames) {
     this.method = method;
     Parameter[] declared = method.getParameters();
     parameters = new JavaType[declared.length];
     List<Field> fields = new ArrayList<>();
     for (int i = 0; i < declared.length; i++) {
       parameters[i] = JavaTypes.ofArgument(declared[i].getAnnotatedType());
-      fields.add(new Field(declared[i].getName(), parameters[i].shape()));
+      fields.add(new Field(parameterNames.get(i), parameters[i].shape()));
     }
     result =
         method.getReturnType() == void.class

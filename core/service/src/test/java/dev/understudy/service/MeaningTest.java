@@ -11,12 +11,17 @@ import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
+import javax.tools.ToolProvider;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new version may not give old calls or old rows another meaning. */
@@ -82,6 +87,8 @@ class MeaningTest {
   record WithExtended(Store store, Codec<Set<Extended>> tags, Codec<Reordered> tag)
       implements Chat {}
 
+  @TempDir private Path scratch;
+
   private static byte[] schemaOf(Class<?> code) {
     return new NamedService(Services.bind(code), code.getName().length()).schema();
   }
@@ -98,25 +105,43 @@ class MeaningTest {
   }
 
   @Test
+  void theNamesInTheDebugInformationOfTheClassCountToo() throws Exception {
+    byte[] enabled = compiled("-g", "String from, String to");
+
+    assertNull(Schemas.objection(compiled("-g", "String sender, String to"), enabled));
+    assertNull(Schemas.objection(compiled("-parameters", "String from, String to"), enabled));
+    assertNotNull(Schemas.objection(compiled("-g", "String to, String from"), enabled));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "The class files do not say which is which",
       withExceptions = AssertionError.class)
-  void parametersWithoutNamesMayNotBeMovedEither() {
+  void parametersWithoutNamesMayNotBeMovedEither() throws Exception {
     assertNotNull(
         Schemas.objection(
-            withoutNames(schemaOf(Swapping.Code.class)), withoutNames(schemaOf(Bare.class))));
+            compiled("-g:none", "String to, String from"),
+            compiled("-g:none", "String from, String to")));
   }
 
-  /** As if the service had been compiled without -parameters. */
-  private static byte[] withoutNames(byte[] encoded) {
-    Schema schema = Schema.decode(encoded);
-    Signature send = schema.method("send");
-    List<Field> numbered =
-        IntStream.range(0, send.parameters().size())
-            .mapToObj(i -> new Field("arg" + i, send.parameters().get(i).shape()))
-            .toList();
-    Signature bare = Signature.of("send", true, 0, numbered, send.result());
-    return new Schema(schema.name(), List.of(bare), schema.state(), List.of()).encode();
+  private byte[] compiled(String option, String parameters) throws Exception {
+    Path classes = Files.createTempDirectory(scratch, "classes");
+    Path file =
+        Files.writeString(
+            classes.resolve("Code.java"),
+            """
+            import dev.understudy.api.*;
+            interface Chat { @Write void send(@Key long room, double weight, %s); }
+            record Code(Store store) implements Chat {
+              public void send(long room, double weight, %<s) { String local = to; }
+            }
+            """
+                .formatted(parameters));
+    assertEquals(
+        0, ToolProvider.getSystemJavaCompiler().run(null, null, null, option, file.toString()));
+    try (URLClassLoader loader = new URLClassLoader(new URL[] {classes.toUri().toURL()})) {
+      return schemaOf(loader.loadClass("Code"));
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Loads another build of a service whose present build is already on the class path. */
 public final class OtherBuild extends URLClassLoader {
@@ -43,6 +44,13 @@ public final class OtherBuild extends URLClassLoader {
     } catch (MalformedURLException bad) {
       throw new IllegalArgumentException(entry + " is not a usable path", bad);
     }
+  }
+
+  /** Its own files come first, as its classes do. */
+  @Override
+  public @Nullable URL getResource(String name) {
+    URL own = findResource(name);
+    return own != null ? own : super.getResource(name);
   }
 
   @Override

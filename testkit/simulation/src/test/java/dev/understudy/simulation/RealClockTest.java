@@ -9,15 +9,18 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.LocalDate;
 import java.time.Year;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Calendar;
 import java.util.Date;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.platform.engine.reporting.ReportEntry;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A heap service that reads the real clock is found, however coarsely it does. */
@@ -43,8 +46,15 @@ public class RealClockTest {
     static long today(String source) {
       LongSupplier reference = System::currentTimeMillis;
       Supplier<LocalDate> supplier = LocalDate::now;
+      Supplier<Date> dates = Date::new;
+      Function<ZoneId, Year> years = Year::now;
+      Supplier<Calendar> calendars = Calendar::getInstance;
       return switch (source) {
         case "supplier" -> supplier.get().toEpochDay();
+        case "new" -> dates.get().getTime() / DAY_MILLIS;
+        case "function" -> years.apply(ZoneOffset.UTC).getValue();
+        case "calendars" -> calendars.get().get(Calendar.YEAR);
+        case "library" -> ReportEntry.from("any", "thing").getTimestamp().getYear();
         case "millis" -> System.currentTimeMillis() / DAY_MILLIS;
         case "nanos" -> System.nanoTime() / 1_000_000 / DAY_MILLIS;
         case "reference" -> reference.getAsLong() / DAY_MILLIS;
@@ -80,7 +90,8 @@ public class RealClockTest {
         "local",
         "zoned",
         "date",
-        "calendar"
+        "calendar",
+"supplier", "new", "function", "calendars"
       })
   void replicasDiffer(String source) {
     assertEquals("divergence", run(source).firstRule());
@@ -88,10 +99,10 @@ public class RealClockTest {
 
   @Test
   @ExpectedToFail(
-      value = "a reference to a date's now() is not shifted",
+      value = "Only the service's own jar is loaded again",
       withExceptions = AssertionError.class)
-  void replicasDifferForAMethodReferenceToADate() {
-    assertEquals("divergence", run("supplier").firstRule());
+  void replicasDifferForAClockInALibrary() {
+    assertEquals("divergence", run("library").firstRule());
   }
 
   @Test

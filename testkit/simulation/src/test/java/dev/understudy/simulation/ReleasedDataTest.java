@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.api.HeapState;
 import dev.understudy.client.Callback;
 import dev.understudy.client.Client;
 import dev.understudy.client.ClientSettings;
@@ -48,6 +49,7 @@ import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The disks of whole clusters, as commit 6bfe78a left them, open with every acknowledged write. The
@@ -154,6 +156,45 @@ class ReleasedDataTest {
         "heap",
         Services.bind(Tally.OnHeap.class),
         (caller, user) -> assertEquals(writesOf(user) + 1L, caller.call("add", user, 1)));
+  }
+
+  /** The tally, as a later jar with another meaning of its write would have it. */
+  public static final class Doubling implements Tally, HeapState<Map<String, Long>> {
+    private final Tally.OnHeap tally = new Tally.OnHeap();
+
+    @Override
+    public long add(String name, int amount) {
+      return tally.add(name, 2 * amount);
+    }
+
+    @Override
+    public long total(String name) {
+      return tally.total(name);
+    }
+
+    @Override
+    public Map<String, Long> save() {
+      return tally.save();
+    }
+
+    @Override
+    public void load(Map<String, Long> state) {
+      tally.load(state);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first release stored neither its code's version nor what a logged call gave",
+      withExceptions = AssertionError.class)
+  void aJarThatIsChangedInTheUpgradeItselfChangesNoAnswer() throws IOException {
+    BoundService later = Services.bind(Doubling.class);
+    unpack("heap");
+    startAllBut(List.of(), later);
+
+    checkEachUser(
+        new Caller(later),
+        (caller, user) -> assertEquals((long) writesOf(user), caller.call("total", user)));
   }
 
   /** Checks each user and adds one write, after the upgrade and again after a blackout. */

@@ -17,6 +17,9 @@ final class JdkCalls extends MethodVisitor {
       Set.of(
           "range", "rangeClosed", "iterate", "generate", "ints", "longs", "doubles", "datesUntil");
 
+  private static final String LOOKUP = "java/lang/invoke/MethodHandles$Lookup";
+  private static final Set<String> HANDLE_SOURCES = Set.of("findStatic", "findVirtual", "unreflect");
+
   JdkCalls(MethodVisitor next) {
     super(Opcodes.ASM9, next);
   }
@@ -28,14 +31,31 @@ final class JdkCalls extends MethodVisitor {
       super.visitMethodInsn(Opcodes.INVOKESTATIC, LEASH, "exit", exitDescriptor(owner), false);
       return;
     }
+    if (owner.equals("java/lang/reflect/Method") && name.equals("invoke")) {
+      checkReflectedMethod();
+    }
     super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
     String result = Type.getReturnType(descriptor).getDescriptor();
-    if (owner.startsWith("java/")
-        && SOURCES.contains(name)
-        && result.matches("Ljava/util/stream/(Int|Long|Double)?Stream;")) {
+    boolean makesStream =
+        owner.startsWith("java/")
+            && SOURCES.contains(name)
+            && result.matches("Ljava/util/stream/(Int|Long|Double)?Stream;");
+    if (makesStream || (owner.equals(LOOKUP) && HANDLE_SOURCES.contains(name))) {
       super.visitMethodInsn(
           Opcodes.INVOKESTATIC, LEASH, "checked", "(" + result + ")" + result, false);
     }
+  }
+
+  /**
+   * Copies the method from under its receiver and arguments. The call itself must stay here, since
+   * what it may reach depends on the class that makes it.
+   */
+  private void checkReflectedMethod() {
+    super.visitInsn(Opcodes.DUP2_X1);
+    super.visitInsn(Opcodes.POP2);
+    super.visitInsn(Opcodes.DUP_X2);
+    super.visitMethodInsn(
+        Opcodes.INVOKESTATIC, LEASH, "checkMethod", "(Ljava/lang/reflect/Method;)V", false);
   }
 
   /** A method reference names its method here. */

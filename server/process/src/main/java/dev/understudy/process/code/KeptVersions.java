@@ -150,7 +150,7 @@ public final class KeptVersions {
     try {
       Class<?> type =
           Class.forName(classOf(version), true, LeashedLoader.confinedTo(entriesOf(version)));
-      return Services.bindWithThoseItHas(type, settings);
+      return new ReloadingService(Services.bindWithThoseItHas(type, settings));
     } catch (IOException | ClassNotFoundException failure) {
       throw new IllegalStateException("cannot load " + homeOf(version) + ": " + failure, failure);
     }

@@ -37,7 +37,7 @@ public final class LeashedLoader extends URLClassLoader {
   private final boolean followsManifests;
 
   public LeashedLoader(List<Path> classpath) {
-    this(classpath, true);
+    this(urlsOf(classpath), true);
   }
 
   /** For copies, whose manifests may name the files that they were copied from. */
@@ -47,13 +47,20 @@ public final class LeashedLoader extends URLClassLoader {
       // The URLs of resources have no dots, and must start with those of the entries.
       plain.add(entry.toRealPath());
     }
-    return new LeashedLoader(plain, false);
+    return new LeashedLoader(urlsOf(plain), false);
   }
 
-  private LeashedLoader(List<Path> classpath, boolean followsManifests) {
-    super(
-        classpath.stream().map(OtherBuild::url).toArray(URL[]::new),
-        LeashedLoader.class.getClassLoader());
+  /** A loader of the same files, which has yet to load any class. */
+  LeashedLoader anew() {
+    return new LeashedLoader(getURLs(), followsManifests);
+  }
+
+  private static URL[] urlsOf(List<Path> classpath) {
+    return classpath.stream().map(OtherBuild::url).toArray(URL[]::new);
+  }
+
+  private LeashedLoader(URL[] entries, boolean followsManifests) {
+    super(entries, LeashedLoader.class.getClassLoader());
     this.followsManifests = followsManifests;
   }
 

@@ -4,6 +4,7 @@ import dev.understudy.inbox.StoredInbox;
 import dev.understudy.process.code.Classpath;
 import dev.understudy.process.code.KeptVersions;
 import dev.understudy.process.code.LeashedLoader;
+import dev.understudy.process.code.ReloadingService;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Service;
@@ -92,7 +93,7 @@ public final class ServiceOptions {
       return bound;
     }
     return bound.usesStore()
-        ? new NamedService(bound, Classpath.versionOf(bound.implementation(), entries().toList()))
+        ? new NamedService(new ReloadingService(bound), Classpath.versionOf(bound.implementation(), entries().toList()))
         : KeptVersions.open(nodeDirectory, bound, entries().toList());
   }
 

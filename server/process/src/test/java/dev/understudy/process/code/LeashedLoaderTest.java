@@ -127,27 +127,4 @@ public class LeashedLoaderTest {
         "the call has been dropped",
         outcomeWhenDroppedBefore("\"a,\".repeat(1_000_000).split(\",\").length"));
   }
-
-  @Test
-  @ExpectedToFail(
-      value = "The JVM never runs a static initialiser again",
-      withExceptions = AssertionError.class)
-  void aClassOutlivesAPassingErrorInItsStaticInitialiser() throws Exception {
-    Callable<?> call =
-        load(
-            """
-            class Words {
-              static int count = 3;
-              static { if (Call.calls == 1) throw new OutOfMemoryError("for now"); }
-            }
-            public class Call implements java.util.concurrent.Callable<Integer> {
-              static int calls;
-              public Integer call() { calls++; return Words.count; }
-            }
-            """);
-
-    outcomeOf(call);
-
-    assertEquals("3", outcomeOf(call));
-  }
 }

@@ -1,6 +1,8 @@
 package dev.understudy.simulation.clock;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassVisitor;
@@ -34,6 +36,12 @@ final class ClockCalls extends ClassVisitor {
 
   boolean found;
 
+  /** The method references that now name a bridge, in which the call can be turned. */
+  private final List<Handle> bridged = new ArrayList<>();
+
+  private String className = "";
+  private boolean isInterface;
+
   ClockCalls(ClassVisitor next) {
     super(Opcodes.ASM9, next);
   }
@@ -46,6 +54,8 @@ final class ClockCalls extends ClassVisitor {
       @Nullable String signature,
       String superName,
       String[] interfaces) {
+    className = name;
+    isInterface = (access & Opcodes.ACC_INTERFACE) != 0;
     used.add(superName);
     used.addAll(Set.of(interfaces));
     super.visit(version, access, name, signature, superName, interfaces);
@@ -59,6 +69,69 @@ final class ClockCalls extends ClassVisitor {
       @Nullable String signature,
       String @Nullable [] exceptions) {
     return new Calls(super.visitMethod(access, name, descriptor, signature, exceptions));
+  }
+
+  @Override
+  public void visitEnd() {
+    bridged.forEach(this::writeBridge);
+    super.visitEnd();
+  }
+
+  /** Whether a method or a constructor reads the clock, and has no twin in {@link ShiftedTime}. */
+  private static boolean needsBridge(Handle method) {
+    return isDated(method.getOwner(), method.getName(), method.getDesc())
+        || isNewDate(method.getOwner(), method.getName(), method.getDesc())
+        || isNewCalendar(method.getOwner(), method.getName());
+  }
+
+  private static boolean isDated(String owner, String name, String descriptor) {
+    return owner.startsWith("java/time/") && name.equals("now") && !descriptor.contains(CLOCK);
+  }
+
+  private static boolean isNewDate(String owner, String name, String descriptor) {
+    return (owner + "." + name + descriptor).equals("java/util/Date.<init>()V");
+  }
+
+  private static boolean isNewCalendar(String owner, String name) {
+    return owner.equals("java/util/Calendar") && name.equals("getInstance");
+  }
+
+  private Handle bridgeTo(Handle method) {
+    if (!bridged.contains(method)) {
+      bridged.add(method);
+    }
+    boolean isNew = method.getTag() == Opcodes.H_NEWINVOKESPECIAL;
+    return new Handle(
+        Opcodes.H_INVOKESTATIC,
+        className,
+        "shifted$" + bridged.indexOf(method),
+        isNew ? "()L" + method.getOwner() + ";" : method.getDesc(),
+        isInterface);
+  }
+
+  /** Each of those takes only objects, and returns one. */
+  private void writeBridge(Handle method) {
+    Handle bridge = bridgeTo(method);
+    int access = Opcodes.ACC_PRIVATE | Opcodes.ACC_STATIC | Opcodes.ACC_SYNTHETIC;
+    MethodVisitor code = visitMethod(access, bridge.getName(), bridge.getDesc(), null, null);
+    code.visitCode();
+    boolean isNew = method.getTag() == Opcodes.H_NEWINVOKESPECIAL;
+    if (isNew) {
+      code.visitTypeInsn(Opcodes.NEW, method.getOwner());
+      code.visitInsn(Opcodes.DUP);
+    }
+    for (int slot = 0; slot < Type.getArgumentCount(method.getDesc()); slot++) {
+      code.visitVarInsn(Opcodes.ALOAD, slot);
+    }
+    code.visitMethodInsn(
+        isNew ? Opcodes.INVOKESPECIAL : Opcodes.INVOKESTATIC,
+        method.getOwner(),
+        method.getName(),
+        method.getDesc(),
+        method.isInterface());
+    code.visitInsn(Opcodes.ARETURN);
+    code.visitMaxs(0, 0);
+    code.visitEnd();
   }
 
   private String ownerFor(String owner, String name, String descriptor) {
@@ -77,20 +150,19 @@ final class ClockCalls extends ClassVisitor {
     @Override
     public void visitMethodInsn(
         int opcode, String owner, String name, String descriptor, boolean isInterface) {
-      boolean dated = owner.startsWith("java/time/") && name.equals("now");
       String result = descriptor.substring(descriptor.indexOf(')') + 1);
       if (!ownerFor(owner, name, descriptor).equals(owner)) {
         callShifted(name, descriptor);
-      } else if (dated && !descriptor.contains(CLOCK)) {
+      } else if (isDated(owner, name, descriptor)) {
         boolean zoned = descriptor.startsWith(ZONE);
         callShifted(zoned ? "system" : "systemDefaultZone", (zoned ? ZONE : "()") + CLOCK);
         super.visitMethodInsn(opcode, owner, name, "(" + CLOCK + ")" + result, isInterface);
-      } else if ((owner + "." + name + descriptor).equals("java/util/Date.<init>()V")) {
+      } else if (isNewDate(owner, name, descriptor)) {
         callShifted("currentTimeMillis", "()J");
         super.visitMethodInsn(opcode, owner, name, "(J)V", isInterface);
       } else {
         super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
-        if (owner.equals("java/util/Calendar") && name.equals("getInstance")) {
+        if (isNewCalendar(owner, name)) {
           callShifted("shift", "(" + CALENDAR + ")" + CALENDAR);
         }
       }
@@ -111,6 +183,8 @@ final class ClockCalls extends ClassVisitor {
             && ownerFor(method.getOwner(), method.getName(), method.getDesc()).equals(SHIFTED)) {
           turned[i] =
               new Handle(method.getTag(), SHIFTED, method.getName(), method.getDesc(), false);
+        } else if (turned[i] instanceof Handle method && needsBridge(method)) {
+          turned[i] = bridgeTo(method);
         }
       }
       super.visitInvokeDynamicInsn(name, descriptor, bootstrap, turned);

@@ -1,0 +1,112 @@
+package dev.understudy.process.code;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.understudy.api.Store;
+import dev.understudy.process.options.ServiceOptions;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Service;
+import dev.understudy.service.StateMachine;
+import dev.understudy.service.TypedMethod;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
+import javax.tools.ToolProvider;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** A node's service outlives a static initialiser that fails for a passing reason. */
+public class ReloadingServiceTest {
+  /** What the next static initialiser meets. */
+  public static final AtomicReference<@Nullable Runnable> TROUBLE = new AtomicReference<>();
+
+  private static final Store UNUSED =
+      group -> {
+        throw new UnsupportedOperationException();
+      };
+
+  private static final String SOURCE =
+      """
+      import dev.understudy.api.*;
+      interface Counts { @Read int count(@Key String key); }
+      class Words {
+        static int count = 3;
+        static { Runnable trouble = %s.TROUBLE.getAndSet(null); if (trouble != null) trouble.run(); }
+      }
+      class Base implements Counts { public int count(String key) { return key.isEmpty() ? 0 : Words.count; } }
+      class Stored extends Base { Stored(Store store) {} }
+      class OnHeap extends Base implements HeapState<Long> {
+        public Long save() { return 0L; }
+        public void load(Long state) {}
+      }
+      """
+          .formatted(ReloadingServiceTest.class.getName());
+
+  @TempDir private Path root;
+
+  private TypedMethod count;
+
+  private Service host(String className) throws IOException {
+    Path file = Files.writeString(root.resolve("Source.java"), SOURCE);
+    String classes = root.resolve("classes").toString();
+    assertEquals(
+        0,
+        ToolProvider.getSystemJavaCompiler().run(null, null, null, "-d", classes, file.toString()));
+    ServiceOptions options =
+        CommandLine.populateCommand(
+            new ServiceOptions(), "--service=" + className, "--classpath=" + classes);
+    BoundService bound = options.bindCopyIn(root.resolve("node"));
+    count = bound.contract().method("count");
+    return options.host(bound, root.resolve("node"));
+  }
+
+  private @Nullable Object count(StateMachine machine, String key) {
+    return count.decode(machine.read(count.encode(key)));
+  }
+
+  private static void findTheHeapFull() {
+    throw new OutOfMemoryError("for now");
+  }
+
+  @SuppressWarnings("InfiniteRecursion")
+  private static void overflow() {
+    overflow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Stored", "OnHeap"})
+  void aClassOutlivesAFullHeapInItsStaticInitialiser(String className) throws IOException {
+    Service service = host(className);
+    TROUBLE.set(ReloadingServiceTest::findTheHeapFull);
+    assertThrows(OutOfMemoryError.class, () -> count(service.open(UNUSED), "k"));
+
+    assertEquals(3, count(service.open(UNUSED), "k"));
+  }
+
+  @Test
+  void anErrorThatDoesNotShowTheInitialiserCostsOneMoreCall() throws IOException {
+    Service service = host("Stored");
+    TROUBLE.set(ReloadingServiceTest::overflow);
+    assertThrows(StackOverflowError.class, () -> count(service.open(UNUSED), "k"));
+    assertThrows(NoClassDefFoundError.class, () -> count(service.open(UNUSED), "k"));
+
+    assertEquals(3, count(service.open(UNUSED), "k"));
+  }
+
+  @Test
+  void theOtherPartitionsOfAStoreServiceLoseNoCall() throws IOException {
+    Service service = host("Stored");
+    StateMachine other = service.open(UNUSED);
+    assertEquals(0, count(other, ""));
+    TROUBLE.set(ReloadingServiceTest::findTheHeapFull);
+    assertThrows(OutOfMemoryError.class, () -> count(service.open(UNUSED), "k"));
+
+    assertEquals(3, count(other, "k"));
+  }
+}
