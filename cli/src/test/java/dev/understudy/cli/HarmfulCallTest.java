@@ -101,7 +101,8 @@ class HarmfulCallTest {
 
   @Test
   void everyWayToExitFailsOnlyItsCall() throws Exception {
-    for (String how : new String[] {"reference", "bound", "halt", "reflection", "handle", "unreflected"}) {
+    for (String how :
+        new String[] {"reference", "bound", "halt", "reflection", "handle", "unreflected"}) {
       act(how).refuses(1, "a service may not");
     }
     assertEquals("2", act("private").exits(0));

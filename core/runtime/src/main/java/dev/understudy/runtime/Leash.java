@@ -103,7 +103,8 @@ public final class Leash extends Thread implements LeftThread {
   }
 
   private static boolean exits(Method method) {
-    return (method.getDeclaringClass() == System.class || method.getDeclaringClass() == Runtime.class)
+    return (method.getDeclaringClass() == System.class
+            || method.getDeclaringClass() == Runtime.class)
         && (method.getName().equals("exit") || method.getName().equals("halt"));
   }
 

@@ -2,8 +2,9 @@ package dev.understudy.service;
 
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.MalformedException;
-import java.util.Set;
-import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Keeps an instance from rewriting a row without the fields that a later version gave it. Two
@@ -11,7 +12,7 @@ import java.util.concurrent.CopyOnWriteArraySet;
  */
 final class RowGuard {
   /** The shapes with which the instance has read only part of a row, on any thread. */
-  private final Set<Shape> readInPart = new CopyOnWriteArraySet<>();
+  private final List<Shape> readInPart = Collections.synchronizedList(new ArrayList<>(0));
 
   private boolean isWriting;
 
@@ -36,7 +37,9 @@ final class RowGuard {
     try {
       shape.walk(new Decoder(row), Scalars::skip);
     } catch (MalformedException laterField) {
-      readInPart.add(shape);
+      if (!readInPart.contains(shape)) {
+        readInPart.add(shape);
+      }
     }
   }
 

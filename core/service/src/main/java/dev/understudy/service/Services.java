@@ -27,7 +27,8 @@ public final class Services {
    */
   public static BoundService bind(Class<?> implementation, Map<String, String> settings) {
     Factory factory = new Factory(implementation, settings);
-    Contract contract = Contract.of(interfaceOf(implementation), each -> ParameterNames.of(each, implementation));
+    Contract contract =
+        Contract.of(interfaceOf(implementation), each -> ParameterNames.of(each, implementation));
     if (factory.usesStore() == HeapState.class.isAssignableFrom(implementation)) {
       throw new IllegalArgumentException(
           implementation.getName()

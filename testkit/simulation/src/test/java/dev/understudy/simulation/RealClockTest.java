@@ -91,7 +91,10 @@ public class RealClockTest {
         "zoned",
         "date",
         "calendar",
-"supplier", "new", "function", "calendars"
+        "supplier",
+        "new",
+        "function",
+        "calendars"
       })
   void replicasDiffer(String source) {
     assertEquals("divergence", run(source).firstRule());

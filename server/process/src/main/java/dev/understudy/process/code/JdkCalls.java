@@ -18,7 +18,8 @@ final class JdkCalls extends MethodVisitor {
           "range", "rangeClosed", "iterate", "generate", "ints", "longs", "doubles", "datesUntil");
 
   private static final String LOOKUP = "java/lang/invoke/MethodHandles$Lookup";
-  private static final Set<String> HANDLE_SOURCES = Set.of("findStatic", "findVirtual", "unreflect");
+  private static final Set<String> HANDLE_SOURCES =
+      Set.of("findStatic", "findVirtual", "unreflect");
 
   JdkCalls(MethodVisitor next) {
     super(Opcodes.ASM9, next);

@@ -93,7 +93,9 @@ public final class ServiceOptions {
       return bound;
     }
     return bound.usesStore()
-        ? new NamedService(new ReloadingService(bound), Classpath.versionOf(bound.implementation(), entries().toList()))
+        ? new NamedService(
+            new ReloadingService(bound),
+            Classpath.versionOf(bound.implementation(), entries().toList()))
         : KeptVersions.open(nodeDirectory, bound, entries().toList());
   }
 

@@ -82,7 +82,8 @@ public final class HeapCalls implements Rerun {
   /** A loop's partitions share these. */
   public record Budgets(SaveBudget afterWrites, SaveBudget beforeReads) {}
 
-  public HeapCalls(CallHost shared, SlowWrites slowWrites, Budgets budgets, int partition, Owner owner) {
+  public HeapCalls(
+      CallHost shared, SlowWrites slowWrites, Budgets budgets, int partition, Owner owner) {
     this.shared = shared;
     this.slowWrites = slowWrites;
     this.budgets = budgets;
