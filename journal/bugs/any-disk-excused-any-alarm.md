@@ -14,4 +14,4 @@
 
 While writing the test for displaced formers we saw that a former can be appointed and displaced within 0.1 s, which counts as its turn. With two members that yield at once and in step, one former never got longer. We have not seen that in a cluster.
 
-Alarms about a partition or the managers' group, such as "unavailable", are still excused by a harmed disk on any machine. Most of them name no partition. `AlarmsTest.oneEmptiedDiskOfThreeExplainsNoUnavailablePartition` is expected to fail.
+The alarm that partitions have no member needs a partition without one, and that of a copy out of reach needs a stand-in or a harmed node in the partition that it names. The other alarms about partitions are still excused by any harmed disk.

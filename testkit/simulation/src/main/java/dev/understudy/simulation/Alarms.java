@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 final class Alarms {
   static final String DAMAGE_REPORT = " found its copies ";
 
+  private static final String NO_MEMBER = " are unavailable";
   private static final String OUT_OF_REACH = "no copy in reach";
   private static final String LONE_REBOOT = "goes on from one rebooted disk";
   private static final String ANOTHER_HISTORY = "a copy of another history";
@@ -59,6 +60,12 @@ final class Alarms {
       return host != null && host.mayHalt;
     } else if (OF_FORGETFUL_MANAGERS.stream().anyMatch(alarm::contains)) {
       return cluster.managers.stream().anyMatch(manager -> manager.mayHalt);
+    } else if (alarm.contains(NO_MEMBER)) {
+      // The check of retention objects if an intact one was given up.
+      return anyPartition(config -> config.members().isEmpty());
+    } else if (alarm.contains(OUT_OF_REACH)) {
+      return anyPartition(
+          config -> alarm.contains("partition " + config.partition() + " ") && mayLackACopy(config));
     } else if (alarm.contains(ANOTHER_HISTORY)) {
       return anyPartition(config -> config.forcedAt() > 0)
           || anyHost(each -> each.mayHalt && each.harms.contains(Harm.RESTORED));
@@ -71,12 +78,15 @@ final class Alarms {
    */
   private boolean isExplainedByCluster(String alarm) {
     return anyHost(each -> each.mayHalt)
-        || ((alarm.contains(" are unavailable") || alarm.contains(DAMAGE_REPORT))
+        || (alarm.contains(DAMAGE_REPORT)
             && anyPartition(config -> config.forcedAt() > config.evidence().floor().term()))
-        || (alarm.contains(OUT_OF_REACH)
-            && anyPartition(config -> config.completeMembers() < config.members().size()))
         || (alarm.contains(LONE_REBOOT)
             && anyPartition(config -> Prospects.voters(config).size() == 1));
+  }
+
+  private boolean mayLackACopy(Config config) {
+    return config.completeMembers() < config.members().size()
+        || config.nodes().stream().anyMatch(node -> cluster.node(node).mayHalt);
   }
 
   private boolean anyHost(Predicate<Host> condition) {

@@ -8,7 +8,6 @@ import dev.understudy.log.SharedLog;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An alarm is excused only by a fault that explains it. */
 class AlarmsTest {
@@ -37,11 +36,15 @@ class AlarmsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an alarm about partitions is excused by any harmed disk",
-      withExceptions = AssertionError.class)
   void oneEmptiedDiskOfThreeExplainsNoUnavailablePartition() {
     assertUnexplained(story -> story.wipe(1), "1 partitions are unavailable");
+  }
+
+  @Test
+  void anEmptiedManagerExplainsNoCopyThatIsOutOfReach() {
+    assertUnexplained(
+        story -> story.cluster.managers.get(0).mayHalt = true,
+        "partition 0 is unavailable: no copy in reach has its state and its latest writes");
   }
 
   @Test
