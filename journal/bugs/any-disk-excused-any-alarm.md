@@ -8,9 +8,7 @@
 | No seed drew backups. | A quarter do. | `ExplorationTest.someSeedsMakeBackups` |
 | Tests skipped themselves without Node's packages, redis-py, redis-tools or Chromium. | `.ci/check-skips` fails CI then. Two tests still skip on a file system without direct I/O. | |
 | The audit left out or excused cases that failed. | `checks/audit/known-issues` runs them with no excuse. It is not in CI, since their timing is real. | |
-| Five fixes had no test that fails without them. | Three have one, with an entry in `checks/planted/undone/`. The learners' 0.5 s went with their mechanism. | `NewConfigurationTest`, `DecisionsTest.aFormerThatWasDisplacedLetsTheOtherHaveATurn` |
-
-**Left.** That a coordinator starts again when a node is promised to a later epoch still has no test.
+| Five fixes had no test that fails without them. | Four have one, with an entry in `checks/planted/undone/`. The learners' 0.5 s went with their mechanism. | `NewConfigurationTest`, `RebuildTroublesTest`, `DecisionsTest.aFormerThatWasDisplacedLetsTheOtherHaveATurn` |
 
 While writing the test for displaced formers we saw that a former can be appointed and displaced within 0.1 s, which counts as its turn. With two members that yield at once and in step, one former never got longer. We have not seen that in a cluster.
 

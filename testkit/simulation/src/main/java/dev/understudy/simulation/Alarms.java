@@ -65,7 +65,8 @@ final class Alarms {
       return anyPartition(config -> config.members().isEmpty());
     } else if (alarm.contains(OUT_OF_REACH)) {
       return anyPartition(
-          config -> alarm.contains("partition " + config.partition() + " ") && mayLackACopy(config));
+          config ->
+              alarm.contains("partition " + config.partition() + " ") && mayLackACopy(config));
     } else if (alarm.contains(ANOTHER_HISTORY)) {
       return anyPartition(config -> config.forcedAt() > 0)
           || anyHost(each -> each.mayHalt && each.harms.contains(Harm.RESTORED));

@@ -22,6 +22,7 @@ import dev.understudy.protocol.operations.OperatorMessage.RemoveNode;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
 import dev.understudy.protocol.report.RebuildMessage.Inventory;
+import dev.understudy.protocol.report.RebuildMessage.Recall;
 import dev.understudy.simulation.RebuildTest.Command;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -92,6 +93,36 @@ class RebuildTroublesTest {
       story.awaitEvent(logged(Level.WARN, "drops its log: the managers have been rebuilt"));
       story.cluster.managers.get(0).hold(Machine::kill);
 
+      assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void aCoordinatorBeginsAgainWhenANodeIsPromisedToALaterEpoch() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      story.cluster.managers.forEach(manager -> manager.damaged = true);
+      wipeManagers(story, 3);
+      Machine first = story.managers().get(0);
+      Machine rival = story.managers().get(1);
+      story.world.cut(List.of(rival), List.of(first, story.managers().get(2)));
+      story.run(ofSeconds(3));
+      story.nodes().forEach(node -> node.drive().slow(ofMillis(300)));
+      new Command(story, List.of(first.address())).order();
+      story.awaitEvent(sent(Recall.class, recall -> recall.epoch() > 0).on(first));
+      Runnable mend = story.world.cut(List.of(first), story.nodes());
+      new Command(story, List.of(rival.address())).order();
+      story.awaitEvent(sent(Recall.class, recall -> recall.epoch() > 0).on(rival));
+      story.run(ofMillis(50));
+      story.cluster.managers.get(1).hold(Machine::kill);
+
+      long foundedBefore = story.count(decided(Event.Kind.LAID_OUT).on(first));
+
+      mend.run();
+
+      story.run(ofSeconds(20));
+      assertEquals(1, story.count(decided(Event.Kind.LAID_OUT).on(first)) - foundedBefore);
+      story.stop(story.primary(), Machine::kill);
       assertEquals(List.of("before"), story.client.bodies());
     }
   }
