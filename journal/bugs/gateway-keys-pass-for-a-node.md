@@ -7,6 +7,7 @@
 **Fix.** `keys` makes a fourth pair, with a client's rights, that may listen for Redis clients and browsers. No dialler takes it for a server.
 Earlier keys cannot be given the pair, since their authority's key was never kept, so they keep working with a warning until they are renewed.
 
-**Not fixed.** Nodes and managers share one certificate, so one can pass for another, and open connections outlive a change of keys.
+**A mistake in the fix.** A gateway chose between the two pairs only at its start. Renewed with a gateway's pair alone, it went on with the old server's, and was shut out
+at the last step. A renewal on real processes showed it. It now chooses each time that it reads the files.
 
-**Tests.** `TlsTest.aGatewaysKeysCannotPassForAServer`, `HelloTest.aGatewayMayDoOnlyWhatAClientMay`.
+**Tests.** `TlsTest.aGatewaysKeysCannotPassForAServer` and `aGatewayOnTheServersPairTakesUpItsOwnWithoutARestart`, `HelloTest.aGatewayMayDoOnlyWhatAClientMay`.

@@ -115,7 +115,7 @@ public final class LocalCluster implements AutoCloseable {
     List<LocalProcess> down =
         wanted.stream().filter(process -> !closed && !process.isRunning()).toList();
     commands = commands != null ? commands : new Commands(file.shape(), file.launch());
-    Security security = security(Rights.SERVER);
+    Security security = security(Rights.OPERATOR);
     for (LocalProcess process : down) {
       addressesOf(process).forEach(address -> Ports.requireFree(security.bindable(address)));
     }

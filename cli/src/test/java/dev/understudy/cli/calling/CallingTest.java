@@ -1,5 +1,10 @@
 package dev.understudy.cli.calling;
 
+import dev.understudy.env.Rights;
+import dev.understudy.runtime.Tls;
+import dev.understudy.runtime.Keys;
+import javax.net.SocketFactory;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -242,6 +247,25 @@ class CallingTest {
             Security.LOOPBACK,
             new Gateway.Limits(9, 30_000, Resending.NEEDS_IDS))) {
       assertLinesMatch(wanted, exchange(small, sent.toString()).lines().toList());
+    }
+  }
+
+  @Test
+  void aGatewayEndsAConnectionWhoseAuthorityItNoLongerTrusts(@TempDir Path scratch)
+      throws IOException {
+    Path old = scratch.resolve("old");
+    Path fresh = scratch.resolve("fresh");
+    Keys.generate(old, List.of("localhost"), Duration.ofDays(1));
+    Keys.generate(fresh, List.of("localhost"), Duration.ofDays(1));
+    Security security = new Security(Tls.load(old, Rights.GATEWAY), false);
+    SocketFactory sockets = Tls.load(old, Rights.CLIENT).dialingWithJdk().getSocketFactory();
+    try (Gateway secure = new Gateway(cluster.clients(), new Address("127.0.0.1", 0), security, 9);
+        Socket holder = sockets.createSocket(InetAddress.getLoopbackAddress(), secure.port())) {
+      holder.setSoTimeout(60_000);
+      holder.getOutputStream().write("PING\r\n".getBytes(UTF_8));
+      assertEquals("+PONG\r\n", new String(holder.getInputStream().readNBytes(7), UTF_8));
+      Files.copy(fresh.resolve("ca.pem"), old.resolve("ca.pem"), REPLACE_EXISTING);
+      assertEquals(-1, holder.getInputStream().read());
     }
   }
 

@@ -44,8 +44,8 @@ public interface Connection {
    */
   default void onOverdue(IntConsumer listener) {}
 
-  /** What the other end has proved it may do. Known from its first frame on. */
-  Rights rights();
+  /** What the other end has proved to be. Known from its first frame on. */
+  Identity identity();
 
   /** Closes after a best effort to deliver what was sent. The receiver hears nothing more. */
   void close();

@@ -6,9 +6,23 @@ public enum Rights {
   CLIENT,
   /** As a client, and may also read status and give operator commands. */
   OPERATOR,
-  /** A node or manager: may replicate, report and read routes. */
+  /** May act as any node or manager. */
   SERVER,
   ALL,
   /** As a client, and may listen for the gateway's or the status page's callers. */
-  GATEWAY
+  GATEWAY,
+  /** May act as one node. */
+  NODE,
+  /** May act as one manager. */
+  MANAGER;
+
+  /** Whether it is the certificate of nodes or managers. */
+  public boolean isServer() {
+    return this == SERVER || namesItsHolder();
+  }
+
+  /** Whether the certificate is good for only one id. */
+  public boolean namesItsHolder() {
+    return this == NODE || this == MANAGER;
+  }
 }

@@ -1,5 +1,13 @@
 package dev.understudy.runtime;
 
+import java.security.cert.CertPathBuilder;
+import java.security.cert.CollectionCertStoreParameters;
+import java.security.cert.CertStore;
+import java.security.cert.TrustAnchor;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.X509CertSelector;
+import java.security.cert.Certificate;
+import static java.util.stream.Collectors.toSet;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -137,6 +145,29 @@ final class Credentials {
         .clientAuth(demand)
         .protocols("TLSv1.3")
         .build();
+  }
+
+  boolean keepsAuthoritiesOf(Credentials earlier) {
+    return List.of(authorities).containsAll(List.of(earlier.authorities));
+  }
+
+  /** Whether a handshake would accept these certificates now, for one use or another. */
+  boolean trusts(List<Certificate> presented) {
+    X509CertSelector own = new X509CertSelector();
+    own.setCertificate((X509Certificate) presented.get(0));
+    try {
+      PKIXBuilderParameters search =
+          new PKIXBuilderParameters(
+              Arrays.stream(authorities).map(each -> new TrustAnchor(each, null)).collect(toSet()),
+              own);
+      search.setRevocationEnabled(false);
+      search.addCertStore(
+          CertStore.getInstance("Collection", new CollectionCertStoreParameters(presented)));
+      CertPathBuilder.getInstance("PKIX").build(search);
+      return true;
+    } catch (GeneralSecurityException untrusted) {
+      return false;
+    }
   }
 
   /** The files are replaced one by one, so a reader can see a new one beside an old one. */

@@ -1,5 +1,6 @@
 package dev.understudy.runtime;
 
+import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -52,8 +53,19 @@ public final class Keys {
     this.validity = validity;
   }
 
-  /** The hosts go into the server's certificate, for browsers and other tools that check names. */
+  /** Makes only the pair of each role. */
   public static void generate(Path directory, List<String> hosts, Duration validity)
+      throws IOException {
+    generate(directory, hosts, validity, 0, 0);
+  }
+
+  /**
+   * Also makes a pair for each node and manager whose id is below the given number.
+   *
+   * @param hosts go into listeners' certificates, for browsers and other tools that check names
+   */
+  public static void generate(
+      Path directory, List<String> hosts, Duration validity, int nodes, int managers)
       throws IOException {
     if (Files.exists(directory.resolve(Tls.AUTHORITY + ".pem"))) {
       throw new SetupException(directory + " already holds keys; name a new directory");
@@ -61,8 +73,14 @@ public final class Keys {
     DurableFiles.createDirectories(directory);
     try {
       Keys keys = new Keys(directory, validity);
-      for (Rights role : Tls.ROLES) {
-        keys.writeRole(role, hosts);
+      for (Rights role : Subjects.ROLES) {
+        keys.writePair(Identity.any(role), hosts);
+      }
+      for (int id = 0; id < nodes; id++) {
+        keys.writePair(new Identity(Rights.NODE, id), hosts);
+      }
+      for (int id = 0; id < managers; id++) {
+        keys.writePair(new Identity(Rights.MANAGER, id), hosts);
       }
       // It comes last, since it marks the set as complete.
       keys.writeAuthority();
@@ -79,14 +97,14 @@ public final class Keys {
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
   }
 
-  private void writeRole(Rights role, List<String> hosts)
+  private void writePair(Identity holder, List<String> hosts)
       throws IOException, GeneralSecurityException, OperatorCreationException {
-    String name = Tls.nameOf(role);
+    String name = Tls.fileOf(holder);
     KeyPair pair = newPair();
     X509v3CertificateBuilder draft =
-        draft(new X500Name("OU=" + name + ",CN=Understudy " + name), pair);
+        draft(new X500Name(Subjects.of(holder)), pair);
     KeyPurposeId[] uses = {KeyPurposeId.id_kp_clientAuth};
-    if (role == Rights.SERVER || role == Rights.GATEWAY) {
+    if (holder.rights().isServer() || holder.rights() == Rights.GATEWAY) {
       uses = new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
       GeneralName[] names = hosts.stream().map(Keys::hostName).toArray(GeneralName[]::new);
       draft.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));

@@ -1,5 +1,6 @@
 package dev.understudy.runtime;
 
+import dev.understudy.env.Identity;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Network;
 import dev.understudy.env.Receiver;
@@ -20,7 +21,6 @@ import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
@@ -64,7 +64,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
 
   private @Nullable ByteBuf unread;
   private int heldBytes;
-  private Rights rights = Rights.CLIENT;
+  private Identity identity = Identity.any(Rights.CLIENT);
   private boolean ready;
   private boolean reading = true;
   private boolean queued;
@@ -89,7 +89,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     receiver = receivers.apply(this);
   }
 
-  void attach(Channel socket, @Nullable SslContext tls) {
+  void attach(Channel socket, @Nullable Tls tls) {
     channel = socket;
     socket
         .config()
@@ -100,7 +100,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
         .setOption(ChannelOption.SO_KEEPALIVE, true);
     socket.config().setOption(LINEAR_TIMEOUTS, 1);
     if (tls != null) {
-      SslHandler handler = tls.newHandler(network.allocator);
+      Runnable shutOut = () -> loop.guard(() -> reject("its certificate is no longer trusted"));
+      SslHandler handler = dialed ? tls.dial(socket, shutOut) : tls.accept(socket, shutOut);
       // Thousands of processes that start together can keep each other waiting for long.
       handler.setHandshakeTimeout(FIRST_FRAME_NANOS, TimeUnit.NANOSECONDS);
       socket.pipeline().addLast(handler);
@@ -231,8 +232,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
-  public Rights rights() {
-    return rights;
+  public Identity identity() {
+    return identity;
   }
 
   boolean isClosed() {
@@ -296,7 +297,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     if (context.pipeline().get(SslHandler.class) == null) {
       plain = (Socket) ((UnixChannel) context.channel()).fd();
       loop.poller().offerReads(context.channel(), this::readSmall);
-      onReady(context.channel(), Rights.ALL);
+      onReady(context.channel(), Identity.any(Rights.ALL));
     }
   }
 
@@ -307,16 +308,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
         reject(network.explainTls(handshake.cause()));
         return;
       }
-      Rights proved = Tls.rightsOf(context.pipeline().get(SslHandler.class).engine().getSession());
-      if (dialed && proved != Rights.SERVER) {
+      Identity proved = Tls.identityOf(context.pipeline().get(SslHandler.class).engine().getSession());
+      if (dialed && !proved.rights().isServer()) {
         throw new SSLPeerUnverifiedException("the listener has no server's certificate");
       }
       onReady(context.channel(), proved);
     }
   }
 
-  private void onReady(Channel socket, Rights proved) {
-    rights = proved;
+  private void onReady(Channel socket, Identity proved) {
+    identity = proved;
     ready = true;
     if (hops != null) {
       hops.applyTo(socket);

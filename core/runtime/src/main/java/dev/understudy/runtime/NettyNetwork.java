@@ -77,9 +77,8 @@ final class NettyNetwork implements Network {
 
   private void accept(
       Channel channel, Admission admission, Function<Connection, Receiver> acceptor) {
-    Tls tls = options.security().tls();
     NettyConnection connection = new NettyConnection(this, admission, acceptor);
-    connection.attach(channel, tls == null ? null : tls.accepting());
+    connection.attach(channel, options.security().tls());
     channel.closeFuture().addListener(closed -> admission.onClosed(connection));
     admission.onAccepted(connection);
   }
@@ -113,7 +112,7 @@ final class NettyNetwork implements Network {
         .disableResolver()
         .channel(EpollSocketChannel.class)
         .handler(
-            initializer(channel -> connection.attach(channel, tls == null ? null : tls.dialing())))
+            initializer(channel -> connection.attach(channel, tls)))
         .connect(address)
         .addListener(
             connected -> {

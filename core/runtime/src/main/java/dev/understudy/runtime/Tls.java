@@ -1,5 +1,10 @@
 package dev.understudy.runtime;
 
+import java.nio.file.Files;
+import dev.understudy.env.Identity;
+import java.util.function.Function;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.channel.Channel;
 import dev.understudy.env.Rights;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -12,12 +17,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
-import javax.naming.InvalidNameException;
-import javax.naming.ldap.LdapName;
-import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -27,12 +28,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Mutual TLS 1.3 under the cluster's own authority. A certificate's organizational unit names its
- * rights. New connections use the files as they were a second or two ago.
+ * Mutual TLS 1.3 under the cluster's own authority. A certificate's {@linkplain Subjects subject} names its
+ * holder. New connections use the files as they were a second or two ago, and open ones end
+ * when the other side's authority is no longer among them.
  */
 public final class Tls {
-  static final List<Rights> ROLES =
-      List.of(Rights.CLIENT, Rights.OPERATOR, Rights.SERVER, Rights.GATEWAY);
   static final String AUTHORITY = "ca";
 
   private static final Logger LOG = LoggerFactory.getLogger("tls");
@@ -40,15 +40,17 @@ public final class Tls {
   private static final Duration REMIND_EVERY = Duration.ofHours(1);
 
   private final Path directory;
-  private final String role;
+  private final Identity holder;
   private volatile Credentials current;
   private Credentials.Pem inUse;
+  private boolean warnedOfSharing;
+  private final TrustedPeers peers = new TrustedPeers();
   private final Map<String, Instant> warned = new HashMap<>();
 
-  private Tls(Path directory, String role) {
+  private Tls(Path directory, Identity holder) {
     this.directory = directory;
-    this.role = role;
-    inUse = Credentials.Pem.read(directory, role);
+    this.holder = holder;
+    inUse = readFiles();
     current = Credentials.of(inUse);
   }
 
@@ -58,16 +60,42 @@ public final class Tls {
    * @throws SetupException if they are not a usable set, or the role's certificate has expired
    */
   public static Tls load(Path directory, Rights role) {
-    Tls tls = new Tls(directory, nameOf(role));
+    return load(directory, Identity.any(role));
+  }
+
+  /**
+   * A node, manager or gateway uses the server's pair for as long as it has none of its own.
+   * Earlier keys have no other, and their authority cannot issue one any more.
+   */
+  public static Tls load(Path directory, Identity holder) {
+    Tls tls = new Tls(directory, holder);
     tls.warnOfExpiry();
     WeakReference<Tls> watched = new WeakReference<>(tls);
     OwnThreads.factory("tls-keys").newThread(() -> watch(watched)).start();
     return tls;
   }
 
-  /** For listeners; it demands a certificate. */
-  public SslContext accepting() {
-    return current.accepting;
+  /**
+   * The handler for an accepted channel. It demands a certificate.
+   *
+   * @param onDistrust runs on the channel's loop if the other side's authority leaves {@code
+   *     ca.pem}, and must end the connection
+   */
+  public SslHandler accept(Channel channel, Runnable onDistrust) {
+    return handler(channel, keys -> keys.accepting, onDistrust);
+  }
+
+  /** As {@link #accept}, for a channel that this side dials. */
+  SslHandler dial(Channel channel, Runnable onDistrust) {
+    return handler(channel, keys -> keys.dialing, onDistrust);
+  }
+
+  private SslHandler handler(
+      Channel channel, Function<Credentials, SslContext> side, Runnable onDistrust) {
+    Credentials keys = current;
+    SslHandler handler = side.apply(keys).newHandler(channel.alloc());
+    peers.watch(channel, handler, keys, onDistrust);
+    return handler;
   }
 
   /** For a listener that has something for callers without a certificate too. */
@@ -75,11 +103,7 @@ public final class Tls {
     return current.acceptingAnyone;
   }
 
-  public SslContext dialing() {
-    return current.dialing;
-  }
-
-  /** The same for the JDK's own sockets and HTTP client. */
+  /** For dialing with the JDK's own sockets and HTTP client. */
   public SSLContext dialingWithJdk() throws SSLException {
     return ((JdkSslContext) current.dialer().sslProvider(SslProvider.JDK).build()).context();
   }
@@ -87,7 +111,7 @@ public final class Tls {
   /** When the certificates in use expire, by their file's name. */
   public Map<String, Instant> expiries() {
     Credentials now = current;
-    return Map.of(role + ".pem", now.own.end(), AUTHORITY + ".pem", now.authority.end());
+    return Map.of(now.own.file().getFileName().toString(), now.own.end(), AUTHORITY + ".pem", now.authority.end());
   }
 
   /** A blocked read of the files must hold up no loop, so they have a thread of their own. */
@@ -100,14 +124,34 @@ public final class Tls {
   private static boolean look(@Nullable Tls tls) {
     if (tls != null) {
       tls.reload();
+      tls.peers.review(tls.current);
       tls.warnOfExpiry();
     }
     return tls != null;
   }
 
+  private Credentials.Pem readFiles() {
+    String own = fileOf(holder);
+    String shared = fileOf(Identity.any(Rights.SERVER));
+    if ((holder.rights().namesItsHolder() || holder.rights() == Rights.GATEWAY)
+        && Files.notExists(directory.resolve(own + ".pem"))
+        && Files.exists(directory.resolve(shared + ".pem"))) {
+      if (!warnedOfSharing) {
+        warnedOfSharing = true;
+        LOG.warn(
+            "{} has no {}.pem, so this process uses the server's keys, which pass for any node or"
+                + " manager",
+            directory,
+            own);
+      }
+      return Credentials.Pem.read(directory, shared);
+    }
+    return Credentials.Pem.read(directory, own);
+  }
+
   private void reload() {
     try {
-      Credentials.Pem found = Credentials.Pem.read(directory, role);
+      Credentials.Pem found = readFiles();
       if (!found.isSameAs(inUse)) {
         current = Credentials.of(found);
         inUse = found;
@@ -153,25 +197,13 @@ public final class Tls {
         : "the other side went away, lacks --tls, or has keys made apart (" + failure + ")";
   }
 
-  /** What the other side's verified certificate allows. */
-  public static Rights rightsOf(SSLSession session) throws SSLPeerUnverifiedException {
-    String subject = session.getPeerPrincipal().getName();
-    try {
-      for (Rdn part : new LdapName(subject).getRdns()) {
-        for (Rights role : ROLES) {
-          if (part.getType().equalsIgnoreCase("OU") && nameOf(role).equals(part.getValue())) {
-            return role;
-          }
-        }
-      }
-    } catch (InvalidNameException bad) {
-      throw new SSLPeerUnverifiedException("unreadable certificate subject: " + bad.getMessage());
-    }
-    throw new SSLPeerUnverifiedException(
-        "the certificate of '" + subject + "' has no OU of client, gateway, operator or server");
+  /** Who the other side's verified certificate says it is. */
+  public static Identity identityOf(SSLSession session) throws SSLPeerUnverifiedException {
+    return Subjects.read(session.getPeerPrincipal().getName());
   }
 
-  static String nameOf(Rights role) {
-    return role.name().toLowerCase(Locale.ROOT);
+  /** The name of its two files, without their endings. */
+  static String fileOf(Identity holder) {
+    return holder.toString().replace(':', '-');
   }
 }

@@ -360,7 +360,7 @@ class NetworkTest {
           new byte[100_000]);
       next(heard.frames);
       assertEquals(100_000, next(heard.frames).length);
-      assertEquals(role, server.call(next(accepted)::rights).join());
+      assertEquals(role, server.call(next(accepted)::identity).join().rights());
     }
   }
 

@@ -1,5 +1,11 @@
 package dev.understudy.runtime;
 
+import javax.net.ssl.SSLPeerUnverifiedException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import dev.understudy.env.Connection;
+import dev.understudy.env.Identity;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static dev.understudy.runtime.Loops.next;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -25,7 +31,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class TlsTest {
@@ -117,9 +122,6 @@ class TlsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only new connections use new keys",
-      withExceptions = AssertionError.class)
   void aConnectionEndsOnceItsAuthorityIsNoLongerTrusted() throws Exception {
     Path old = keys("old", Duration.ofDays(1));
     Tls server = Tls.load(old, Rights.SERVER);
@@ -141,5 +143,98 @@ class TlsTest {
       Thread.sleep(50);
     }
     assertNotNull(holder.endings.poll(3, TimeUnit.SECONDS));
+  }
+
+  @Test
+  void aDialerLeavesAListenerThatItNoLongerTrusts() throws Exception {
+    Path old = keys("old", Duration.ofDays(1));
+    Path fresh = keys("fresh", Duration.ofDays(1));
+    Security listener = new Security(Tls.load(old, Rights.SERVER), false);
+    RealEnvironment env = loops.start(loops.options(address, null, listener));
+    Loops.on(env, () -> Loops.echo(env));
+    Path own = Files.createDirectory(scratch.resolve("own"));
+    copy(old, own, "ca.pem", "client.pem", "client.key");
+    Loops.Heard dialer = dial(Tls.load(own, Rights.CLIENT));
+    next(dialer.frames);
+    copy(fresh, own, "ca.pem");
+    assertEquals("BROKEN its certificate is no longer trusted", next(dialer.endings));
+  }
+
+  @Test
+  void aConnectionUnderAnAuthorityThatStaysOutlivesTheOthers() throws Exception {
+    Path old = keys("old", Duration.ofDays(1));
+    Path fresh = keys("fresh", Duration.ofDays(1));
+    Path own = Files.createDirectory(scratch.resolve("own"));
+    copy(fresh, own, "server.pem", "server.key");
+    String freshAuthority = Files.readString(fresh.resolve("ca.pem"));
+    String both = Files.readString(old.resolve("ca.pem")) + freshAuthority;
+    Files.writeString(own.resolve("ca.pem"), both);
+    Files.writeString(old.resolve("ca.pem"), both);
+    Security listener = new Security(Tls.load(own, Rights.SERVER), false);
+    RealEnvironment env = loops.start(loops.options(address, null, listener));
+    Loops.on(env, () -> Loops.echo(env));
+    Loops.Heard renewed = dial(Tls.load(fresh, Rights.CLIENT));
+    Loops.Heard outdated = dial(Tls.load(old, Rights.CLIENT));
+    next(renewed.frames);
+    next(outdated.frames);
+    Files.writeString(own.resolve("ca.pem"), freshAuthority);
+    next(outdated.endings);
+    assertNull(renewed.endings.poll(1, TimeUnit.SECONDS));
+  }
+
+  @Test
+  void aNodeProvesItsIdUnlessItHasOnlyTheSharedPair() throws Exception {
+    Path keys = scratch.resolve("keys");
+    Keys.generate(keys, List.of("localhost"), Duration.ofDays(1), 2, 1);
+    Identity manager = new Identity(Rights.MANAGER, 0);
+    Security listener = new Security(Tls.load(keys, manager), false);
+    RealEnvironment env = loops.start(loops.options(address, null, listener));
+    BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
+    Loops.Heard heard = new Loops.Heard();
+    Loops.on(
+        env,
+        () ->
+            env.network()
+                .listen(
+                    connection -> {
+                      accepted.add(connection);
+                      return heard;
+                    }));
+    Identity named = new Identity(Rights.NODE, 1);
+    dial(Tls.load(keys, named));
+    next(heard.frames);
+    assertEquals(named, env.call(next(accepted)::identity).join());
+    dial(Tls.load(keys, new Identity(Rights.NODE, 2)));
+    next(heard.frames);
+    assertEquals(Identity.any(Rights.SERVER), env.call(next(accepted)::identity).join());
+  }
+
+  @Test
+  void aGatewayOnTheServersPairTakesUpItsOwnWithoutARestart() throws Exception {
+    Path keys = keys("keys", Duration.ofDays(1));
+    Path own = Files.createDirectory(scratch.resolve("own"));
+    copy(keys, own, "ca.pem", "server.pem", "server.key");
+    Tls gateway = Tls.load(own, Rights.GATEWAY);
+    assertTrue(gateway.expiries().containsKey("server.pem"));
+    copy(keys, own, "gateway.key", "gateway.pem");
+    while (!gateway.expiries().containsKey("gateway.pem")) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
+  void aNodesSubjectKeepsTheUnitThatReleasedClientsDemand() {
+    assertTrue(Subjects.of(new Identity(Rights.NODE, 1)).startsWith("OU=server,"));
+  }
+
+  @Test
+  void aMistypedIdDoesNotMakeACertificateThatPassesForAll() {
+    assertThrows(SSLPeerUnverifiedException.class, () -> Subjects.read("OU=server,OU=node:one"));
+  }
+
+  private static void copy(Path from, Path to, String... files) throws IOException {
+    for (String file : files) {
+      Files.copy(from.resolve(file), to.resolve(file), REPLACE_EXISTING);
+    }
   }
 }

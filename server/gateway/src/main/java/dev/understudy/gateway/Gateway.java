@@ -116,6 +116,11 @@ public final class Gateway implements AutoCloseable {
     }
   }
 
+  /** As at a stop, so that a client that has the new keys loses no reply. */
+  private static void shutOut(Channel channel) {
+    inSession(channel, Session::stop);
+  }
+
   /** Stops listening and closes the connections. The cluster's clients stay open. */
   @Override
   public void close() {
@@ -137,7 +142,7 @@ public final class Gateway implements AutoCloseable {
       channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
       Tls tls = security.tls();
       if (tls != null) {
-        channel.pipeline().addLast(tls.accepting().newHandler(channel.alloc()));
+        channel.pipeline().addLast(tls.accept(channel, () -> shutOut(channel)));
       }
       boolean admitted = connections.size() < limits.connections();
       if (admitted) {

@@ -1,5 +1,7 @@
 package dev.understudy.process;
 
+import dev.understudy.env.Rights;
+import dev.understudy.env.Identity;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.ManagerOptions;
 import dev.understudy.process.recording.Program;
@@ -60,7 +62,7 @@ public final class ManagerCommand implements Callable<Integer> {
             Tuning.policy(settings));
     String name = "manager:" + server.id();
     // Managers are few and every failover waits for them, so they take no gap between turns.
-    return new Server(name, server, 0)
+    return new Server(new Identity(Rights.MANAGER, server.id()), server, 0)
         .whenReady((loop, role) -> FixedSettings.watch(loop, role, settings))
         .run(name, List.of("raft"), MAX_CONNECTIONS, (env, loop, directory) -> Program.of(options));
   }

@@ -1,5 +1,7 @@
 package dev.understudy.process;
 
+import dev.understudy.env.Rights;
+import dev.understudy.env.Identity;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Pacing;
 import dev.understudy.node.NodeOptions;
@@ -119,7 +121,7 @@ public final class NodeCommand implements Callable<Integer> {
     actual.put("workers", (long) workers);
     String description =
         new NodeStart(bound.implementation().getName(), new Settings(actual)).toText();
-    return new Server(name, server, turnGapNanos)
+    return new Server(new Identity(Rights.NODE, id), server, turnGapNanos)
         .run(
             "%s --loops %s --store %s"
                 .formatted(name, loops, onDisk ? StoreKind.DISK : StoreKind.MEMORY),

@@ -2,7 +2,7 @@ package dev.understudy.process;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
-import dev.understudy.env.Rights;
+import dev.understudy.env.Identity;
 import dev.understudy.process.recording.Program;
 import dev.understudy.process.recording.Recorder;
 import dev.understudy.process.support.Hosts;
@@ -57,12 +57,12 @@ public final class Server implements Endpoints.Roles {
   private record Hosted(RealEnvironment loop, Role role) {}
 
   /** See {@link RealEnvironment#setTurnGap} for the gap. */
-  public Server(String name, ServerOptions options, long turnGapNanos) throws IOException {
+  public Server(Identity identity, ServerOptions options, long turnGapNanos) throws IOException {
     OwnThreads.add(Thread.currentThread());
     Thread.setDefaultUncaughtExceptionHandler(OwnThreads::onUncaught);
-    this.name = name;
+    name = identity.toString();
     this.options = options;
-    security = options.security.security(Rights.SERVER);
+    security = options.security.security(identity);
     this.turnGapNanos = turnGapNanos;
     faults = options.faults == null ? null : new FaultFile(options.faults);
     if (options.tethered) {

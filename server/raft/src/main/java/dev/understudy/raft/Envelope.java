@@ -1,5 +1,7 @@
 package dev.understudy.raft;
 
+import dev.understudy.protocol.wire.Restricted;
+import dev.understudy.env.Identity;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
@@ -7,7 +9,7 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Records;
 
 /** A message and its sender, whose mark rides on everything that it says. */
-record Envelope(Sender from, RaftMessage message) {
+record Envelope(Sender from, RaftMessage message) implements Restricted {
   private static final Codec<Address> ADDRESS = Records.codec(Address.class);
 
   static final Codec<Envelope> CODEC = Codec.of(Envelope::encode, Envelope::decode);
@@ -34,6 +36,11 @@ record Envelope(Sender from, RaftMessage message) {
     boolean holds(Seat seat) {
       return seat.id() == id && seat.disk() == disk() && seat.address().equals(address);
     }
+  }
+
+  @Override
+  public boolean mayComeFrom(Identity sender) {
+    return sender.id() == from.id;
   }
 
   private void encode(Encoder out) {

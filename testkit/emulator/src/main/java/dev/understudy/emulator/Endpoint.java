@@ -1,10 +1,10 @@
 package dev.understudy.emulator;
 
+import dev.understudy.env.Identity;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Network;
 import dev.understudy.env.Pacing;
 import dev.understudy.env.Receiver;
-import dev.understudy.env.Rights;
 import dev.understudy.env.Work;
 import java.util.Arrays;
 import java.util.Objects;
@@ -81,8 +81,8 @@ final class Endpoint extends Transmitter implements Connection, Runnable {
   }
 
   @Override
-  public Rights rights() {
-    return Rights.ALL;
+  public Identity identity() {
+    return remote.identity;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.understudy.emulator;
 
+import dev.understudy.env.Rights;
+import dev.understudy.env.Identity;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Work;
@@ -27,6 +29,7 @@ public final class Machine {
   @Nullable EmulatedProcess process;
   @Nullable String haltReason;
   byte[] bootMemory = new byte[0];
+  Identity identity = Identity.any(Rights.ALL);
   boolean powered = true;
   boolean isolated;
   int powerLosses;
@@ -87,6 +90,11 @@ public final class Machine {
     clock.restartAt(random.nextLong(1_000_000_000L, 1_000_000_000_000_000L));
     process = new EmulatedProcess(this);
     return process;
+  }
+
+  /** Makes others see its connections as they would under TLS with that certificate. */
+  public void certify(Identity holder) {
+    identity = holder;
   }
 
   /** Makes all work take this share of its price, as on a slower or faster machine. */

@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import dev.understudy.env.Rights;
+import dev.understudy.env.Identity;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
@@ -161,6 +163,7 @@ final class Cluster implements Targets.View {
     ManagerOptions options =
         new ManagerOptions(
             id, machine.address(), managerAddresses, init, Tuning.policy(scenario.settings()));
+    machine.certify(new Identity(Rights.MANAGER, id));
     Manager manager = Manager.start(env, options, watch.observer(NodeIds.NONE, machine, env));
     running[id] = manager;
     return manager::leave;
@@ -168,6 +171,7 @@ final class Cluster implements Targets.View {
 
   private Consumer<Runnable> startNode(NodeOptions options, Machine machine, Environment env) {
     machine.setTurnGap(scenario.settings().number("turn_gap", Pacing.DEFAULT_LONGEST_GAP_NANOS));
+    machine.certify(new Identity(Rights.NODE, NodeIds.machine(options.node())));
     boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
     Service own = ownServices.get(NodeIds.machine(options.node()));
     Service service = own == null ? watch.service(machine) : own;

@@ -77,7 +77,7 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
    *     or 0
    */
   record Enlist(Address coordinator, boolean ordered, long emptyCluster)
-      implements RebuildMessage {}
+      implements RebuildMessage, BetweenManagers {}
 
   /**
    * A manager, as it sees itself.
@@ -103,7 +103,7 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
    *
    * @param whole true is answered with {@link Memory}, and false with {@link Witnessed}
    */
-  record Recount(boolean whole) implements RebuildMessage {}
+  record Recount(boolean whole) implements RebuildMessage, BetweenManagers {}
 
   /** The marks at the end of a manager's log. They are true whether that commits or not. */
   record Witnessed(List<Mark> marks) implements RebuildMessage {}

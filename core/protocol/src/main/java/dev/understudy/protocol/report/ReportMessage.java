@@ -1,5 +1,9 @@
 package dev.understudy.protocol.report;
 
+import dev.understudy.protocol.wire.Restricted;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.env.Rights;
+import dev.understudy.env.Identity;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.CopyProgress;
@@ -28,6 +32,22 @@ public sealed interface ReportMessage {
     long raftTerm();
   }
 
+  /** Only a manager may send it. Mark so whatever one manager asks of another. */
+  interface BetweenManagers extends Restricted {
+    @Override
+    default boolean mayComeFrom(Identity sender) {
+      return sender.rights() == Rights.MANAGER;
+    }
+  }
+
+  /** Makes a manager take the connection for that of the node that greeted. */
+  interface FromNode extends Restricted {
+    @Override
+    default boolean mayComeFrom(Identity sender) {
+      return sender.rights() == Rights.NODE;
+    }
+  }
+
   /** Asks any manager for an {@link Appointment}, before a new life dials them all. */
   record Knock() implements ReportMessage {}
 
@@ -39,7 +59,7 @@ public sealed interface ReportMessage {
    *
    * @param knownVersion the highest version that its disk or this boot has heard of
    */
-  record Ping(long syncedVersion, long knownVersion) implements ReportMessage {}
+  record Ping(long syncedVersion, long knownVersion) implements ReportMessage, FromNode {}
 
   /** A follower's answer to a {@link Ping} or {@link Report}, with the managers that it knows. */
   record NotLeader(List<NodeAddress> managers) implements ReportMessage {}
@@ -67,7 +87,7 @@ public sealed interface ReportMessage {
       boolean behindProof,
       List<Integer> held,
       List<Integer> damaged)
-      implements ReportMessage {
+      implements ReportMessage, FromNode {
     @Override
     public String toString() {
       return "Register[%s, after %s, %d held, %d damaged, lostUnknown=%b]"
@@ -178,8 +198,13 @@ public sealed interface ReportMessage {
   record Confirmed(long askedNanos, long lastChange) implements ReportMessage {}
 
   /** From a node that is slow to open its disk. It lapses unless it is repeated. */
-  record Starting(int node) implements ReportMessage {
+  record Starting(int node) implements ReportMessage, Restricted {
     public static final long LAPSE_NANOS = 3_000_000_000L;
+
+    @Override
+    public boolean mayComeFrom(Identity sender) {
+      return sender.equals(new Identity(Rights.NODE, NodeIds.machine(node)));
+    }
   }
 
   /** A leaving node has no role left that can be handed over. */
@@ -222,10 +247,10 @@ public sealed interface ReportMessage {
   }
 
   /** A follower offers to lead, with the weight of the nodes that reach it and not the leader. */
-  record Offer(long raftTerm, long weight) implements ForGroup {}
+  record Offer(long raftTerm, long weight) implements ForGroup, BetweenManagers {}
 
   /** From the manager that was told to create the cluster, if another one leads. */
-  record Create(byte[] plan) implements ReportMessage {}
+  record Create(byte[] plan) implements ReportMessage, BetweenManagers {}
 
   Codec<ReportMessage> CODEC =
       new Family<ReportMessage>()

@@ -1,5 +1,7 @@
 package dev.understudy.protocol.wire;
 
+import java.util.Objects;
+import dev.understudy.env.Identity;
 import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Receiver;
@@ -29,6 +31,11 @@ public final class Channel<M> {
   private @Nullable Connection connection;
   private @Nullable Encoder buffer;
   private @Nullable Pieces pieces;
+  private Hello.@Nullable Purpose dialedFor;
+
+  /** Null unless the other side's certificate names its holder. */
+  private @Nullable Identity holder;
+
   private boolean greeted;
   private boolean fromOutside;
 
@@ -65,6 +72,7 @@ public final class Channel<M> {
   }
 
   void dial(Address address, Hello.Purpose purpose) {
+    dialedFor = purpose;
     connection = switchboard.env.network().connect(address, new Frames());
     switchboard.greet(connection, purpose, "");
   }
@@ -72,9 +80,14 @@ public final class Channel<M> {
   Receiver adopt(Connection accepted, Hello hello) {
     connection = accepted;
     fromOutside = hello.purpose().isOpenTo(Rights.OPERATOR);
+    open(accepted.identity(), hello);
+    return new Frames();
+  }
+
+  private void open(Identity other, Hello hello) {
+    holder = other.rights().namesItsHolder() ? other : null;
     greeted = true;
     handler.onOpen(this, hello);
-    return new Frames();
   }
 
   /** Lets long frames travel in pieces. Both ends must ask for it before the first such frame. */
@@ -221,6 +234,10 @@ public final class Channel<M> {
      * failure, such as a broken invariant, is this process's own, which must then not go on.
      */
     private void handle(M message) {
+      if (holder != null && message instanceof Restricted some && !some.mayComeFrom(holder)) {
+        reject("the certificate of " + holder + " may not send that " + message.getClass().getSimpleName());
+        return;
+      }
       try {
         handler.onMessage(Channel.this, message);
       } catch (MalformedException | IllegalArgumentException | IndexOutOfBoundsException bad) {
@@ -253,10 +270,13 @@ public final class Channel<M> {
         end(Ending.REJECTED, String.valueOf(bad.getMessage()));
         return;
       }
+      Identity listener = Objects.requireNonNull(connection).identity();
       String objection = switchboard.objection(hello);
       if (objection.isEmpty()) {
-        greeted = true;
-        handler.onOpen(Channel.this, hello);
+        objection = hello.objectionToListener(listener, Objects.requireNonNull(dialedFor));
+      }
+      if (objection.isEmpty()) {
+        open(listener, hello);
       } else {
         end(Ending.REJECTED, objection);
       }

@@ -1,5 +1,7 @@
 package dev.understudy.protocol.wire;
 
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
 import dev.understudy.protocol.Member;
 
@@ -66,6 +68,30 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
     return revision < SERVERS_REVISION && !purpose.isOpenTo(Rights.CLIENT);
   }
 
+  /** Why a dialer with that certificate may not greet so, or empty. */
+  String objectionToDialer(Identity dialer) {
+    if (!purpose.isOpenTo(dialer.rights())) {
+      return "a " + dialer.rights() + " certificate may not be used for " + purpose;
+    }
+    // Callers give no name, and nor does a manager that looks for others to rebuild with.
+    boolean mayBeNameless = purpose.isOpenTo(Rights.CLIENT) || dialer.rights() == Rights.MANAGER;
+    return mayBeNameless && sender.equals(Member.NOBODY) ? "" : objectionToName(dialer);
+  }
+
+  /** Why a listener with that certificate may not answer a dial for that purpose so, or empty. */
+  String objectionToListener(Identity listener, Purpose dialed) {
+    return dialed.isServedBy(listener.rights())
+        ? objectionToName(listener)
+        : "the certificate of " + listener + " may not serve " + dialed;
+  }
+
+  private String objectionToName(Identity holder) {
+    int id = NodeIds.machine(sender.node());
+    return holder.rights().namesItsHolder() && holder.id() != id
+        ? "the certificate of " + holder + " may not be used under the id " + id
+        : "";
+  }
+
   /** What every release sends. */
   private record Body(long cluster, Purpose purpose, Member sender, String refusal) {}
 
@@ -95,8 +121,18 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
           || switch (this) {
             case CALLS, ROUTES -> true;
             case OPERATIONS, BACKUPS, LOGS -> rights == Rights.OPERATOR;
-            case COPY -> rights == Rights.SERVER || rights == Rights.OPERATOR;
-            case REPLICATION, REPORTS, RAFT -> rights == Rights.SERVER;
+            case COPY -> isServedBy(rights) || rights == Rights.OPERATOR;
+            case REPLICATION, RAFT -> isServedBy(rights);
+            case REPORTS -> rights.isServer();
+          };
+    }
+
+    boolean isServedBy(Rights rights) {
+      return rights == Rights.ALL
+          || rights == Rights.SERVER
+          || switch (this) {
+            case CALLS, REPLICATION, COPY, BACKUPS, LOGS -> rights == Rights.NODE;
+            case ROUTES, OPERATIONS, REPORTS, RAFT -> rights == Rights.MANAGER;
           };
     }
   }

@@ -1,5 +1,6 @@
 package dev.understudy.protocol.wire;
 
+import dev.understudy.env.Identity;
 import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Environment;
@@ -156,13 +157,14 @@ public final class Switchboard {
         return;
       }
       Hello.Purpose purpose = hello.purpose();
+      Identity dialer = connection.identity();
       Consumer<Incoming> acceptor = acceptors.get(purpose);
       if (!hello.refusal().isEmpty()) {
         refuse(purpose, "only the side that accepts a connection may refuse it");
       } else if (!objection(hello).isEmpty()) {
         refuse(purpose, objection(hello));
-      } else if (!purpose.isOpenTo(connection.rights())) {
-        refuse(purpose, "a " + connection.rights() + " certificate may not be used for " + purpose);
+      } else if (!hello.objectionToDialer(dialer).isEmpty()) {
+        refuse(purpose, hello.objectionToDialer(dialer));
       } else if (acceptor == null) {
         // A node that has yet to register turns its peers away, which is no cause for a warning.
         greet(connection, purpose, "this process does not serve " + purpose + " (wrong port?)");

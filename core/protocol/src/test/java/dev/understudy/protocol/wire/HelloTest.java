@@ -9,7 +9,6 @@ import dev.understudy.protocol.Member;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HelloTest {
   @Test
@@ -61,13 +60,12 @@ class HelloTest {
   }
 
   @Test
-  @ExpectedToFail(value = "they share one certificate", withExceptions = AssertionError.class)
-  void aNodesCertificateCannotSpeakForAManager() {
-    assertFalse(
+  void onlyTheSharedCertificateSpeaksForBothNodesAndManagers() {
+    assertEquals(
+        List.of(Rights.SERVER, Rights.ALL),
         Stream.of(Rights.values())
-            .filter(role -> role != Rights.ALL)
-            .anyMatch(
-                role ->
-                    Hello.Purpose.REPLICATION.isOpenTo(role) && Hello.Purpose.RAFT.isOpenTo(role)));
+            .filter(Hello.Purpose.REPLICATION::isOpenTo)
+            .filter(Hello.Purpose.RAFT::isOpenTo)
+            .toList());
   }
 }

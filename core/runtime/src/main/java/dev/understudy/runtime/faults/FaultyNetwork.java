@@ -5,7 +5,7 @@ import dev.understudy.env.Connection;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Network;
 import dev.understudy.env.Receiver;
-import dev.understudy.env.Rights;
+import dev.understudy.env.Identity;
 import dev.understudy.runtime.Severable;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -171,8 +171,8 @@ final class FaultyNetwork implements Network {
     }
 
     @Override
-    public Rights rights() {
-      return inner().rights();
+    public Identity identity() {
+      return inner().identity();
     }
 
     @Override

@@ -27,7 +27,7 @@ public final class StartNotice implements Channel.Handler<ReportMessage> {
   public StartNotice(Environment env, int node, List<Address> managers, BooleanSupplier isOpen) {
     this.env = env;
     // Only the disk can tell the node's cluster and life.
-    this.switchboard = new Switchboard(env, 0, Member.NOBODY);
+    this.switchboard = new Switchboard(env, 0, new Member(node, 0, 0));
     this.node = node;
     this.managers = managers;
     this.isOpen = isOpen;

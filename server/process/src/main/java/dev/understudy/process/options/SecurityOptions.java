@@ -1,9 +1,9 @@
 package dev.understudy.process.options;
 
+import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.Tls;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,21 +23,12 @@ public final class SecurityOptions {
 
   /** Loads the keys of a role, if TLS is on. */
   public Security security(Rights role) {
-    return new Security(keys == null ? null : Tls.load(keys, issued(role, keys)), insecure);
+    return security(Identity.any(role));
   }
 
-  /** Earlier keys have no pair for gateways, and their authority cannot issue one any more. */
-  private static Rights issued(Rights role, Path keys) {
-    if (role == Rights.GATEWAY
-        && Files.notExists(keys.resolve("gateway.pem"))
-        && Files.exists(keys.resolve("server.pem"))) {
-      System.err.println(
-          "Warning: "
-              + keys
-              + " has no gateway.pem, so this process uses the server's keys, with which it could act as a node. Renew the keys.");
-      return Rights.SERVER;
-    }
-    return role;
+  /** Loads the keys of one node or manager, if TLS is on. */
+  public Security security(Identity process) {
+    return new Security(keys == null ? null : Tls.load(keys, process), insecure);
   }
 
   /** The same options, for a process that this one starts. */

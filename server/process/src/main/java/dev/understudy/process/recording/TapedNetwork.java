@@ -1,5 +1,6 @@
 package dev.understudy.process.recording;
 
+import dev.understudy.env.Identity;
 import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Network;
@@ -113,8 +114,12 @@ final class TapedNetwork implements Network {
 
     @Override
     @SuppressWarnings("EnumOrdinal")
-    public Rights rights() {
-      return RIGHTS[(int) tape.number(Item.ASK_CONNECTION, () -> real().rights().ordinal())];
+    public Identity identity() {
+      Rights rights =
+          RIGHTS[(int) tape.number(Item.ASK_CONNECTION, () -> real().identity().rights().ordinal())];
+      return rights.namesItsHolder()
+          ? new Identity(rights, (int) tape.number(Item.ASK_CONNECTION, () -> real().identity().id()))
+          : Identity.any(rights);
     }
 
     @Override

@@ -44,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  * operators and servers only.
  */
 public final class WebServer implements AutoCloseable {
-  private static final Set<Rights> MAY_LOOK = Set.of(Rights.OPERATOR, Rights.SERVER);
+  private static final Set<Rights> MAY_LOOK =
+      Set.of(Rights.OPERATOR, Rights.SERVER, Rights.NODE, Rights.MANAGER);
   private static final int MAX_CONNECTIONS = 256;
   private static final long CONNECTION_SECONDS = 30;
 
@@ -156,7 +157,7 @@ public final class WebServer implements AutoCloseable {
 
     private static boolean mayLook(@Nullable SslHandler tls) {
       try {
-        return tls == null || MAY_LOOK.contains(Tls.rightsOf(tls.engine().getSession()));
+        return tls == null || MAY_LOOK.contains(Tls.identityOf(tls.engine().getSession()).rights());
       } catch (SSLPeerUnverifiedException anonymous) {
         return false;
       }
