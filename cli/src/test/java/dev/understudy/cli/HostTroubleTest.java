@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class HostTroubleTest {
   @TempDir private Path scratch;
-  private final int port = FreePorts.firstOf(1);
+  private final int port = FreePorts.firstOf(2);
 
   private Run manager(String script) throws IOException {
     return Run.inShell(
@@ -42,7 +42,8 @@ class HostTroubleTest {
         port,
         "--managers=127.0.0.1:" + port,
         "--init",
-        "--nodes=3",
+        "--nodes=1",
+"--replicas=1",
         "--partitions=1");
   }
 
@@ -69,6 +70,49 @@ class HostTroubleTest {
     try (Run manager = manager(fill + "; exec \"$@\"").awaitOutput("is ready")) {
       manager.process().destroy();
       manager.exits(0);
+    }
+  }
+
+  @Test
+  void filesThatTakeMostDescriptorsLeaveRoomForClients() throws Exception {
+    String files = "ulimit -n 2000; for i in {1..1550}; do exec {fd}</dev/null; done";
+    try (Run manager = manager(files + "; exec \"$@\"").awaitOutput("is ready")) {
+      String status = Run.start(scratch, "status", "--cluster=127.0.0.1:" + port).ends();
+      assertTrue(status.contains("led by manager:0"), status);
+      assertTrue(new File("/proc/" + manager.process().pid() + "/fd").list().length > 1500);
+    }
+  }
+
+  @Test
+  void aFullStandardOutputHoldsUpNoCall() throws Exception {
+    String source =
+        """
+        import dev.understudy.api.*;
+        public class Impl implements Loud {
+          public Impl(Store store) {}
+          public int say(String key) { System.out.println(key); return 7; }
+        }
+        interface Loud { @Write int say(@Key String key); }
+        """;
+    String pipe = "'" + scratch.resolve("pipe") + "'";
+    String fill = "mkfifo " + pipe + "; exec 1<>" + pipe + "; head -c 65536 /dev/zero";
+    try (Run manager = manager("exec \"$@\"").awaitOutput("is ready");
+        Run node =
+            Run.inShell(
+                fill + "; exec \"$@\"",
+                scratch,
+                "node",
+                "--id=0",
+                "--rack=0",
+                "--store=memory",
+                "--service=Impl",
+                "--classpath=" + Run.compile(scratch, source),
+                "--dir=" + scratch.resolve("node"),
+                "--port=" + (port + 1),
+                "--managers=127.0.0.1:" + port)) {
+      manager.awaitOutput("laid out");
+      assertEquals("7", Run.start(scratch, "call", "--cluster=127.0.0.1:" + port, "say", "k").exits(0));
+      assertTrue(node.process().isAlive());
     }
   }
 

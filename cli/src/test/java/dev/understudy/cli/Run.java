@@ -74,6 +74,12 @@ record Run(Process process, Path out, Path err) implements AutoCloseable {
     return Files.readString(out).strip();
   }
 
+  /** Waits for the end, with any code, and returns all that it said. */
+  String ends() throws IOException, InterruptedException {
+    process.waitFor();
+    return output();
+  }
+
   JsonNode json() throws IOException, InterruptedException {
     return new ObjectMapper().readTree(exits(0).lines().reduce("", (earlier, last) -> last));
   }

@@ -180,10 +180,12 @@ final class Dispatcher implements NodeConnection.Listener {
   private void resendIfForgotten(Lane lane, long now) {
     Call oldest = lane.oldest();
     NodeConnection link = oldest.link;
+    // A link that is leaving would send nothing again, and close before the answer came.
     if (link != null
+        && !link.isLeaving()
         && now - oldest.sentNanos >= links.pace.beyondUsual(RESEND_AFTER_NANOS)
         && link.isDrained()
-        && (lane.relayed || !link.carriesLargeMessages(now))) {
+        && (lane.relayed || !link.mayBeBehindLargeMessages(oldest, now))) {
       env.reached("client resends an unanswered call");
       lane.relayChoice++;
       lane.recall(false);

@@ -166,9 +166,9 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
     return heardNanos > nanos;
   }
 
-  /** Whether an answer may be late only because it waits behind large messages. */
-  boolean carriesLargeMessages(long now) {
-    return now - largeAnswerNanos < FIRST_PATIENCE_NANOS || upload.isRecent(now);
+  /** Whether the call's answer may be late only because it waits behind large messages. */
+  boolean mayBeBehindLargeMessages(Call call, long now) {
+    return now - largeAnswerNanos < FIRST_PATIENCE_NANOS || upload.mayDelay(call, now);
   }
 
   boolean isDrained() {

@@ -29,6 +29,9 @@ final class NodeConnections {
   /** After this, calls that are still open on a link whose turn is over are sent again later. */
   private static final long DRAIN_NANOS = 6_000_000_000L;
 
+  /** The same after a turn that ended so. Any longer, and other nodes would wait over 15 s. */
+  private static final long LONG_DRAIN_NANOS = 12_000_000_000L;
+
   final Environment env;
   final NodeConnection.Listener listener;
   final Pace pace = new Pace();
@@ -46,6 +49,7 @@ final class NodeConnections {
   private final Map<Integer, NodeConnection> leastRecentFirst =
       new LinkedHashMap<>(16, 0.75f, true);
   private final Set<Integer> waitingNodes = new LinkedHashSet<>();
+  private final Set<Integer> cutShortNodes = new LinkedHashSet<>();
   private final Set<NodeConnection> leaving = new LinkedHashSet<>();
   private final ArrayDeque<NodeConnection> due = new ArrayDeque<>();
   private final Runnable sendDue = this::sendDue;
@@ -103,11 +107,14 @@ final class NodeConnections {
             .limit(waitingNodes.size() - leaving.size())
             .toList();
     for (NodeConnection link : oldest) {
-      link.leavesNanos = now + DRAIN_NANOS;
+      link.leavesNanos = now + (cutShortNodes.remove(link.node) ? LONG_DRAIN_NANOS : DRAIN_NANOS);
       leaving.add(link);
     }
     for (NodeConnection link : List.copyOf(leaving)) {
       if (link.openCalls == 0 || now >= link.leavesNanos) {
+        if (link.openCalls > 0) {
+          cutShortNodes.add(link.node);
+        }
         leaving.remove(link);
         leastRecentFirst.remove(link.node);
         link.close();

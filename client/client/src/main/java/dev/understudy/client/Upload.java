@@ -57,7 +57,8 @@ final class Upload {
         && channel.unacknowledgedNanos() < CUT_OFF_NANOS;
   }
 
-  boolean isRecent(long now) {
-    return sentNanos != 0 && now - sentNanos < REPLICATION_NANOS;
+  /** Later uploads do not lengthen a call's wait, or a stream of them would make it endless. */
+  boolean mayDelay(Call call, long now) {
+    return sentNanos != 0 && now - Math.min(sentNanos, call.sentNanos) < REPLICATION_NANOS;
   }
 }

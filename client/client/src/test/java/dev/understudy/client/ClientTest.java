@@ -1,5 +1,8 @@
 package dev.understudy.client;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Arrays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -318,6 +321,35 @@ class ClientTest {
     for (int count : answers) {
       assertTrue(count > 100, count + " answers");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 7})
+  void aSlowCallIsAnsweredThoughItsConnectionMustTakeTurns(int seconds) {
+    cluster.routes = p -> new Route(1, p % 3, List.of());
+    cluster.nodes.forEach(node -> node.answerAfterNanos = 3_000_000);
+    primary.answerAfterNanos = ofSeconds(seconds).toNanos();
+    Client client =
+        cluster.connect(new ClientSettings(ofSeconds(30).toNanos(), 1000, 1 << 20, 1, false));
+    int[] answers = new int[12];
+    for (int key = 0; key < answers.length; key++) {
+      keepWriting(client, key, answers);
+    }
+    world.runFor(ofSeconds(60));
+    assertEquals(List.of(), outcomes);
+    assertTrue(Arrays.stream(answers).allMatch(count -> count > 1), Arrays.toString(answers));
+  }
+
+  @Test
+  void aForgottenCallIsSentAgainThoughLargeOnesKeepPassing() {
+    Client client = cluster.connect(ClientSettings.DEFAULTS);
+    primary.script = request -> primary.requests == 1 ? null : Status.OK;
+    client.write("forgotten", COMMAND, record);
+    for (int second = 0; second < 31; second++) {
+      world.runFor(ofSeconds(1));
+      client.write("large", new byte[100_000], (outcome, body) -> {});
+    }
+    assertEquals(List.of(Outcome.OK), outcomes);
   }
 
   private void keepWriting(Client client, int key, int[] answers) {

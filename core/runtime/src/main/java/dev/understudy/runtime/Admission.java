@@ -1,5 +1,6 @@
 package dev.understudy.runtime;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.HashSet;
@@ -11,12 +12,18 @@ import java.util.Set;
  * without room for its peers, or without descriptors for its files.
  *
  * <p>Linux gives out the lowest free descriptor. So a connection's own number shows how many the
- * whole process is using, and refusing the high numbers keeps those free.
+ * whole process is using, and refusing the high numbers keeps those free. A few connections need
+ * leave only a few, or a store with many files would shut everybody out.
  */
 final class Admission {
   private static final int LEAST_STRANGERS = 1024;
   private static final long LARGEST_RESERVE = 4096;
   private static final String FEW_DESCRIPTORS = "too few file descriptors are left (ulimit -n)";
+
+  /** Of all loops, since they share the descriptors. */
+  private static final AtomicInteger ACCEPTED = new AtomicInteger();
+
+  private static final AtomicInteger CLIENTS = new AtomicInteger();
 
   private final int maxClients;
   private final long descriptors;
@@ -40,7 +47,8 @@ final class Admission {
 
   /** The oldest stranger makes room, since a peer greets at once and would be the newest. */
   void onAccepted(NettyConnection connection) {
-    boolean scarce = connection.descriptor() >= descriptors - reserve;
+    int accepted = ACCEPTED.incrementAndGet();
+    boolean scarce = connection.descriptor() >= descriptors - Math.min(reserve, accepted);
     if (!strangers.isEmpty()
         && (scarce || strangers.size() >= Math.max(LEAST_STRANGERS, maxClients))) {
       NettyConnection oldest = strangers.iterator().next();
@@ -62,15 +70,18 @@ final class Admission {
   void onClient(NettyConnection connection) {
     if (clients.size() >= maxClients) {
       connection.reject("at the limit of " + maxClients + " clients (--max-connections)");
-    } else if (connection.descriptor() >= descriptors - 2 * reserve) {
+    } else if (connection.descriptor() >= descriptors - Math.min(2 * reserve, 3L * CLIENTS.get())) {
       connection.reject(FEW_DESCRIPTORS);
-    } else {
-      clients.add(connection);
+    } else if (clients.add(connection)) {
+      CLIENTS.incrementAndGet();
     }
   }
 
   void onClosed(NettyConnection connection) {
     strangers.remove(connection);
-    clients.remove(connection);
+    ACCEPTED.decrementAndGet();
+    if (clients.remove(connection)) {
+      CLIENTS.decrementAndGet();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.understudy.runtime;
 
+import java.util.List;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.OutputStream;
@@ -10,17 +11,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A server's standard error, written by a thread of its own, so that a reader that has stopped
+ * A server's standard error or output, written by a thread of its own, so that a reader that has stopped
  * holds up no loop. What does not fit meanwhile is dropped, and a later line says how much.
  */
 public final class LogPipe extends OutputStream {
   private static final long MAX_WAITING_BYTES = 4 << 20;
   private static final long LAST_WORDS_SECONDS = 1;
 
-  private static volatile @Nullable LogPipe installed;
+  private static volatile List<LogPipe> installed = List.of();
 
   private final PrintStream sink;
   private final ExecutorService writer =
@@ -34,9 +34,11 @@ public final class LogPipe extends OutputStream {
 
   /** From now on the process must call {@link #drain} before it ends. */
   public static void install() {
-    LogPipe pipe = new LogPipe(new FileOutputStream(FileDescriptor.err));
-    installed = pipe;
-    System.setErr(new PrintStream(pipe, false, StandardCharsets.UTF_8));
+    LogPipe err = new LogPipe(new FileOutputStream(FileDescriptor.err));
+    LogPipe out = new LogPipe(new FileOutputStream(FileDescriptor.out));
+    installed = List.of(err, out);
+    System.setErr(new PrintStream(err, false, StandardCharsets.UTF_8));
+    System.setOut(new PrintStream(out, false, StandardCharsets.UTF_8));
   }
 
   @Override
@@ -77,12 +79,12 @@ public final class LogPipe extends OutputStream {
     return dropped;
   }
 
-  /** Waits briefly for what the installed pipe, if any, has not written yet. */
+  /** Waits briefly for what the installed pipes, if any, have not written yet. */
   public static void drain() {
-    LogPipe pipe = installed;
-    if (pipe != null) {
-      pipe.written().completeOnTimeout(true, LAST_WORDS_SECONDS, TimeUnit.SECONDS).join();
-    }
+    installed.stream()
+        .map(pipe -> pipe.written().completeOnTimeout(true, LAST_WORDS_SECONDS, TimeUnit.SECONDS))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   CompletableFuture<Boolean> written() {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RealEnvironment implements Environment, Executor, AutoCloseable {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-  private final Loop loop;
+  final Loop loop;
   private final NettyNetwork network;
   private final @Nullable LaneDisk disk;
   private final MappedMemory bootMemory;
@@ -89,14 +89,6 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   @Override
   public void execute(Runnable task) {
     loop.execute(task);
-  }
-
-  /**
-   * As {@link #execute}, for a thread that is about to wait for the result anyway. If the loop
-   * sleeps, that thread takes the turn in its place, with whatever callbacks follow from the task.
-   */
-  public void runSoonest(Runnable task) {
-    loop.runSoonest(task);
   }
 
   /** Computes a value on the loop, for another thread. An exception goes to the caller only. */

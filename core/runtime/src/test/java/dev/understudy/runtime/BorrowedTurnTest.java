@@ -44,7 +44,7 @@ class BorrowedTurnTest {
     AtomicBoolean done = new AtomicBoolean();
     while (!done.get()) {
       LockSupport.parkNanos(100_000);
-      env.runSoonest(
+      env.loop.runSoonest(
           () -> {
             if (Thread.currentThread().equals(self)) {
               done.set(true);
@@ -85,7 +85,7 @@ class BorrowedTurnTest {
       new Thread(() -> borrowing(env, hold)).start();
       assertEquals("borrowed", next(events));
       peer.getOutputStream().write(new byte[] {0, 0, 0, 1, 7});
-      env.runSoonest(() -> events.add("second borrower"));
+      env.loop.runSoonest(() -> events.add("second borrower"));
       assertNull(heard.frames.poll(200, TimeUnit.MILLISECONDS));
       assertNull(events.poll());
       release.complete(null);
@@ -118,10 +118,10 @@ class BorrowedTurnTest {
                   };
               switch (random.nextInt(3)) {
                 case 0 -> env.execute(send);
-                case 1 -> env.runSoonest(send);
+                case 1 -> env.loop.runSoonest(send);
                 default -> {
                   LockSupport.parkNanos(100_000);
-                  env.runSoonest(send);
+                  env.loop.runSoonest(send);
                 }
               }
               if (number == frames / 2) {
