@@ -43,7 +43,7 @@ class HostTroubleTest {
         "--managers=127.0.0.1:" + port,
         "--init",
         "--nodes=1",
-"--replicas=1",
+        "--replicas=1",
         "--partitions=1");
   }
 
@@ -111,7 +111,8 @@ class HostTroubleTest {
                 "--port=" + (port + 1),
                 "--managers=127.0.0.1:" + port)) {
       manager.awaitOutput("laid out");
-      assertEquals("7", Run.start(scratch, "call", "--cluster=127.0.0.1:" + port, "say", "k").exits(0));
+      assertEquals(
+          "7", Run.start(scratch, "call", "--cluster=127.0.0.1:" + port, "say", "k").exits(0));
       assertTrue(node.process().isAlive());
     }
   }

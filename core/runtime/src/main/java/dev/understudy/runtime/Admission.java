@@ -1,11 +1,11 @@
 package dev.understudy.runtime;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Decides which accepted connections one loop keeps, so that no crowd of clients can leave it

@@ -101,8 +101,7 @@ public final class Keys {
       throws IOException, GeneralSecurityException, OperatorCreationException {
     String name = Tls.fileOf(holder);
     KeyPair pair = newPair();
-    X509v3CertificateBuilder draft =
-        draft(new X500Name(Subjects.of(holder)), pair);
+    X509v3CertificateBuilder draft = draft(new X500Name(Subjects.of(holder)), pair);
     KeyPurposeId[] uses = {KeyPurposeId.id_kp_clientAuth};
     if (holder.rights().isServer() || holder.rights() == Rights.GATEWAY) {
       uses = new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};

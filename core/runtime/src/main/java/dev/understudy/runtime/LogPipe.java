@@ -1,20 +1,20 @@
 package dev.understudy.runtime;
 
-import java.util.List;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A server's standard error or output, written by a thread of its own, so that a reader that has stopped
- * holds up no loop. What does not fit meanwhile is dropped, and a later line says how much.
+ * A server's standard error or output, written by a thread of its own, so that a reader that has
+ * stopped holds up no loop. What does not fit meanwhile is dropped, and a later line says how much.
  */
 public final class LogPipe extends OutputStream {
   private static final long MAX_WAITING_BYTES = 4 << 20;

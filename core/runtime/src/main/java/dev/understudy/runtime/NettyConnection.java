@@ -1,7 +1,7 @@
 package dev.understudy.runtime;
 
-import dev.understudy.env.Identity;
 import dev.understudy.env.Connection;
+import dev.understudy.env.Identity;
 import dev.understudy.env.Network;
 import dev.understudy.env.Receiver;
 import dev.understudy.env.Rights;
@@ -308,7 +308,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
         reject(network.explainTls(handshake.cause()));
         return;
       }
-      Identity proved = Tls.identityOf(context.pipeline().get(SslHandler.class).engine().getSession());
+      Identity proved =
+          Tls.identityOf(context.pipeline().get(SslHandler.class).engine().getSession());
       if (dialed && !proved.rights().isServer()) {
         throw new SSLPeerUnverifiedException("the listener has no server's certificate");
       }

@@ -111,8 +111,7 @@ final class NettyNetwork implements Network {
         .group(loop.netty())
         .disableResolver()
         .channel(EpollSocketChannel.class)
-        .handler(
-            initializer(channel -> connection.attach(channel, tls)))
+        .handler(initializer(channel -> connection.attach(channel, tls)))
         .connect(address)
         .addListener(
             connected -> {

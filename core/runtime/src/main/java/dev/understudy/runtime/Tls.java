@@ -1,15 +1,14 @@
 package dev.understudy.runtime;
 
-import java.nio.file.Files;
 import dev.understudy.env.Identity;
-import java.util.function.Function;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.channel.Channel;
 import dev.understudy.env.Rights;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.lang.ref.WeakReference;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -28,9 +28,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Mutual TLS 1.3 under the cluster's own authority. A certificate's {@linkplain Subjects subject} names its
- * holder. New connections use the files as they were a second or two ago, and open ones end
- * when the other side's authority is no longer among them.
+ * Mutual TLS 1.3 under the cluster's own authority. A certificate's {@linkplain Subjects subject}
+ * names its holder. New connections use the files as they were a second or two ago, and open ones
+ * end when the other side's authority is no longer among them.
  */
 public final class Tls {
   static final String AUTHORITY = "ca";
@@ -111,7 +111,11 @@ public final class Tls {
   /** When the certificates in use expire, by their file's name. */
   public Map<String, Instant> expiries() {
     Credentials now = current;
-    return Map.of(now.own.file().getFileName().toString(), now.own.end(), AUTHORITY + ".pem", now.authority.end());
+    return Map.of(
+        now.own.file().getFileName().toString(),
+        now.own.end(),
+        AUTHORITY + ".pem",
+        now.authority.end());
   }
 
   /** A blocked read of the files must hold up no loop, so they have a thread of their own. */

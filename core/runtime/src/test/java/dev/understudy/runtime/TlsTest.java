@@ -1,20 +1,17 @@
 package dev.understudy.runtime;
 
-import javax.net.ssl.SSLPeerUnverifiedException;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import dev.understudy.env.Connection;
-import dev.understudy.env.Identity;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static dev.understudy.runtime.Loops.next;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.env.Address;
+import dev.understudy.env.Connection;
+import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,7 +22,10 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.bouncycastle.asn1.x509.Extension;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;

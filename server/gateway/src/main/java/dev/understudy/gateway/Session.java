@@ -228,8 +228,9 @@ final class Session extends ChannelInboundHandlerAdapter
     exchanges.add(exchange);
     pipelinedBytes += command.bytes();
     exchange.resp3 = housekeeping.speaksResp3();
-    if (exchange.invocation != null && !failedKeys.admit(exchange.invocation)) {
-      exchange.refuse(BEHIND_FAILURE);
+    if (exchange.invocation != null
+        && !failedKeys.admit(exchange.invocation, queues.containsKey(exchange.invocation.key()))) {
+      refuseBehindFailure(exchange);
     }
     if (exchange.invocation == null) {
       flushSoon();
@@ -371,7 +372,7 @@ final class Session extends ChannelInboundHandlerAdapter
     Catalog.Invocation call = Objects.requireNonNull(exchange.invocation);
     KeyQueue<Exchange> queue = Objects.requireNonNull(queues.get(call.key()));
     queue.onDone(exchange);
-    queue.refuseWaiting(behind -> behind.refuse(BEHIND_FAILURE));
+    queue.refuseWaiting(this::refuseBehindFailure);
     exchange.invocation = null;
     exchange.reply =
         outcome == Outcome.REFUSED
@@ -383,6 +384,11 @@ final class Session extends ChannelInboundHandlerAdapter
     }
     advance(call.key());
     flushSoon();
+  }
+
+  private void refuseBehindFailure(Exchange exchange) {
+    failedKeys.onRefused(Objects.requireNonNull(exchange.invocation), exchange.position);
+    exchange.refuse(BEHIND_FAILURE);
   }
 
   private boolean hold(Exchange exchange, boolean repeatable, int bytes) {

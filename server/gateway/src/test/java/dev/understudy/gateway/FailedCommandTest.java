@@ -52,9 +52,9 @@ class FailedCommandTest extends GatewayFixture {
   }
 
   @Test
-  void repeatingTheFailedWriteUnderItsIdOpensTheKeyAgain() throws Exception {
+  void repeatingTheFailedWritesUnderTheirIdsOpensTheKeyAgain() throws Exception {
     RespClient client = connect();
-    String[] pipeline = {"DOCS.PUT d 1 ID " + RespClient.newId(), "DOCS.PUT d 2"};
+    String[] pipeline = {"DOCS.PUT d 1 ID " + RespClient.newId(), put(2)};
     client.send(pipeline);
     StubCluster.Call first = cluster.nextCall();
     echo();
@@ -62,6 +62,49 @@ class FailedCommandTest extends GatewayFixture {
     client.read(2);
     client.send(pipeline);
     assertEquals(List.of("[d, 1]", "[d, 2]"), client.read(2));
+    assertEquals("[d, 3]", client.ask("DOCS.PUT d 3"));
+  }
+
+  private static String put(int number) {
+    return "DOCS.PUT d " + number + " ID " + RespClient.newId();
+  }
+
+  /** A connection on which the first of those commands has failed, and so all of them. */
+  private RespClient afterFailureOf(String... pipeline) throws Exception {
+    RespClient client = connect();
+    client.send(pipeline);
+    StubCluster.Call first = cluster.nextCall();
+    echo();
+    first.refuse();
+    client.read(pipeline.length);
+    return client;
+  }
+
+  @Test
+  void aRetryDoesNotOpenTheKeyForWhatIsBehindOtherFailures() throws Exception {
+    String first = put(1);
+    RespClient client = afterFailureOf(first, put(2));
+    client.send(first, put(3));
+    assertEquals("[d, 1]", client.read());
+    assertStarts("-UNKNOWN", client.read());
+  }
+
+  @Test
+  void aWriteWithoutAnIdCannotBeToldFromANewOneAndKeepsTheKeyClosed() throws Exception {
+    String first = put(1);
+    RespClient client = afterFailureOf(first, "DOCS.PUT d 2");
+    client.send(first, "DOCS.PUT d 2");
+    assertStarts("-REFUSED", client.read(2).get(1));
+  }
+
+  @Test
+  void aRetryThatFailsAgainIsNotOvertakenByTheNext() throws Exception {
+    String[] pipeline = {put(1), put(2)};
+    RespClient client = afterFailureOf(pipeline);
+    cluster.script = StubCluster.Call::refuse;
+    assertStarts("-UNKNOWN", client.ask(pipeline[0]));
+    echo();
+    assertStarts("-UNKNOWN", client.ask(pipeline[1]));
   }
 
   @Test

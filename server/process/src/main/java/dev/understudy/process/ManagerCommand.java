@@ -1,7 +1,7 @@
 package dev.understudy.process;
 
-import dev.understudy.env.Rights;
 import dev.understudy.env.Identity;
+import dev.understudy.env.Rights;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.ManagerOptions;
 import dev.understudy.process.recording.Program;

@@ -1,9 +1,9 @@
 package dev.understudy.process;
 
-import dev.understudy.env.Rights;
-import dev.understudy.env.Identity;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Identity;
 import dev.understudy.env.Pacing;
+import dev.understudy.env.Rights;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.options.StoreKind;

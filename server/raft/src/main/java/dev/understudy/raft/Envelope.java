@@ -1,12 +1,12 @@
 package dev.understudy.raft;
 
-import dev.understudy.protocol.wire.Restricted;
-import dev.understudy.env.Identity;
 import dev.understudy.env.Address;
+import dev.understudy.env.Identity;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Records;
+import dev.understudy.protocol.wire.Restricted;
 
 /** A message and its sender, whose mark rides on everything that it says. */
 record Envelope(Sender from, RaftMessage message) implements Restricted {

@@ -1,7 +1,7 @@
 package dev.understudy.emulator;
 
-import dev.understudy.env.Identity;
 import dev.understudy.env.Connection;
+import dev.understudy.env.Identity;
 import dev.understudy.env.Network;
 import dev.understudy.env.Pacing;
 import dev.understudy.env.Receiver;

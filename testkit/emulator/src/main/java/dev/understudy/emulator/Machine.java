@@ -1,9 +1,9 @@
 package dev.understudy.emulator;
 
-import dev.understudy.env.Rights;
-import dev.understudy.env.Identity;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Identity;
+import dev.understudy.env.Rights;
 import dev.understudy.env.Work;
 import java.time.Duration;
 import java.util.function.Consumer;

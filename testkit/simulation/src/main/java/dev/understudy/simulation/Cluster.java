@@ -1,13 +1,13 @@
 package dev.understudy.simulation;
 
-import dev.understudy.env.Rights;
-import dev.understudy.env.Identity;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Identity;
 import dev.understudy.env.Pacing;
+import dev.understudy.env.Rights;
 import dev.understudy.log.LogSettings;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.Manager;

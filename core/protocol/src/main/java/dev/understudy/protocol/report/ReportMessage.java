@@ -1,14 +1,13 @@
 package dev.understudy.protocol.report;
 
-import dev.understudy.protocol.wire.Restricted;
-import dev.understudy.protocol.NodeIds;
-import dev.understudy.env.Rights;
-import dev.understudy.env.Identity;
 import dev.understudy.env.Address;
+import dev.understudy.env.Identity;
+import dev.understudy.env.Rights;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.StoppedReplica;
@@ -16,6 +15,7 @@ import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.wire.AboutPartition;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Family;
+import dev.understudy.protocol.wire.Restricted;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,14 @@
 package dev.understudy.protocol.wire;
 
-import java.util.Objects;
-import dev.understudy.env.Identity;
 import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
+import dev.understudy.env.Identity;
 import dev.understudy.env.Receiver;
 import dev.understudy.env.Rights;
 import dev.understudy.env.Work;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -235,7 +235,11 @@ public final class Channel<M> {
      */
     private void handle(M message) {
       if (holder != null && message instanceof Restricted some && !some.mayComeFrom(holder)) {
-        reject("the certificate of " + holder + " may not send that " + message.getClass().getSimpleName());
+        reject(
+            "the certificate of "
+                + holder
+                + " may not send that "
+                + message.getClass().getSimpleName());
         return;
       }
       try {

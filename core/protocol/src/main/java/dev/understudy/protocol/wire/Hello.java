@@ -1,9 +1,9 @@
 package dev.understudy.protocol.wire;
 
-import dev.understudy.protocol.NodeIds;
 import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
 
 /**
  * The first frame in each direction of every connection.

@@ -1,9 +1,9 @@
 package dev.understudy.protocol.wire;
 
-import dev.understudy.env.Identity;
 import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Identity;
 import dev.understudy.env.Receiver;
 import dev.understudy.env.Rights;
 import dev.understudy.protocol.Member;

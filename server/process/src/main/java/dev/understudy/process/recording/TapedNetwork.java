@@ -1,8 +1,8 @@
 package dev.understudy.process.recording;
 
-import dev.understudy.env.Identity;
 import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
+import dev.understudy.env.Identity;
 import dev.understudy.env.Network;
 import dev.understudy.env.Receiver;
 import dev.understudy.env.Rights;
@@ -116,9 +116,11 @@ final class TapedNetwork implements Network {
     @SuppressWarnings("EnumOrdinal")
     public Identity identity() {
       Rights rights =
-          RIGHTS[(int) tape.number(Item.ASK_CONNECTION, () -> real().identity().rights().ordinal())];
+          RIGHTS[
+              (int) tape.number(Item.ASK_CONNECTION, () -> real().identity().rights().ordinal())];
       return rights.namesItsHolder()
-          ? new Identity(rights, (int) tape.number(Item.ASK_CONNECTION, () -> real().identity().id()))
+          ? new Identity(
+              rights, (int) tape.number(Item.ASK_CONNECTION, () -> real().identity().id()))
           : Identity.any(rights);
     }
 
