@@ -27,6 +27,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Suspicion time against false failovers](suspicion-time.md)
 - [Early verdicts](early-verdicts.md)
 - [Weighing complaints](weighing-complaints.md)
+- [Finding out which machines a primary reaches](surveys.md)
 - [A leader that reaches its peers and not the nodes](deaf-leader.md)
 - [How a client finds the new primary](client-failover.md)
 - [How a client finds its cluster, and finds it again](finding-the-cluster.md)

@@ -1,7 +1,16 @@
-# Busy links that lose a little pass for cuts
+# Busy links that lose a little passed for cuts
 
-Found by seeds 940003239 (one copy beside a second machine) and 940017959 (P4). Links lose 2% of their packets and add 20 ms, under writes of up to 2 MB or 250 requests a second. Live nodes report that they get nowhere with each other, so members are dismissed and the primary changes again and again. In the first seed the partition then goes on alone; in the second a write waits too long. That queues on the links cause the reports is inferred, not measured.
+**Found by** seeds 940003239 (one copy beside a second machine) and 940017959 (P4) of `d25bd863`. Links lose 2% of their packets and add 20 ms, under writes of up to 2 MB or 250 requests a second.
 
-Tests: `OpenScenariosTest.largeWritesOnLossyLinksStayOnTwoMachines` and `aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks`.
+**Cause.** Heartbeats waited for seconds behind entries, so live nodes complained of each other again and again. Complaints through 3 s counted as a lasting cut, and the partition went on alone.
+Each complaint also made the last two nodes swap roles, and every new term added retried writes to the queue.
 
-Open: no fix was tried, for lack of time. The scenarios are not shrunk. 6434e623 fails the first seed as P4 and passes the second.
+**Fix.** Only a [survey](../surveys.md) makes a live machine absent. Where there is no third machine, the two swap only once a survey has missed.
+In eight runs of two such nodes after an outage of 10 s, the longest wait fell from 23 s to 16 s, the outage included.
+
+**What remains** is load beyond what the link carries. In seed 950006263 of `014d4fa8`, which has the same workload as the first, a stand-in received 2.9 MB in 8.3 s. That is 350 KB/s, where the clients offer about 750.
+Such writes now wait, and stay on two machines. `OpenScenariosTest.largeWritesOnLossyLinksAreSavedInTime` is expected to fail.
+
+**Cost.** A primary that is cut from the only other machine, and from its clients, is replaced 2 s later.
+
+**Tests.** `GoingAloneTest.aFullLinkThatLosesPacketsIsNoCut`, `CutNodesTest.aShortCutBetweenTheLastTwoMovesNoRole`, and `OpenScenariosTest.aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks`.

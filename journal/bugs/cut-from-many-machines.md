@@ -1,17 +1,14 @@
-# A last member that is cut from many machines does not go on in time
+# A last member that was cut from many machines did not go on in time
 
-**Found by** exploration, once the check of P4 counted a machine that the primary cannot reach as absent. **It is not fixed.**
+**Found by** exploration, once the check of P4 counted a machine that the primary cannot reach as absent.
 
-**How it showed.** On `d25bd863`, in seed 940017231, a node that was cut from eight others went on alone after 17 s. On `014d4fa8`, in seed 950007391, a read waited 71 s.
-The first is a regression: 6434e623 passes that scenario with four seeds of four, and this build with none. Which of the changes to cuts and stand-ins caused it is not known.
-They stay, since the waits that they ended were longer and took fewer faults.
+**How it showed.** On `d25bd863`, in seed 940017231, a node that was cut from eight others went on alone after 17 s, which 6434e623 did in time. On `014d4fa8` a read waited 71 s in seed 950007391,
+and seeds 950005158, 950016789, 950018548, 950018969 and 950021744 had the same fault: a last member cut from six or eight other nodes.
 
-**Cause,** from those two traces. Going on alone needs a lasting cut to every other machine at once. Stand-ins are tried about one a second, so with many machines
-that takes too long, or the first cuts are forgotten before the last is known.
+**Cause.** Going on alone needed a lasting cut to every other machine at once. The only test of a link was to name its far end as a stand-in, about one a second, so the first cuts were forgotten before the last was known.
 
-**Left to try.** Count a primary that has failed with several different stand-ins in a row as cut from all.
+**Fix.** The managers ask the primary to [survey](../surveys.md) the machines, all at once.
 
-**Not traced.** The other seeds that fail P4 on healthy hardware: 950001681, 950005158, 950006263, 950016789, 950018548, 950018969, 950021744 and five more on `014d4fa8`.
-Most of those named have a lasting cut. Seed 950045011 goes on alone beside a second machine.
+**Cost.** A primary that lacks a second machine for over 1 s makes up to 16 connections a second, and up to 1,024 dials while nobody answers.
 
-**Tests,** expected to fail: `OpenScenariosTest.aLastMemberThatNoNodeHearsGoesOnInTime` and `GoingAloneTest.theLastMemberGoesOnInTimeThoughItIsCutFromManyMachines`.
+**Tests.** `GoingAloneTest.theLastMemberGoesOnInTimeThoughItIsCutFromManyMachines`, on 12 and 100 nodes, `theOnlyOneOfManyMachinesThatItReachesStandsIn`, and `OpenScenariosTest.aLastMemberThatNoNodeHearsGoesOnInTime`.

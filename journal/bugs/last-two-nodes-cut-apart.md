@@ -12,7 +12,7 @@ No rule of the model changes: it already lets any primary propose itself alone, 
 
 A throwaway story with random cuts among two to five nodes then waited too long in 10 of 400 seeds, all with nearly every link cut. A node that is outvoted left no record of a cut, and each such verdict began its 5 s of absence anew. With that mended none failed, and the longest wait was under 13 s. `soDoThreeThatAreAllCutApart` guards it.
 
-**Still open.** If the other two also have hung disks and one of them leads, they give up after 7.5 s, and only then do the last node's 8 s begin. `HungDiskTest.theLastGoodNodeGoesOnInTimeIfItWasABackup` is expected to fail. The client would have to say how long its write has waited.
+**Since then** a [survey](../surveys.md) decides which machines are absent, and [the wait passes to a successor](two-nodes-cut-apart-beside-a-hung-disk-go-on-late.md).
 
 **Cost.** During such a cut writes rest on one disk, where they used to wait.
 

@@ -205,6 +205,10 @@ final class Leadership implements NodeLinks.Listener {
           () ->
               link.send(
                   new ReportMessage.Confirmed(confirm.askedNanos(), view.entry().lastChange())));
+    } else if (message instanceof ReportMessage.Surveyed answer) {
+      judges.surveys().onSurveyed(view, answer);
+    } else if (message instanceof ReportMessage.Waited waited) {
+      planner.onWaited(waited);
     } else if (message instanceof ReportMessage.Resync resync) {
       pusher.resync(view, resync.syncedVersion(), resync.held());
     } else if (message instanceof ReportMessage.Newer newer) {

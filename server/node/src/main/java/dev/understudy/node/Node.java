@@ -209,6 +209,13 @@ public final class Node {
     }
 
     @Override
+    public void onWaited(int partition, long term, long nanos) {
+      if (replicas != null) {
+        replicas.onWaited(partition, term, nanos);
+      }
+    }
+
+    @Override
     public void onRegistered(
         long version, int partitionCount, List<Long> provenBoots, List<Config> configs) {
       partitions = partitionCount;

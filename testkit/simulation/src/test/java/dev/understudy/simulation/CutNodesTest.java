@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.operations.Event;
 import dev.understudy.simulation.trace.Step;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,18 @@ class CutNodesTest {
       story.awaitWhole(2);
       story.stop(story.primary(), Machine::kill);
       assertEquals(List.of("before", "alone"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void aShortCutBetweenTheLastTwoMovesNoRole() {
+    try (Story story = ofTwoNodes(1, 1)) {
+      long term = story.config().term();
+      Runnable heal = cut(story, 0, 1);
+      story.awaitEvent(Seen.decided(Event.Kind.CUT));
+      heal.run();
+      assertEquals(1L, story.client.append("after"));
+      assertEquals(term, story.config().term());
     }
   }
 

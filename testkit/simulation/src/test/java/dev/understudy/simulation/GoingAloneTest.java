@@ -10,11 +10,14 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.report.ReportMessage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a partition may save writes on one machine (rule 1). */
@@ -80,6 +83,64 @@ class GoingAloneTest {
     }
   }
 
+  @Test
+  void norDoesAWaitThatALaterTermHasEnded() {
+    try (Story story = new Story(1)) {
+      int first = story.primary();
+      story.backups().forEach(backup -> story.node(backup).drive().slow(ofMillis(100)));
+      StoryClient.Pending write = story.client.sendAppend("waits at a paused primary");
+      story.run(ofMillis(50));
+      story.node(first).pause();
+      story.backups().forEach(backup -> story.node(backup).drive().slow(ofMillis(1)));
+      assertEquals(1L, write.result());
+      story.run(ofSeconds(10));
+      story.node(first).resume();
+      story.awaitEvent(Seen.sent(ReportMessage.Waited.class));
+      story.stop(first, Machine::kill);
+      story.stop(story.primary(), Machine::kill);
+      assertWaitsAndGoesOnAlone(story);
+    }
+  }
+
+  /** More is offered than the link carries, so its ends complain of each other again and again. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aFullLinkThatLosesPacketsIsNoCut(long seed) {
+    try (Story story = new Story(seed, "fleet.replicas", 2, "fleet.racks", 2, "fleet.nodes", 2)) {
+      story.nodes().forEach(node -> node.degradeNetwork(0.02, ofMillis(20)));
+      for (int second = 0; second < 60; second++) {
+        story.client.sendAppend("x".repeat(1_000_000));
+        story.run(ofSeconds(1));
+        assertNotEquals(Config.Solo.TAKEN, story.config().solo());
+      }
+    }
+  }
+
+  /** Placement would choose from the one rack again and again. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void machinesThatHaveFailedAsStandInsDoNotKeepAnUntriedOneOut(long seed) {
+    try (Story story =
+        new Story(
+            seed,
+            "fleet.nodes",
+            9,
+            "fleet.racks",
+            3,
+            "fleet.replicas",
+            2,
+            "settings.min_copies",
+            2)) {
+      story.client.append("before");
+      int last = story.primary();
+      story.stop(story.backups().get(0), Machine::kill);
+      story.nodes().stream()
+          .filter(node -> node.rack() != story.node(last).rack())
+          .forEach(node -> node.degradeNetwork(0.4, ofMillis(20)));
+      assertEquals(2L, story.client.append("x".repeat(500_000)));
+    }
+  }
+
   private static void readFor(Story story, Duration time, Duration gap) {
     for (long read = 0; read < time.dividedBy(gap); read++) {
       story.client.send("unread", Story.USER);
@@ -97,17 +158,29 @@ class GoingAloneTest {
     assertEquals(2L, write.result());
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the other machines are tried one by one, and each must be seen to fail for 3 s",
-      withExceptions = AssertionError.class)
-  void theLastMemberGoesOnInTimeThoughItIsCutFromManyMachines() {
-    try (Story story = new Story(1, "fleet.nodes", 12, "fleet.replicas", 2)) {
+  @ParameterizedTest
+  @ValueSource(ints = {12, 100})
+  void theLastMemberGoesOnInTimeThoughItIsCutFromManyMachines(int nodes) {
+    try (Story story = new Story(1, "fleet.nodes", nodes, "fleet.replicas", 2)) {
       Machine last = story.node(story.primary());
       story.stop(story.backups().get(0), Machine::powerLoss);
       story.world.cut(
           List.of(last), story.nodes().stream().filter(node -> !node.equals(last)).toList());
       assertEquals(1L, story.client.sendAppend("waits for every machine's turn").result());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {17, 38, 59})
+  void theOnlyOneOfManyMachinesThatItReachesStandsIn(int reached) {
+    try (Story story = new Story(1, "fleet.nodes", 60, "fleet.replicas", 2)) {
+      Machine last = story.node(story.primary());
+      List<Machine> others = new ArrayList<>(story.nodes());
+      others.removeAll(List.of(last, story.node(reached)));
+      story.stop(story.backups().get(0), Machine::powerLoss);
+      story.world.cut(List.of(last), others);
+      assertEquals(1L, story.client.append("on two disks"));
+      assertEquals(List.of(reached), story.backups());
     }
   }
 }

@@ -19,7 +19,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only a sync shows that a disk has hung (L5), so a node with nothing to write must make one. */
 class HungDiskTest {
@@ -113,9 +112,6 @@ class HungDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the wait for a second machine starts only when the last good node leads",
-      withExceptions = AssertionError.class)
   void theLastGoodNodeGoesOnInTimeIfItWasABackup() {
     try (Story story = new Story(1, "fleet.replicas", 2)) {
       story.client.append("before");

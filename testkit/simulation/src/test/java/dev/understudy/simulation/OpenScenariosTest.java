@@ -17,27 +17,26 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class OpenScenariosTest {
   @Test
-  @ExpectedToFail(value = "no stand-in is ever reached", withExceptions = AssertionError.class)
   void aLastMemberThatNoNodeHearsGoesOnInTime() throws IOException {
     assertHolds("mute-last-member", 940017231);
   }
 
   @Test
-  @ExpectedToFail(value = "it goes on alone too late", withExceptions = AssertionError.class)
   void twoNodesCutApartBesideAHungDiskGoOnInTime() throws IOException {
     assertHolds("cut-pair-beside-hung-disk", 940018930);
   }
 
   @Test
-  @ExpectedToFail(value = "a lossy link passes for a cut", withExceptions = AssertionError.class)
-  void largeWritesOnLossyLinksStayOnTwoMachines() throws IOException {
+  @ExpectedToFail(
+      value = "the links carry less than is offered",
+      withExceptions = AssertionError.class)
+  void largeWritesOnLossyLinksAreSavedInTime() throws IOException {
     assertHolds("alone-on-lossy-links", 940003239);
   }
 
   @Test
-  @ExpectedToFail(value = "a write waits for over 15 s", withExceptions = AssertionError.class)
   void aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks() throws IOException {
-    // One seed in four shows it, and which ones changes with the build.
+    // One seed in four showed it, and which ones changed with the build.
     for (long seed = 940017959; seed < 940017999; seed++) {
       assertHolds("recovered-on-lossy-links", seed);
     }

@@ -207,6 +207,24 @@ public sealed interface ReportMessage {
     }
   }
 
+  /**
+   * Asks a primary that lacks a second machine to greet these nodes, and for a {@link Surveyed}.
+   */
+  record Survey(List<NodeAddress> targets) implements ReportMessage {
+    public static final long ANSWER_NANOS = 1_000_000_000L;
+  }
+
+  /**
+   * The nodes that have returned a greeting since the last answer, and the targets that have not.
+   */
+  record Surveyed(List<Integer> reached, List<Integer> missed) implements ReportMessage {}
+
+  /**
+   * For how long a write has waited, which that term ended without committing. It goes from the
+   * term's primary to the leader, and on to a successor that may go on alone.
+   */
+  record Waited(int partition, long term, long nanos) implements ReportMessage, AboutPartition {}
+
   /** A leaving node has no role left that can be handed over. */
   record MayStop() implements ReportMessage {}
 
@@ -296,5 +314,8 @@ public sealed interface ReportMessage {
           .with(RebuildMessage.Memory.class)
           .with(RebuildMessage.Witnessed.class)
           .with(Starting.class)
-          .with(Noted.class);
+          .with(Noted.class)
+          .with(Survey.class)
+          .with(Surveyed.class)
+          .with(Waited.class);
 }

@@ -4,6 +4,7 @@ import dev.understudy.manager.health.Cuts;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.health.Silence;
+import dev.understudy.manager.health.Surveys;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
@@ -22,15 +23,18 @@ final class Facts {
   final Agenda agenda;
   final Fleet fleet;
   final Cuts cuts;
+  final Surveys surveys;
   final Silence silence;
   final Yields yields;
   private final Backoff following;
 
-  Facts(ClusterState state, Agenda agenda, Fleet fleet, Cuts cuts, Silence silence) {
+  Facts(
+      ClusterState state, Agenda agenda, Fleet fleet, Cuts cuts, Surveys surveys, Silence silence) {
     this.state = state;
     this.agenda = agenda;
     this.fleet = fleet;
     this.cuts = cuts;
+    this.surveys = surveys;
     this.silence = silence;
     yields = new Yields(agenda, fleet);
     following = new Backoff(agenda, SECOND_NANOS / 10, 60 * SECOND_NANOS);
@@ -132,6 +136,19 @@ final class Facts {
 
   boolean isCutFromPrimary(Draft draft, int node) {
     return cuts.isCut(draft.primary().node(), node);
+  }
+
+  /** What the partition's primary has lately found of that node's machine. */
+  Surveys.Result surveyed(Draft draft, NodeView view) {
+    return surveys.resultOf(draft.primary().node(), view);
+  }
+
+  boolean isMissed(Draft draft, NodeView view) {
+    return surveyed(draft, view) == Surveys.Result.MISSED || isOutOfReach(draft, view);
+  }
+
+  boolean isOutOfReach(Draft draft, NodeView view) {
+    return surveyed(draft, view) == Surveys.Result.OUT_OF_REACH;
   }
 
   /** The best of some candidates, of which there must be one. */

@@ -82,6 +82,7 @@ public final class Planner {
   private final Dismissals dismissals;
   private final Handovers handovers;
   private final StandIns standIns;
+  private final InheritedWaits waits;
   private final Latecomers latecomers;
   private final Repairs repairs;
   private final CopySlots slots;
@@ -144,7 +145,7 @@ public final class Planner {
     this.fleet = judges.fleet();
     this.log = log;
     this.policy = policy;
-    facts = new Facts(state, agenda, fleet, judges.cuts(), judges.silence());
+    facts = new Facts(state, agenda, fleet, judges.cuts(), judges.surveys(), judges.silence());
     crowd = new Crowd(facts);
     holds = new Holds(facts);
     registrar = new Registrar(facts, crowd, holds, replies);
@@ -152,7 +153,8 @@ public final class Planner {
     succession = new Succession(facts);
     dismissals = new Dismissals(facts);
     handovers = new Handovers(facts);
-    standIns = new StandIns(facts, judges.suspicions());
+    waits = new InheritedWaits(facts);
+    standIns = new StandIns(facts, judges.suspicions(), waits);
     latecomers = new Latecomers(facts);
     slots = new CopySlots(fleet, agenda, policy);
     repairs = new Repairs(facts, slots, policy);
@@ -191,6 +193,10 @@ public final class Planner {
 
   public void onStarting(int node) {
     latecomers.onStarting(node);
+  }
+
+  public void onWaited(ReportMessage.Waited waited) {
+    waits.onWaited(waited);
   }
 
   public void propose(Member proposer, Proposal proposal) {

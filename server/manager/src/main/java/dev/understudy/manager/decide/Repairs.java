@@ -106,6 +106,7 @@ final class Repairs {
 
   private boolean isReady(NodeView view, Draft draft) {
     return view.health() == Health.UP
+        && !facts.isOutOfReach(draft, view)
         && facts.hasPassed(facts.mayLearnAtNanos(draft, view), draft)
         && (fleet.isInTouch(view) || fleet.confirm(view, draft.partition));
   }

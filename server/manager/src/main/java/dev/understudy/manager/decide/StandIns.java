@@ -2,12 +2,14 @@ package dev.understudy.manager.decide;
 
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.health.Surveys;
 import dev.understudy.manager.health.Suspicions;
 import dev.understudy.manager.state.Health;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +26,13 @@ final class StandIns {
 
   private final Facts facts;
   private final Suspicions suspicions;
+  private final InheritedWaits waits;
   private final Fleet fleet;
 
-  StandIns(Facts facts, Suspicions suspicions) {
+  StandIns(Facts facts, Suspicions suspicions, InheritedWaits waits) {
     this.facts = facts;
     this.suspicions = suspicions;
+    this.waits = waits;
     this.fleet = facts.fleet;
   }
 
@@ -50,19 +54,24 @@ final class StandIns {
     }
     boolean wanted = facts.isLed(draft) && isNeeded(draft);
     if (wanted) {
+      facts.surveys.need(facts.view(draft.primary()), draft.partition);
       draft.learners.removeIf(
           learner -> learner.node() != draft.primary().node() && !isUsable(learner, draft));
       if (!isNamed(draft)) {
         name(draft);
-      } else if (draft.learners.stream()
-          .filter(each -> isElsewhere(each.node(), draft))
-          .allMatch(each -> hasFailed(each.node(), draft))) {
-        nameUntried(draft);
+      } else if (areAllNamed(draft, view -> hasFailed(view.node(), draft))) {
+        nameUntried(draft, view -> true);
+      } else if (areAllNamed(
+          draft, view -> hasFailed(view.node(), draft) || facts.isMissed(draft, view))) {
+        nameUntried(draft, view -> isReached(view, draft));
       }
     }
     if (draft.solo == Config.Solo.FORBIDDEN || draft.solo == Config.Solo.OFFERED) {
       boolean offered = wanted && facts.state.plan().minCopies() == 1 && isLastMachine(draft);
       draft.solo = offered ? Config.Solo.OFFERED : Config.Solo.FORBIDDEN;
+      if (offered) {
+        waits.passOn(draft);
+      }
     }
   }
 
@@ -82,18 +91,20 @@ final class StandIns {
           || (report != null && report.diverged().contains(draft.partition))) {
         continue;
       }
-      boolean isCut = facts.cuts.isLasting(draft.primary().node(), view.node());
-      if (isCut || (view.health().isAlive() && !leavesFirst(view, draft))) {
-        // Its failure would bring no review, unless the partition names it.
-        facts.agenda.reviewAt(draft.partition, facts.agenda.now() + OUT_NANOS / 2);
-        if (!isCut) {
-          return false;
-        }
-      } else {
-        outSinceNanos = Math.max(outSinceNanos, view.changedNanos());
+      if (isCut(view, draft)) {
+        continue;
+      } else if (view.health().isAlive() && !leavesFirst(view, draft)) {
+        return false;
       }
+      outSinceNanos = Math.max(outSinceNanos, view.changedNanos());
     }
     return outSinceNanos == 0 || facts.hasPassed(outSinceNanos + OUT_NANOS, draft);
+  }
+
+  /** A connection that is in use may go on working where no new one can be made. */
+  private boolean isCut(NodeView view, Draft draft) {
+    return facts.isOutOfReach(draft, view)
+        && (!draft.isHolder(view.node()) || suspicions.accuses(draft.primary().node(), view));
   }
 
   private boolean isUsable(Config.Learner learner, Draft draft) {
@@ -122,20 +133,27 @@ final class StandIns {
     }
     if (chosen == null) {
       facts.agenda.reached("manager: no node can stand in");
-      fleet.starve(draft.partition);
     } else {
       add(chosen, draft);
     }
   }
 
-  /** The primary's patience with a learner that keeps failing grows beyond P4's limit. */
-  private void nameUntried(Draft draft) {
+  /** The primary's patience with a learner that fails or crawls grows beyond P4's limit. */
+  private void nameUntried(Draft draft, Predicate<NodeView> isPromising) {
     NodeView chosen = choose(draft);
-    if (chosen == null || hasFailed(chosen.node(), draft)) {
-      fleet.starve(draft.partition);
-    } else {
+    if (chosen != null && !hasFailed(chosen.node(), draft) && isPromising.test(chosen)) {
       add(chosen, draft);
     }
+  }
+
+  private boolean areAllNamed(Draft draft, Predicate<NodeView> test) {
+    return draft.learners.stream()
+        .filter(each -> isElsewhere(each.node(), draft))
+        .allMatch(each -> test.test(fleet.view(each.node())));
+  }
+
+  private boolean isReached(NodeView view, Draft draft) {
+    return facts.surveyed(draft, view) == Surveys.Result.REACHED;
   }
 
   private void add(NodeView view, Draft draft) {
@@ -177,7 +195,10 @@ final class StandIns {
   }
 
   private boolean isCandidate(NodeView view, Draft draft) {
-    return isElsewhere(view.node(), draft) && view.health().isAlive() && !leavesFirst(view, draft);
+    return isElsewhere(view.node(), draft)
+        && view.health().isAlive()
+        && !leavesFirst(view, draft)
+        && !facts.isOutOfReach(draft, view);
   }
 
   private @Nullable NodeView choose(Draft draft) {
@@ -193,23 +214,34 @@ final class StandIns {
                     && facts.agenda.now() >= facts.mayLearnAtNanos(draft, view)
                     && !fleet.isMute(view)
                     && !suspicions.isAccused(view));
-    // A former is already part of the way to being a member, and the last to leave has missed
-    // least.
-    for (int i = draft.formers().size() - 1; i >= 0; i--) {
-      NodeView former = facts.view(draft.formers().get(i));
-      if (draft.isIntactFormer(former.node()) && sound.test(former)) {
-        return former;
+    Predicate<NodeView> untried = sound.and(view -> !hasFailed(view.node(), draft));
+    for (Predicate<NodeView> test :
+        List.of(
+            untried.and(view -> isReached(view, draft)),
+            untried.and(view -> !facts.isMissed(draft, view)),
+            sound)) {
+      NodeView best = best(draft, test);
+      if (best != null) {
+        return best;
       }
-    }
-    int[] staying = {draft.primary().node()};
-    int placed =
-        facts.state.placement().chooseHolder(staying, node -> sound.test(fleet.view(node)));
-    if (placed != NodeIds.NONE) {
-      return fleet.view(placed);
     }
     return fleet.views().stream()
         .filter(possible)
         .min(Comparator.comparing(view -> fleet.isMute(view) || suspicions.isAccused(view)))
         .orElse(null);
+  }
+
+  private @Nullable NodeView best(Draft draft, Predicate<NodeView> test) {
+    // A former is already part of the way to being a member, and the last to leave has missed
+    // least.
+    for (int i = draft.formers().size() - 1; i >= 0; i--) {
+      NodeView former = facts.view(draft.formers().get(i));
+      if (draft.isIntactFormer(former.node()) && test.test(former)) {
+        return former;
+      }
+    }
+    int[] staying = {draft.primary().node()};
+    int placed = facts.state.placement().chooseHolder(staying, node -> test.test(fleet.view(node)));
+    return placed == NodeIds.NONE ? null : fleet.view(placed);
   }
 }

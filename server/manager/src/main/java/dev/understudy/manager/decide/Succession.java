@@ -180,12 +180,25 @@ final class Succession {
             each -> !isGone(each, draft) && facts.isCutFromPrimary(draft, each.node()));
     return !cutOff.isEmpty()
         && (cutOff.size() > 1
-            || isWithoutStandIn(draft)
+            || (isWithoutStandIn(draft) && mayDoBetter(cutOff.get(0), draft))
             || facts.cuts.count(primary) > 2 * facts.cuts.count(cutOff.get(0).node()));
   }
 
   private static boolean isWithoutStandIn(Draft draft) {
     return !draft.dismissed.isEmpty() && StandIns.isNeeded(draft) && !StandIns.isNamed(draft);
+  }
+
+  /**
+   * The other end may reach a third machine, or the clients. If the two need each other and their
+   * link is only full, a new term would add to what it must carry.
+   */
+  private boolean mayDoBetter(Member other, Draft draft) {
+    List<Integer> ends =
+        List.of(NodeIds.machine(other.node()), NodeIds.machine(draft.primary().node()));
+    return facts.isMissed(draft, facts.view(other))
+        || facts.fleet.views().stream()
+            .anyMatch(
+                view -> view.health().isAlive() && !ends.contains(NodeIds.machine(view.node())));
   }
 
   /**

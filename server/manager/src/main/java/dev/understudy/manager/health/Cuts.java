@@ -65,19 +65,9 @@ public final class Cuts {
     long key = machinesKey(accuser.node(), suspect.node());
     long now = fleet.agenda.now();
     Spell last = spells.get(key);
-    boolean wasLasting = last != null && isLasting(last);
     Spell spell =
         new Spell(accuser, suspect, last == null || isOver(last) ? now : last.firstNanos, now);
     spells.put(key, spell);
-    if (!wasLasting && isLasting(spell)) {
-      fleet.reviewStarved();
-    }
-  }
-
-  /** Whether the machines of these nodes have kept failing each other, until a moment ago. */
-  public boolean isLasting(int one, int other) {
-    Spell spell = spells.get(machinesKey(one, other));
-    return spell != null && isLasting(spell);
   }
 
   /** Names the lasting cuts for an operator. */

@@ -100,6 +100,10 @@ public final class Suspicions {
     return !standing(suspect).isEmpty();
   }
 
+  public boolean accuses(int accuser, NodeView suspect) {
+    return standing(suspect).stream().anyMatch(each -> each.accuser.node() == accuser);
+  }
+
   private void weighSoon() {
     if (!scheduled) {
       scheduled = true;

@@ -37,6 +37,9 @@ final class Primary implements Role {
   /** A write that an earlier term turned away unlogged is back by then, if anyone still waits. */
   private static final long RESEND_NANOS = 3_000_000_000L;
 
+  /** P4 has room for a successor that does not know of a shorter wait. */
+  private static final long LONG_WAIT_NANOS = 1_000_000_000L;
+
   final Replica replica;
   final long term;
   final Admission.Share share;
@@ -153,6 +156,20 @@ final class Primary implements Role {
   long writeWaitNanos() {
     long sinceNanos = replica.writeWaitsSinceNanos == 0 ? askedNanos : replica.writeWaitsSinceNanos;
     return askedNanos != 0 && isCommitAwaited() ? parts.env().nanos() - sinceNanos : 0;
+  }
+
+  /**
+   * Counts the wait from an earlier term on, if a write came again at once. Any term between them
+   * that has committed is in this log.
+   */
+  void inheritWait(long endedTerm, long nanos) {
+    if (phase == Phase.LEADING
+        && endedTerm >= Math.max(replica.log.termAt(firstIndex - 1), replica.config().forcedAt())
+        && askedNanos != 0
+        && askedNanos - openedNanos < RESEND_NANOS
+        && nanos > writeWaitNanos()) {
+      replica.writeWaitsSinceNanos = parts.env().nanos() - nanos;
+    }
   }
 
   /** A read waits for one only behind an earlier term's write, or for a heap service's digest. */
@@ -426,6 +443,9 @@ final class Primary implements Role {
   void resign() {
     if (replica.writeWaitsSinceNanos == 0 && !writes.isEmpty()) {
       replica.writeWaitsSinceNanos = askedNanos;
+    }
+    if (!writes.isEmpty() && writeWaitNanos() >= LONG_WAIT_NANOS) {
+      parts.managers().reportWait(replica.partition, term, writeWaitNanos());
     }
     phase = Phase.RESIGNED;
     // The successor hears first, so that it is ready for the clients that are sent to it.

@@ -133,6 +133,15 @@ public final class Replicas implements Links.Listener {
     stops.resume(partition);
   }
 
+  /** A write has waited that long, since that term. */
+  public void onWaited(int partition, long term, long nanos) {
+    Replica replica = byPartition.get(partition);
+    Primary primary = replica == null ? null : replica.primary();
+    if (primary != null) {
+      primary.inheritWait(term, nanos);
+    }
+  }
+
   /** Takes the configurations that came with the registration. */
   public void assign(List<Config> configs) {
     configs.forEach(this::adopt);

@@ -39,6 +39,7 @@ public final class ManagerSession implements Managers {
   private final Petitions petitions;
   private final Verifications verifications;
   private final Confirmations confirmations;
+  private final Surveyor surveyor;
   private final Reporter reporter;
   private final FirstJoin firstJoin;
   private final Recollection recollection;
@@ -75,6 +76,7 @@ public final class ManagerSession implements Managers {
     heard = new HeardVersion(env);
     firstJoin = new FirstJoin(env, managers, group, this::askToBeInvited);
     confirmations = new Confirmations(env, group);
+    surveyor = new Surveyor(env, switchboard);
   }
 
   /** Starts looking for the managers. The listener hears nothing from inside this call. */
@@ -178,6 +180,13 @@ public final class ManagerSession implements Managers {
   @Override
   public void reportNewer(Config held) {
     group.leaderOrAll().forEach(link -> link.send(new ReportMessage.Newer(held)));
+  }
+
+  @Override
+  public void reportWait(int partition, long term, long nanos) {
+    group
+        .leaderOrAll()
+        .forEach(link -> link.send(new ReportMessage.Waited(partition, term, nanos)));
   }
 
   @Override
@@ -367,6 +376,10 @@ public final class ManagerSession implements Managers {
         confirmations.onConfirmed(confirmed, syncedVersion);
       } else if (message instanceof ReportMessage.Noted) {
         petitions.onNoted();
+      } else if (message instanceof ReportMessage.Survey survey) {
+        surveyor.survey(link, survey.targets());
+      } else if (message instanceof ReportMessage.Waited waited) {
+        node.onWaited(waited.partition(), waited.term(), waited.nanos());
       } else if (message instanceof ReportMessage.MayStop) {
         releaseLeavers();
       } else if (message instanceof ReportMessage.Resume resume) {

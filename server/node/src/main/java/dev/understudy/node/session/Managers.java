@@ -53,6 +53,9 @@ public interface Managers {
   /** Reports that the managers sent an older configuration than this one, which the node holds. */
   void reportNewer(Config held);
 
+  /** Reports that this node's term has ended while a write had waited that long. */
+  void reportWait(int partition, long term, long nanos);
+
   /** Asks for the node's roles to be handed over, and calls back once it may stop unnoticed. */
   void leave(Runnable mayStop);
 
@@ -86,6 +89,9 @@ public interface Managers {
 
     /** Committed configurations, including those that no longer name this node. */
     void onConfigs(List<Config> configs);
+
+    /** Passes on what an earlier primary has told {@link #reportWait}. */
+    default void onWaited(int partition, long term, long nanos) {}
 
     /** An operator lets a stopped partition go on, or with -1 all of them. */
     default void onResume(int partition) {}

@@ -1,0 +1,78 @@
+package dev.understudy.node.session;
+
+import dev.understudy.env.Environment;
+import dev.understudy.node.link.PeerMessage;
+import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Switchboard;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Finds out for the managers which nodes this one reaches. Each is greeted on a new connection,
+ * where nothing waits behind writes.
+ */
+final class Surveyor {
+  /** A greeting that a lost packet has delayed counts for a later answer. */
+  private static final long DIAL_PATIENCE_NANOS = 3 * ReportMessage.Survey.ANSWER_NANOS;
+
+  private final Environment env;
+  private final Switchboard switchboard;
+  private final Set<Integer> reached = new TreeSet<>();
+
+  Surveyor(Environment env, Switchboard switchboard) {
+    this.env = env;
+    this.switchboard = switchboard;
+  }
+
+  void survey(ManagerLink asker, List<NodeAddress> targets) {
+    targets.forEach(this::greet);
+    env.schedule(
+        ReportMessage.Survey.ANSWER_NANOS,
+        () -> {
+          List<Integer> missed =
+              targets.stream()
+                  .map(NodeAddress::node)
+                  .filter(node -> !reached.contains(node))
+                  .toList();
+          asker.send(new ReportMessage.Surveyed(List.copyOf(reached), missed));
+          reached.clear();
+        });
+  }
+
+  private void greet(NodeAddress target) {
+    Channel<PeerMessage> channel =
+        switchboard.connect(
+            target.address(),
+            Hello.Purpose.REPLICATION,
+            PeerMessage.CODEC,
+            new Greeting(target.node()));
+    env.schedule(DIAL_PATIENCE_NANOS, channel::close);
+  }
+
+  /** The other side gives a connection to its link only once a heartbeat has come on it. */
+  private final class Greeting implements Channel.Handler<PeerMessage> {
+    private final int node;
+
+    Greeting(int node) {
+      this.node = node;
+    }
+
+    @Override
+    public void onOpen(Channel<PeerMessage> channel, Hello hello) {
+      if (hello.sender().node() == node) {
+        reached.add(node);
+      }
+      channel.close();
+    }
+
+    @Override
+    public void onMessage(Channel<PeerMessage> channel, PeerMessage message) {}
+
+    @Override
+    public void onClosed(Channel<PeerMessage> channel, Channel.Ending ending, String reason) {}
+  }
+}
