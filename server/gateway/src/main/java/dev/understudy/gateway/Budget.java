@@ -80,6 +80,10 @@ final class Budget {
       return limit;
     }
 
+    boolean isUnderHalf() {
+      return used < limit / 2;
+    }
+
     boolean take(long bytes) {
       return takeWithin(limit, bytes);
     }

@@ -68,6 +68,7 @@ final class Session extends ChannelInboundHandlerAdapter
   private final Housekeeping housekeeping;
   private final Budget budget;
   private final FailedKeys failedKeys;
+  private final ReadAhead readAhead;
 
   /** What was read beyond the limit before reading stopped. */
   private final ArrayDeque<Command> unstarted = new ArrayDeque<>();
@@ -79,6 +80,7 @@ final class Session extends ChannelInboundHandlerAdapter
   private final Set<String> heldBack = new LinkedHashSet<>();
 
   private long answered;
+  private long unstartedBytes;
   private long pipelinedBytes;
   private long heldResultBytes;
   private boolean flushDue;
@@ -157,6 +159,8 @@ final class Session extends ChannelInboundHandlerAdapter
     this.budget = budget;
     housekeeping = new Housekeeping(cluster, catalog, resending);
     failedKeys = new FailedKeys(cluster.environment(), this);
+    readAhead =
+        new ReadAhead(cluster.environment(), budget.commands, this::answered, this::onDeadlock);
   }
 
   @Override
@@ -177,18 +181,27 @@ final class Session extends ChannelInboundHandlerAdapter
     } else {
       pipelines |= !queues.isEmpty() || !unstarted.isEmpty();
       unstarted.add(command);
+      unstartedBytes += command.bytes();
       startCommands();
     }
   }
 
   private void startCommands() {
     while (!unstarted.isEmpty() && hasRoom()) {
-      start(unstarted.remove());
+      Command next = unstarted.remove();
+      unstartedBytes -= next.bytes();
+      start(next);
     }
     if (!hasRoom()) {
       failedKeys.onBacklog();
     }
-    channel.config().setAutoRead(hasRoom() || farewell != null);
+    boolean ahead = readAhead.goesOn(takesReplies(), unstartedBytes);
+    channel.config().setAutoRead(hasRoom() || ahead || farewell != null);
+  }
+
+  private void onDeadlock() {
+    drain();
+    reject("it reads no replies, and has sent more commands than the gateway can hold");
   }
 
   private boolean hasRoom() {
@@ -247,6 +260,7 @@ final class Session extends ChannelInboundHandlerAdapter
   /** The command may belong to a version of the service that has just been rolled out. */
   private void retryAfterNews(Command command) {
     unstarted.addFirst(command);
+    unstartedBytes += command.bytes();
     awaitingNews = true;
     coveredByNews = unstarted.size();
     catalog.news.await(
@@ -277,6 +291,7 @@ final class Session extends ChannelInboundHandlerAdapter
   public void drain() {
     unstarted.forEach(dropped -> budget.commands.giveBack(dropped.bytes()));
     unstarted.clear();
+    unstartedBytes = 0;
     end(null);
   }
 

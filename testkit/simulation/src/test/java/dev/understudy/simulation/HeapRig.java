@@ -51,6 +51,7 @@ final class HeapRig implements AutoCloseable {
   private static final Settings SETTINGS = Scenario.parse("").settings();
 
   final World world;
+  final Machine manager;
   final List<Machine> nodes = new ArrayList<>();
 
   /** Each with the name of its process in front. */
@@ -66,12 +67,17 @@ final class HeapRig implements AutoCloseable {
   private final Operator operator;
 
   HeapRig(BoundService contract, Service first) {
-    this(contract, first, new World(1), machine -> {});
+    this(contract, first, new World(1), machine -> {}, 1, 3);
+  }
+
+  /** With so many partitions, each on two of the nodes. */
+  static HeapRig inPairs(BoundService service, int partitions) {
+    return new HeapRig(service, service, new World(1), machine -> {}, partitions, 2);
   }
 
   /** Starts on the disks of a release. Seed 1 made them, and would draw their ids again. */
   static HeapRig onImage(String image, BoundService contract, Service first) {
-    return new HeapRig(contract, first, new World(2), machine -> unpack(image, machine));
+    return new HeapRig(contract, first, new World(2), machine -> unpack(image, machine), 1, 3);
   }
 
   private static void unpack(String image, Machine machine) {
@@ -88,7 +94,13 @@ final class HeapRig implements AutoCloseable {
     }
   }
 
-  private HeapRig(BoundService contract, Service first, World world, Consumer<Machine> prepare) {
+  private HeapRig(
+      BoundService contract,
+      Service first,
+      World world,
+      Consumer<Machine> prepare,
+      int partitions,
+      int replicas) {
     this.contract = contract;
     this.world = world;
     world.monitor(
@@ -100,7 +112,7 @@ final class HeapRig implements AutoCloseable {
             }
           }
         });
-    Machine manager = world.add("manager:0");
+    manager = world.add("manager:0");
     prepare.accept(manager);
     managers = List.of(manager.address());
     Manager.start(
@@ -109,7 +121,7 @@ final class HeapRig implements AutoCloseable {
             0,
             manager.address(),
             managers,
-            Tuning.plan(SETTINGS, 1, 3, 3),
+            Tuning.plan(SETTINGS, partitions, replicas, 3),
             Tuning.policy(SETTINGS)),
         Observer.NONE);
     for (int node = 0; node < 3; node++) {
@@ -188,7 +200,7 @@ final class HeapRig implements AutoCloseable {
 
   private CompletableFuture<Object> send(
       Client caller, @Nullable RequestId id, String name, Object[] arguments) {
-    TypedMethod method = contract.contract().method(name);
+    TypedMethod method = contract.contract().method(name).statingItsResults();
     CompletableFuture<Object> answer = new CompletableFuture<>();
     Callback done =
         (outcome, body) -> {

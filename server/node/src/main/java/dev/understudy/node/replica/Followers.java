@@ -161,6 +161,11 @@ final class Followers implements Iterable<Follower> {
     return false;
   }
 
+  boolean areRequiredWell() {
+    return Arrays.stream(all)
+        .allMatch(follower -> !follower.isRequired() || follower.link.isWell());
+  }
+
   /** Whether every follower is a member in its named boot that gets each entry as it comes. */
   boolean areSettled() {
     for (Follower follower : all) {

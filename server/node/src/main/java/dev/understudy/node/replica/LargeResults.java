@@ -1,7 +1,5 @@
 package dev.understudy.node.replica;
 
-import dev.understudy.protocol.Write;
-import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.state.NodeState;
 import org.agrona.collections.Int2IntHashMap;
 
@@ -22,6 +20,8 @@ final class LargeResults {
    */
   private static final double REFILL_NANOS = 24e9;
 
+  private static final long SPARE_NANOS = 2_000_000_000L;
+
   private final NodeState state;
 
   /** A moving mean for each method that has had a large result. */
@@ -30,14 +30,11 @@ final class LargeResults {
   private long openBytes;
   private long pausedUntilNanos;
 
+  /** Writes that are stuck keep their room, so one at a time may go beyond it, or until then. */
+  private long spareTakenUntilNanos;
+
   LargeResults(NodeState state) {
     this.state = state;
-  }
-
-  static int methodOf(Write write) {
-    return write.length() < Integer.BYTES
-        ? 0
-        : new Decoder(write.bytes(), write.offset(), Integer.BYTES).getInt();
   }
 
   /** What a write of that method is expected to return, or 0 if that is small. */
@@ -46,20 +43,34 @@ final class LargeResults {
     return usual > LARGE_BYTES ? usual : 0;
   }
 
-  boolean hasRoomFor(int expectedBytes, long now) {
+  /**
+   * Whether a write may be taken now.
+   *
+   * @param prompt whether nothing is known to hold it up
+   */
+  boolean hasRoomFor(int expectedBytes, boolean prompt, long now) {
     return expectedBytes == 0
-        || (openBytes < state.mostIdBytes() / OPEN_SHARE
+        || ((!isFull() || (prompt && now >= spareTakenUntilNanos))
             && (now >= pausedUntilNanos || !state.hasTooManyIds()));
   }
 
-  void onTaken(int expectedBytes, long now) {
+  private boolean isFull() {
+    return openBytes >= state.mostIdBytes() / OPEN_SHARE;
+  }
+
+  /** Returns whether the write has taken the spare room. */
+  boolean onTaken(int expectedBytes, long now) {
+    boolean spare = expectedBytes > 0 && isFull();
+    spareTakenUntilNanos = spare ? now + SPARE_NANOS : spareTakenUntilNanos;
     openBytes += expectedBytes;
     if (expectedBytes > 0 && state.hasTooManyIds()) {
       pausedUntilNanos = now + (long) (REFILL_NANOS * expectedBytes / state.mostIdBytes());
     }
+    return spare;
   }
 
-  void onEnded(int expectedBytes) {
+  void onEnded(int expectedBytes, boolean spare) {
+    spareTakenUntilNanos = spare ? 0 : spareTakenUntilNanos;
     openBytes -= expectedBytes;
   }
 

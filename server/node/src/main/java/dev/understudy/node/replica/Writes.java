@@ -9,6 +9,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Place;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.service.Glance;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.heap.Note;
 import java.util.ArrayList;
@@ -77,25 +78,26 @@ final class Writes {
 
   void take(Caller caller, WriteRequest request) {
     long now = replica.node.parts.clock().turnNanos();
-    int weight = Admission.weightOf(request.write().command());
+    byte[] command = request.write().command();
+    int weight = Admission.weightOf(command);
     long waitedNanos = oldest == null ? 0 : now - oldest.takenNanos;
     Id id = waitedNanos >= SLOW_NANOS ? Id.of(request.write()) : null;
     Taken original = id == null ? null : takenWhileSlow.get(id);
     boolean stuck = waitedNanos > STUCK_PATIENCES * replica.node.links.patienceNanos();
     LargeResults results = replica.node.largeResults;
-    int method = LargeResults.methodOf(request.write());
+    int method = Glance.methodOf(command);
     int expectedBytes = original == null ? results.expectedBytes(method) : 0;
     if ((original == null && (stuck || !primary.canTakeWrites()))
-        || !results.hasRoomFor(expectedBytes, now)
+        || !results.hasRoomFor(expectedBytes, expectedBytes > 0 && isPrompt(), now)
         || !primary.share.tryTake(weight)) {
       replica.node.refused++;
       caller.refuseForNow(request.tag());
       return;
     }
-    results.onTaken(expectedBytes, now);
     Taken taken = new Taken(caller, request, weight, now);
     taken.method = method;
     taken.expectedBytes = expectedBytes;
+    taken.spare = results.onTaken(expectedBytes, now);
     if (original != null) {
       original.addRetry(taken);
       return;
@@ -113,6 +115,10 @@ final class Writes {
       firstUnnumbered = taken;
     }
     runWaiting();
+  }
+
+  private boolean isPrompt() {
+    return isEmpty() && primary.isServing() && primary.followers.areRequiredWell();
   }
 
   boolean isEmpty() {
@@ -267,6 +273,7 @@ final class Writes {
     private final long takenNanos;
     private int method;
     private int expectedBytes;
+    private boolean spare;
     private @Nullable Write write;
     private @Nullable Taken next;
     private @Nullable Id id;
@@ -317,7 +324,7 @@ final class Writes {
     @Override
     public void accept(Status outcome, byte[] body) {
       primary.share.giveBack(weight);
-      replica.node.largeResults.onEnded(expectedBytes);
+      replica.node.largeResults.onEnded(expectedBytes, spare);
       if (outcome == Status.OK) {
         replica.node.largeResults.onResult(method, body.length);
       }
@@ -330,7 +337,7 @@ final class Writes {
 
     void redirect(Status reason) {
       primary.share.giveBack(weight);
-      replica.node.largeResults.onEnded(expectedBytes);
+      replica.node.largeResults.onEnded(expectedBytes, spare);
       caller.redirect(tag, replica.partition, reason);
       if (retries != null) {
         retries.forEach(retry -> retry.redirect(reason));

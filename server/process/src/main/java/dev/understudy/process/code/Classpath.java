@@ -3,7 +3,8 @@ package dev.understudy.process.code;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.net.URI;
+import java.net.URL;
+import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -49,7 +50,9 @@ public final class Classpath {
               : manifest.getMainAttributes().getValue(Attributes.Name.CLASS_PATH);
       for (StringTokenizer names = new StringTokenizer(named == null ? "" : named);
           names.hasMoreTokens(); ) {
-        add(Path.of(entry.toUri().resolve(URI.create(names.nextToken()))), all);
+        // As Java's own loader reads them: they need not be strict URIs, and a plus is no space.
+        String path = new URL(entry.toUri().toURL(), names.nextToken()).getPath();
+        add(Path.of(URLDecoder.decode(path.replace("+", "%2B"), UTF_8)), all);
       }
     }
   }

@@ -46,15 +46,16 @@ public final class KeptVersions {
   /** Keeps the node's own version, and runs it too from the copy, which no deployment replaces. */
   public static Versions open(Path nodeDirectory, BoundService own, List<Path> classpath)
       throws IOException {
-    for (Path entry : classpath) {
+    List<Path> all = Classpath.withReferenced(classpath);
+    for (Path entry : all) {
       if (liesInside(nodeDirectory, entry)) {
         throw new IllegalArgumentException(
-            "the node keeps a copy of its --classpath, so --dir cannot lie inside " + entry);
+            "the node keeps a copy of its --classpath and of what the manifests there name, so --dir cannot lie inside "
+                + entry);
       }
     }
     KeptVersions versions = new KeptVersions(nodeDirectory, own.description().settingValues());
-    long version =
-        versions.keep(own.implementation().getName(), Classpath.withReferenced(classpath));
+    long version = versions.keep(own.implementation().getName(), all);
     return new Versions(
         versions.list(version),
         version,
@@ -68,11 +69,12 @@ public final class KeptVersions {
    */
   public static LeashedLoader copyOf(Path nodeDirectory, String className, List<Path> classpath)
       throws IOException {
-    if (classpath.stream().anyMatch(entry -> liesInside(nodeDirectory, entry))) {
+    List<Path> all = Classpath.withReferenced(classpath);
+    if (all.stream().anyMatch(entry -> liesInside(nodeDirectory, entry))) {
       return new LeashedLoader(classpath);
     }
     KeptVersions versions = new KeptVersions(nodeDirectory, Map.of());
-    long version = versions.keep(className, Classpath.withReferenced(classpath));
+    long version = versions.keep(className, all);
     if (!versions.isIntact(version)) {
       throw new IOException("the files on --classpath changed while they were copied: start again");
     }

@@ -2,6 +2,8 @@ package dev.understudy.process.code;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,11 +21,7 @@ class KeptVersionsTest {
   void aCopyDoesNotFollowItsManifestBackToTheLiveLibrary(@TempDir Path root) throws IOException {
     Path library = Files.createDirectory(root.resolve("a library"));
     Files.writeString(library.resolve("fee"), "1");
-    Manifest manifest = new Manifest();
-    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
-    manifest.getMainAttributes().put(Attributes.Name.CLASS_PATH, library.toUri().getRawPath());
-    Path jar = root.resolve("bank.jar");
-    new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+    Path jar = jarNaming(library.toUri().getRawPath(), root);
 
     try (LeashedLoader kept =
         KeptVersions.copyOf(root.resolve("./a library/../node 1+;"), "Bank", List.of(jar))) {
@@ -33,5 +31,32 @@ class KeptVersionsTest {
         assertEquals("1", new String(fee.readAllBytes(), UTF_8));
       }
     }
+  }
+
+  @Test
+  void aJarThatNamesTheFolderOfTheNodeIsUsedInPlace(@TempDir Path root) throws IOException {
+    Files.writeString(root.resolve("fee"), "1");
+    Path node = Files.createDirectories(root.resolve("data/n0"));
+
+    try (LeashedLoader used = KeptVersions.copyOf(node, "Bank", List.of(jarNaming(".", root)))) {
+      assertNotNull(used.getResource("fee"));
+      assertFalse(Files.exists(node.resolve("versions")));
+    }
+  }
+
+  @Test
+  void aNameThatIsNoUriIsPassedOverAsJavaDoes(@TempDir Path root) throws IOException {
+    Path jar = jarNaming("lib\\x.jar", root);
+
+    assertEquals(List.of(jar), Classpath.withReferenced(List.of(jar)));
+  }
+
+  private static Path jarNaming(String classPath, Path root) throws IOException {
+    Manifest manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest.getMainAttributes().put(Attributes.Name.CLASS_PATH, classPath);
+    Path jar = root.resolve("bank.jar");
+    new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+    return jar;
   }
 }
