@@ -6,8 +6,17 @@
 
 **Cause.** A state is matched to a log by index and term alone, and young clusters have the same small terms.
 
-**Fix.** A store that has states, in a directory with neither a log nor the file that marks it as a disk store's, stops the start with that reason.
+**Fix.** Each position in a disk store, and the head of each file of checkpoints, names the cluster and the node that wrote it. A node that finds another's stops with
+both names, since that may be the other's last copy. A directory that has lost its log takes the cluster of its states, and so is refused by any other.
+Another node's store of the same cluster is refused too: it may hold a history that `recover` gave up, and the log would be reset to fit it.
 
-**Not covered.** A store that is swapped for another cluster's inside an otherwise whole directory. Left to try: write the cluster's id into the store.
+The first fix only refused a store with neither a log nor the marking file beside it. That stays, for stores of earlier releases.
 
-**Test.** `NodeStatesTest.aDiskStoreThatIsLeftInAnEmptiedDirectoryIsRefusedAtEveryStart`.
+**Not taken.** Naming the log's salt or the disk's id: both change when the log is lost, and the intact store beside it may be a last copy.
+
+**Not covered.** A state that an earlier release stored names nobody until it is stored again.
+
+**Cost.** 12 bytes with each stored position. The disk store is at format 3.
+
+**Tests.** In `NodeStatesTest`: `aDiskStoreThatWasSwappedForAnotherClustersIsNotUsed`, `anotherNodesStatesAreRefusedAndNothingIsLost`,
+`statesWhoseLogIsGoneKeepTheDirectoryInTheirCluster` and `aDiskStoreThatIsLeftInAnEmptiedDirectoryIsRefusedAtEveryStart`.

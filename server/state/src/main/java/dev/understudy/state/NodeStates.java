@@ -1,5 +1,6 @@
 package dev.understudy.state;
 
+import dev.understudy.state.engine.Owner;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.CopyProgress;
@@ -43,6 +44,9 @@ public final class NodeStates implements NodeState {
   private final TreeSet<Integer> restoring = new TreeSet<>();
   private final List<Listener> listeners = new ArrayList<>(1);
 
+  /** The cluster that the states found at the start name, or 0. */
+  private long clusterOfStates;
+
   /** The version of a store service that runs the calls in the first release's logs. */
   long firstVersion = Versions.UNNAMED;
 
@@ -71,9 +75,9 @@ public final class NodeStates implements NodeState {
                 env.atEndOfTurn(() -> ready.accept(states));
               };
           if (stores == null) {
-            goOn.run();
+            states.joinClusterOfStates(goOn);
           } else {
-            StoreChoice.claimDisk(env, !found.isEmpty() && log.partitions().isEmpty(), goOn);
+            StoreChoice.claimDisk(env, !found.isEmpty() && log.partitions().isEmpty(), () -> states.joinClusterOfStates(goOn));
           }
         };
     StoreChoice.confirm(env, stores != null, () -> states.engine.open(opened));
@@ -99,6 +103,15 @@ public final class NodeStates implements NodeState {
     copies =
         new Copies(
             env, switchboard, new Transfers(), settings.copy(), settings.ballastBytes(), observer);
+  }
+
+  /** A directory that has lost its log would otherwise take them into any cluster. */
+  private void joinClusterOfStates(Runnable then) {
+    if (log.cluster() == 0 && clusterOfStates != 0) {
+      log.join(clusterOfStates, log.epoch(), then);
+    } else {
+      then.run();
+    }
   }
 
   private void reconcile(TreeMap<Integer, Position> found) {
@@ -218,6 +231,25 @@ public final class NodeStates implements NodeState {
   }
 
   private final class EngineEvents implements Host.Events {
+    @Override
+    public Owner owner() {
+      return new Owner(log.cluster() == 0 ? clusterOfStates : log.cluster(), log.self().node());
+    }
+
+    @Override
+    public boolean admits(Owner found, String where) {
+      if (found.cluster() == 0) {
+        return true;
+      }
+      clusterOfStates = clusterOfStates == 0 ? found.cluster() : clusterOfStates;
+      if (!found.equals(owner())) {
+        env.halt(
+            "%s was written by %s, but this directory belongs to %s. Put the directory's own back, or".formatted(where, found, owner())
+                + " move this one away, so that the node copies its partitions from the others.");
+      }
+      return found.equals(owner());
+    }
+
     @Override
     public void onRestoring(int partition, boolean isClosed) {
       if (isClosed) {

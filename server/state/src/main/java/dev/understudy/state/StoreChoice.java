@@ -38,7 +38,7 @@ public final class StoreChoice {
 
   /**
    * Marks the directory as one of a disk store, unless that store is a stranger's: it has states,
-   * and nothing beside it does. A state does not say of which cluster it is.
+   * and nothing beside it does. Those of earlier releases do not say whose they are.
    */
   static void claimDisk(Environment env, boolean hasStatesWithoutLog, Runnable then) {
     if (isDisk(env.disk().filesAtStart().keySet())) {

@@ -1,5 +1,9 @@
 package dev.understudy.state;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import java.util.stream.Collectors;
+import java.util.Map;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -17,7 +21,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeStatesTest {
   private final World world = new World(1);
@@ -233,9 +236,6 @@ class NodeStatesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a store does not name its cluster",
-      withExceptions = AssertionError.class)
   void aDiskStoreThatWasSwappedForAnotherClustersIsNotUsed() {
     StateRig stranger = new StateRig(world, Kind.DISK);
     stranger.log.join(2, 0, () -> {});
@@ -249,5 +249,59 @@ class NodeStatesTest {
     rig.machine.drive().write("store-journal", stranger.machine.drive().read("store-journal"));
     rig.start();
     assertTrue(!rig.machine.isRunning() || rig.states.partition(0).appliedIndex() != 100);
+  }
+
+  private StateRig savedIn(long cluster, Kind kind, int entries) {
+    StateRig rig = new StateRig(world, kind);
+    rig.log.join(cluster, 0, () -> {});
+    rig.add(0, entries);
+    rig.checkpoint(0);
+    rig.machine.kill();
+    return rig;
+  }
+
+  private static boolean isState(String file) {
+    return file.startsWith("store") || Pack.numberOf(file) >= 0;
+  }
+
+  private static void replaceStates(StateRig rig, Map<String, byte[]> files) {
+    statesOf(rig).keySet().forEach(rig.machine.drive()::delete);
+    files.forEach(rig.machine.drive()::write);
+  }
+
+  private static Map<String, byte[]> statesOf(StateRig rig) {
+    return rig.machine.drive().list().keySet().stream()
+        .filter(NodeStatesTest::isState)
+        .collect(Collectors.toMap(name -> name, rig.machine.drive()::read));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DISK, 1", "DISK, 2", "MEMORY, 1", "MEMORY, 2", "HEAP, 2"})
+  void anotherNodesStatesAreRefusedAndNothingIsLost(Kind kind, long itsCluster) {
+    Map<String, byte[]> foreign = statesOf(savedIn(itsCluster, kind, 100));
+    StateRig rig = savedIn(1, kind, 10);
+    Map<String, byte[]> own = statesOf(rig);
+    replaceStates(rig, foreign);
+    for (int start = 0; start < 2; start++) {
+      rig.start();
+      assertTrue(String.valueOf(rig.machine.haltReason()).contains("was written by node:0"));
+    }
+    foreign.forEach((name, bytes) -> assertArrayEquals(bytes, rig.machine.drive().read(name)));
+    replaceStates(rig, own);
+    rig.start();
+    assertEquals(10, rig.log.partition(0).lastIndex());
+    rig.assertExact(0);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void statesWhoseLogIsGoneKeepTheDirectoryInTheirCluster(Kind kind) {
+    StateRig rig = savedIn(7, kind, 10);
+    rig.machine.drive().list().keySet().stream()
+        .filter(name -> name.startsWith("log-") || name.equals("identity"))
+        .forEach(rig.machine.drive()::delete);
+    rig.start();
+    assertEquals(7, rig.log.cluster());
+    assertEquals(10, rig.states.partition(0).appliedIndex());
   }
 }

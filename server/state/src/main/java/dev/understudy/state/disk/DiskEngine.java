@@ -1,5 +1,8 @@
 package dev.understudy.state.disk;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import dev.understudy.state.engine.Owner;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
 import dev.understudy.state.DiskStore;
@@ -44,6 +47,9 @@ public final class DiskEngine implements Engine {
   /** For the worker only. Changed rows live just long enough for the collector to copy them. */
   final Slabs slabs = new Slabs();
 
+  /** The loop sets it before any work on a state, since a node joins its cluster while open. */
+  volatile Owner owner = Owner.UNKNOWN;
+
   private final Environment env;
 
   /** Every partition that may have something in the store, other than an unfinished import. */
@@ -74,12 +80,16 @@ public final class DiskEngine implements Engine {
 
   @Override
   public void open(Consumer<TreeMap<Integer, Position>> then) {
+    Set<Owner> owners = new LinkedHashSet<>();
     store.open(
         env,
         () ->
             queue.add(
-                this::findPositions,
+                () -> findPositions(owners),
                 found -> {
+                  if (!owners.stream().allMatch(each -> host.events().admits(each, "The disk store"))) {
+                    return;
+                  }
                   if (damageAtOpening != null) {
                     env.log(
                         Environment.Level.ALARM,
@@ -95,8 +105,8 @@ public final class DiskEngine implements Engine {
                 }));
   }
 
-  /** Runs on the worker. Gives the position in each area that holds a current state. */
-  private TreeMap<Integer, Position> findPositions() {
+  /** Runs on the worker. Gives the position in each area that holds a current state, and adds the owners. */
+  private TreeMap<Integer, Position> findPositions(Set<Owner> owners) {
     TreeMap<Integer, Position> found = new TreeMap<>();
     try {
       store.scan(
@@ -104,7 +114,9 @@ public final class DiskEngine implements Engine {
           Keys.position(Integer.MAX_VALUE),
           false,
           (key, value) -> {
-            found.put(Keys.areaOf(key), Keys.decodePosition(value));
+            Keys.Label label = Keys.decodeLabel(value);
+            found.put(Keys.areaOf(key), label.position());
+            owners.add(label.owner());
             return true;
           });
     } catch (DiskStore.Failure failure) {
@@ -127,11 +139,13 @@ public final class DiskEngine implements Engine {
 
   @Override
   public LiveState attach(int partition, Position position) {
+    owner = host.events().owner();
     return states.computeIfAbsent(partition, unused -> new DiskState(this, partition, position));
   }
 
   @Override
   public Snapshots.Import startImport(int partition, Position position, Consumer<LiveState> built) {
+    owner = host.events().owner();
     DiskState old = states.get(partition);
     return new DiskImport(
         this, old == null ? partition : Keys.otherArea(old.area()), position, built);

@@ -61,7 +61,7 @@ final class DiskImport implements Snapshots.Import {
     batchedBytesLeft -= block.length;
     write(
         batch -> {
-          batch.put(Keys.position(area), Keys.encode(Position.EMPTY));
+          batch.put(Keys.position(area), Keys.encode(Position.EMPTY, engine.owner));
           read(block, batch::put);
         },
         done);
@@ -129,7 +129,7 @@ final class DiskImport implements Snapshots.Import {
       load.commit();
     }
     batch.put(Keys.ids(area), ids);
-    batch.put(Keys.position(area), Keys.encode(position));
+    batch.put(Keys.position(area), Keys.encode(position, engine.owner));
   }
 
   private void onFlushed(@Nullable IOException failure, Completion done) {

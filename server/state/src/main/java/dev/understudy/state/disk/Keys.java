@@ -1,5 +1,6 @@
 package dev.understudy.state.disk;
 
+import dev.understudy.state.engine.Owner;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.DiskStore;
@@ -15,7 +16,7 @@ import java.util.List;
  * partition's number.
  */
 final class Keys {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int PREFIX = 1 + Integer.BYTES;
   private static final int NAME = PREFIX + Character.BYTES;
   private static final int SECOND_AREA = 1 << 30;
@@ -89,15 +90,15 @@ final class Keys {
     return Arrays.copyOfRange(row, NAME, groupLength(row));
   }
 
-  static byte[] encode(Position position) {
-    return new Encoder(32)
-        .putVar(VERSION)
-        .putVar(position.index())
-        .putLong(position.term())
-        .toBytes();
+  /** What is stored under {@link #position}. */
+  record Label(Position position, Owner owner) {}
+
+  static byte[] encode(Position position, Owner owner) {
+    Encoder out = new Encoder(32).putVar(VERSION).putVar(position.index()).putLong(position.term());
+    return owner.encode(out).toBytes();
   }
 
-  static Position decodePosition(byte[] value) {
+  static Label decodeLabel(byte[] value) {
     Decoder in = new Decoder(value);
     long version = in.getVar();
     if (version < 1 || version > VERSION) {
@@ -107,7 +108,8 @@ final class Keys {
               + ", and this build reads formats up to "
               + VERSION);
     }
-    return new Position(in.getVar(), in.getLong());
+    Position position = new Position(in.getVar(), in.getLong());
+    return new Label(position, version < 3 ? Owner.UNKNOWN : Owner.decode(in));
   }
 
   private static ByteBuffer prefix(char kind, int area, int more) {

@@ -159,7 +159,7 @@ final class StoredPartition implements StoreCalls.Backing {
   /** The rows, the request ids and the position go into one batch, so a crash keeps all or none. */
   void addChangesTo(DiskStore.Batch batch) {
     batch.put(Keys.ids(area), machine().encodeIds());
-    batch.put(Keys.position(area), Keys.encode(machine().position()));
+    batch.put(Keys.position(area), Keys.encode(machine().position(), engine.owner));
     rows().addChangesTo(batch);
   }
 

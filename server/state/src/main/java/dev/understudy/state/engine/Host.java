@@ -38,6 +38,16 @@ public record Host(
 
     /** Request ids take so much more, or less. It is called on any thread. */
     default void onIdsChanged(long bytes) {}
+
+    /** What the states that are stored from now on say of themselves. */
+    default Owner owner() {
+      return Owner.UNKNOWN;
+    }
+
+    /** Whether states that the opening has found may be used. If not, the process is stopping. */
+    default boolean admits(Owner found, String where) {
+      return true;
+    }
   }
 
   public Identity identity(int partition, Position position) {

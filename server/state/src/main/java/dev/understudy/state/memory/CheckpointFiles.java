@@ -1,5 +1,6 @@
 package dev.understudy.state.memory;
 
+import dev.understudy.state.engine.Host;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.DiskFile;
@@ -26,6 +27,7 @@ final class CheckpointFiles {
   final Packs packs;
 
   private final Environment env;
+  private final Host.Events events;
   private final SaveQueue queue;
 
   /** For each partition, the checkpoints that a start would find, and those being written. */
@@ -37,7 +39,8 @@ final class CheckpointFiles {
   private int running;
   private int moving;
 
-  CheckpointFiles(Environment env) {
+  CheckpointFiles(Environment env, Host.Events events) {
+    this.events = events;
     this.env = env;
     packs = new Packs(env, this::forget);
     queue = new SaveQueue(env, this::write);
@@ -48,6 +51,9 @@ final class CheckpointFiles {
     new PackScan(env, packs)
         .start(
             found -> {
+              if (!found.stream().filter(pack -> !pack.listed.isEmpty()).allMatch(pack -> events.admits(pack.owner, "The file " + pack.name))) {
+                return;
+              }
               TreeMap<Integer, Position> newest = new TreeMap<>();
               found.forEach(pack -> pack.users++);
               for (Pack pack : found) {
@@ -99,6 +105,7 @@ final class CheckpointFiles {
   private void write(List<Job> jobs, Runnable then) {
     long bytes = jobs.stream().mapToLong(Job::estimatedBytes).sum();
     Pack pack = packs.take(bytes);
+    pack.owner = events.owner();
     Encoder buffer = idleBuffers.isEmpty() ? CheckpointSave.newBuffer(bytes) : idleBuffers.pop();
     running++;
     Completion ended =

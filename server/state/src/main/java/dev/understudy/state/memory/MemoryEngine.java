@@ -50,7 +50,7 @@ public final class MemoryEngine implements Engine {
   public MemoryEngine(Host host) {
     this.host = host;
     slowWrites = new SlowWrites(host.env().disk());
-    files = new CheckpointFiles(host.env());
+    files = new CheckpointFiles(host.env(), host.events());
     tableSeed = host.env().random().nextLong();
     queue = new WorkQueue(host.env(), host.settings().calls().timeNanos(), new AroundBatches());
     callHost = new CallHost(host, queue, tableSeed);

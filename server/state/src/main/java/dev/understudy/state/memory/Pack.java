@@ -1,5 +1,6 @@
 package dev.understudy.state.memory;
 
+import dev.understudy.state.engine.Owner;
 import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
@@ -21,7 +22,13 @@ public final class Pack {
   private static final int SLOT_BYTES = 40;
   private static final int CHECKED_BYTES = SLOT_BYTES - Integer.BYTES;
 
+  /** In each half of the head, after the slots. */
+  private static final int OWNER_PLACE = SLOTS * SLOT_BYTES;
+
+  private static final int OWNER_BYTES = Long.BYTES + Integer.BYTES;
+
   final String name;
+  Owner owner = Owner.UNKNOWN;
 
   /** What the head lists, or will once the writes given to the disk have run. */
   final List<Checkpoint> listed = new ArrayList<>(1);
@@ -88,11 +95,30 @@ public final class Pack {
       out.putInt(checkpoint.partition);
       out.putLong(checkpoint.position.index()).putLong(checkpoint.position.term());
       out.putLong(checkpoint.offset).putLong(checkpoint.bytes);
-      out.putInt(Checksums.placed(out.array(), 0, CHECKED_BYTES, place));
-      System.arraycopy(out.array(), 0, head, place, SLOT_BYTES);
-      System.arraycopy(out.array(), 0, head, HEAD_BYTES / 2 + place, SLOT_BYTES);
+      putTwice(out, head, place);
     }
+    out.clear();
+    owner.encode(out);
+    putTwice(out, head, OWNER_PLACE);
     return head;
+  }
+
+  private static void putTwice(Encoder fields, byte[] head, int place) {
+    fields.putInt(Checksums.placed(fields.array(), 0, fields.length(), place));
+    System.arraycopy(fields.array(), 0, head, place, fields.length());
+    System.arraycopy(fields.array(), 0, head, HEAD_BYTES / 2 + place, fields.length());
+  }
+
+  static Owner decodeOwner(byte[] bytes) {
+    byte[] head = Arrays.copyOf(bytes, HEAD_BYTES);
+    for (int start = OWNER_PLACE; start < HEAD_BYTES; start += HEAD_BYTES / 2) {
+      Decoder in = new Decoder(head, start, OWNER_BYTES + Integer.BYTES);
+      Owner owner = Owner.decode(in);
+      if (in.getInt() == Checksums.placed(head, start, OWNER_BYTES, OWNER_PLACE)) {
+        return owner;
+      }
+    }
+    return Owner.UNKNOWN;
   }
 
   /**

@@ -71,6 +71,7 @@ final class PackScan {
         Pack.HEAD_BYTES,
         head -> {
           Pack.decodeHead(head).forEach(pack::list);
+          pack.owner = Pack.decodeOwner(head);
           settle(pack);
           onHeadDone();
         },
