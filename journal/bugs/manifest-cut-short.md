@@ -1,11 +1,19 @@
-# A store whose list of tables is cut short deletes its later tables
+# A store whose list of tables was cut short deleted its later tables
 
-**Found by** following a tester's lead, in a unit test on RocksDB. **It is not fixed.**
+**Found by** following a tester's lead, in a unit test on RocksDB.
 
-**Cause.** RocksDB takes a `MANIFEST` that ends early for one that a crash left, opens the earlier state, and deletes the tables that it does not list. The node then
-replays its log or takes a copy, so nothing is lost unless this was a partition's last copy and the log no longer reaches back.
+**Cause.** RocksDB takes a `MANIFEST` that ends early for one that a crash left, opens the earlier state, and deletes the tables that it does not list. That lost data if
+this was a partition's last copy and the log no longer reached back. A store with a missing table also lost its unlisted ones before it was set aside.
 
-**Why it is hard.** Unlisted tables are also what every crash during a flush or compaction leaves. Left to try: link them into another folder before opening, and
-delete that once every partition's state is found to reach its log.
+**Fix.** The store is first opened read-only, which deletes nothing. If it has unlisted tables, all its files are linked into `store-damaged-N`. Only the log can tell
+a crash from a cut, so the node then says whether every state reaches its log. If so the links go, and otherwise they stay, with an alarm.
 
-**Test,** expected to fail: `DamageTest.tablesWhoseListIsCutShortAreNotDeleted`.
+**Not taken.** A file with the number of the last flush. It would set aside a whole store that the log could have brought up to date.
+
+**Not covered.** `recover` cannot use the kept tables: that takes RocksDB's own repair tool, which we have not tried. A store that is opened again while its node runs,
+after a failed flush, is not checked in this way.
+
+**Cost.** A second, read-only opening at each start. The file system must have hard links. A node that is killed between the linking and the verdict leaves the folder behind.
+
+**Tests.** `DamageTest.tablesWhoseListIsCutShortAreNotDeleted` and `aStoreWithUnlistedTablesIsKeptAsFoundOnlyIfItMayBeNeeded`;
+`NodeStatesTest.aStoreIsToldWhetherItsStatesReachTheirLogs`.

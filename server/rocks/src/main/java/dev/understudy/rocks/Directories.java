@@ -43,24 +43,56 @@ final class Directories {
    * or takes the store for a new one and deletes its tables.
    */
   static boolean hasLostManifest(Path directory) throws IOException {
-    List<String> names;
-    try (Stream<Path> files = Files.list(directory)) {
-      names = files.map(file -> file.getFileName().toString()).toList();
-    }
+    List<String> names = names(directory);
     if (!names.contains("CURRENT")) {
-      return names.stream().anyMatch(name -> name.endsWith(".sst"));
+      return !tables(directory).isEmpty();
     }
     String manifest = Files.readString(directory.resolve("CURRENT"), StandardCharsets.ISO_8859_1);
     return !names.contains(manifest.strip());
   }
 
+  /** The names of the tables that are there, listed or not. */
+  static List<String> tables(Path directory) throws IOException {
+    return names(directory).stream().filter(name -> name.endsWith(".sst")).toList();
+  }
+
+  private static List<String> names(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.map(file -> file.getFileName().toString()).toList();
+    }
+  }
+
   /** Renames a directory to the first free name beside it. It may hold a partition's last copy. */
   static void setAside(Path directory) throws IOException {
+    Files.move(directory, freeNameBeside(directory));
+  }
+
+  /** Keeps a store as it is now under such a name, and also leaves it in place. */
+  static Path linkAside(Path directory) throws IOException {
+    Path aside = Files.createDirectory(freeNameBeside(directory));
+    for (String name : names(directory)) {
+      // RocksDB never changes these in place once it has been opened again.
+      if (name.matches(".*\\.sst|CURRENT|MANIFEST-.*|OPTIONS-.*")) {
+        Files.createLink(aside.resolve(name), directory.resolve(name));
+      }
+    }
+    sync(aside);
+    sync(aside.resolve(".."));
+    return aside;
+  }
+
+  static void delete(Path directory) throws IOException {
+    for (String name : names(directory)) {
+      Files.delete(directory.resolve(name));
+    }
+    Files.delete(directory);
+  }
+
+  private static Path freeNameBeside(Path directory) {
     for (int number = 1; ; number++) {
       Path aside = directory.resolveSibling(directory.getFileName() + "-damaged-" + number);
       if (!Files.exists(aside)) {
-        Files.move(directory, aside);
-        return;
+        return aside;
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.understudy.rocks;
 
+import java.util.Optional;
 import dev.understudy.api.Rows;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
@@ -48,6 +49,9 @@ public final class RocksStore implements DiskStore {
           () -> Tuning.isBehind(db()),
           rate -> tuning().limiter.setBytesPerSecond(rate));
   private long loads;
+
+  /** Where the store is kept as the opening found it, until its leftovers are settled. */
+  private @Nullable Path asFound;
 
   /** Keeps the database from being closed under a view that is read beside the worker. */
   private final Object closing = new Object();
@@ -119,6 +123,9 @@ public final class RocksStore implements DiskStore {
         throw new Failure(true, new IOException("its file CURRENT names no manifest"));
       }
       RocksLoad.deleteLeftovers(directory);
+      if (hasUnlistedTables()) {
+        asFound = Directories.linkAside(directory);
+      }
       db = RocksDB.open(tuning().options, directory.toString());
       requireEveryTable(db);
       unflushed.close();
@@ -128,6 +135,47 @@ public final class RocksStore implements DiskStore {
       throw Failures.of(e);
     } catch (IOException e) {
       throw new Failure(false, e);
+    }
+  }
+
+  /**
+   * A real opening deletes them, as a crash leaves such tables. So does a list that was cut short,
+   * and then they hold the latest rows.
+   */
+  private boolean hasUnlistedTables() throws IOException, RocksDBException {
+    int tables = Directories.tables(directory).size();
+    if (tables == 0) {
+      return false;
+    }
+    try (RocksDB listed = RocksDB.openReadOnly(tuning().options, directory.toString())) {
+      requireEveryTable(listed);
+      return listed.getLiveFilesMetaData().size() < tables;
+    }
+  }
+
+  @Override
+  public void settleLeftovers(boolean mayBeNeeded) {
+    Environment env = Objects.requireNonNull(this.env);
+    Path kept = asFound;
+    asFound = null;
+    if (kept != null && mayBeNeeded) {
+      env.log(
+          Environment.Level.ALARM,
+          "The disk store in %s is damaged, or the log beside it is: it has tables that it does not list. It is kept as it was found in %s"
+              .formatted(directory, kept));
+    } else if (kept != null) {
+      env.offload(
+          () -> delete(kept),
+          failure -> failure.ifPresent(why -> env.log(Environment.Level.WARN, kept + " is not needed, but cannot be deleted: " + why)));
+    }
+  }
+
+  private static Optional<IOException> delete(Path needless) {
+    try {
+      Directories.delete(needless);
+      return Optional.empty();
+    } catch (IOException failure) {
+      return Optional.of(failure);
     }
   }
 

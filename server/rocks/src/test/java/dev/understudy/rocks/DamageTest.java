@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flipped bits in RocksDB's files give no wrong answer, and do not keep the node from starting. */
 class DamageTest {
@@ -94,9 +93,6 @@ class DamageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "RocksDB takes it for an earlier list, and deletes the later tables as leftovers",
-      withExceptions = AssertionError.class)
   void tablesWhoseListIsCutShortAreNotDeleted() throws IOException {
     filledAndCrashed().close();
     Path table = largest(".sst").getFileName();
@@ -275,5 +271,22 @@ class DamageTest {
     byte[] bytes = Files.readAllBytes(file);
     bytes[(int) (bytes.length * share)] ^= 1;
     Files.write(file, bytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoreWithUnlistedTablesIsKeptAsFoundOnlyIfItMayBeNeeded(boolean needed) throws IOException {
+    try (EngineRig rig = filledAndCrashed()) {
+      Path table = largest(".sst");
+      Files.copy(table, table.resolveSibling("000999.sst"));
+      rig.start();
+      rig.store.settleLeftovers(needed);
+      rig.world.runFor(Duration.ofSeconds(1));
+      assertEquals(ENTRIES, rig.durable.index());
+      Path kept = parent.resolve("store-damaged-1");
+      assertEquals(needed, Files.exists(kept));
+      assertEquals(needed, Files.exists(kept.resolve("000999.sst")));
+      assertEquals(needed, Files.exists(kept.resolve(table.getFileName())));
+    }
   }
 }

@@ -20,6 +20,12 @@ public interface DiskStore extends AutoCloseable {
   /** Opens the store. One that is too damaged to open is set aside, and starts empty. */
   void open(Environment env, Runnable ready);
 
+  /**
+   * Says, on the loop, whether the states that the opening found reach their logs. A store cannot
+   * tell what a crash left from what damage cut off, so it keeps such files until then.
+   */
+  default void settleLeftovers(boolean mayBeNeeded) {}
+
   /** Makes every batch written so far durable. One flush runs at a time. */
   void flush(Completion done);
 

@@ -1,5 +1,8 @@
 package dev.understudy.state;
 
+import dev.understudy.log.PartitionLog;
+import dev.understudy.protocol.StoredConfig;
+import dev.understudy.protocol.Config;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
@@ -71,6 +74,10 @@ public final class NodeStates implements NodeState {
         found -> {
           Runnable goOn =
               () -> {
+                if (stores != null) {
+                  boolean lacking = states.lacksStates(found);
+                  stores.forEach(store -> store.settleLeftovers(lacking));
+                }
                 states.reconcile(found);
                 env.atEndOfTurn(() -> ready.accept(states));
               };
@@ -112,6 +119,32 @@ public final class NodeStates implements NodeState {
     } else {
       then.run();
     }
+  }
+
+  /** Whether these states and the log together may hold less than this node has stored. */
+  private boolean lacksStates(TreeMap<Integer, Position> found) {
+    return log.lostUnknownPartitions()
+        || log.partitions().stream()
+            .anyMatch(each -> lacksState(each, found.getOrDefault(each, Position.EMPTY).index()));
+  }
+
+  private boolean lacksState(int partition, long storedIndex) {
+    PartitionLog own = log.partition(partition);
+    PartitionLog shelved = log.shelved(partition);
+    return own.isDamaged()
+        || (storedIndex < own.baseIndex()
+            && (shelved == null ? !awaitsCopy(own) : storedIndex < shelved.baseIndex()));
+  }
+
+  private boolean awaitsCopy(PartitionLog own) {
+    if (own.note().length == 0) {
+      return false;
+    }
+    Config config = StoredConfig.fromBytes(own.note()).config();
+    int self = log.self().node();
+    return config.filling().contains(self)
+        || (config.former(self) == null
+            && config.learners().stream().anyMatch(learner -> learner.node() == self));
   }
 
   private void reconcile(TreeMap<Integer, Position> found) {

@@ -1,5 +1,9 @@
 package dev.understudy.state;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import java.util.stream.Collectors;
 import java.util.Map;
@@ -303,5 +307,34 @@ class NodeStatesTest {
     rig.start();
     assertEquals(7, rig.log.cluster());
     assertEquals(10, rig.states.partition(0).appliedIndex());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoreIsToldWhetherItsStatesReachTheirLogs(boolean cutShort) {
+    StateRig rig = new StateRig(world, Kind.DISK);
+    rig.add(0, 10);
+    rig.checkpoint(0);
+    Map<String, byte[]> earlier = statesOf(rig);
+    while (rig.log.partition(0).baseIndex() <= 10) {
+      rig.add(0, 100);
+      rig.checkpoint(0);
+    }
+    rig.machine.kill();
+    if (cutShort) {
+      replaceStates(rig, earlier);
+    }
+    List<Object> told = new ArrayList<>();
+    DiskStore real = rig.stores.get();
+    InvocationHandler listening =
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("settleLeftovers")) {
+            told.add(arguments[0]);
+          }
+          return method.invoke(real, arguments);
+        };
+    rig.stores = () -> (DiskStore) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {DiskStore.class}, listening);
+    rig.start();
+    assertEquals(List.of(cutShort), told);
   }
 }

@@ -38,6 +38,11 @@ final class TapedStore implements DiskStore {
   }
 
   @Override
+  public void settleLeftovers(boolean mayBeNeeded) {
+    tape.actOffTheRecord(() -> world.get().settleLeftovers(mayBeNeeded));
+  }
+
+  @Override
   public void flush(Completion done) {
     tape.output(Item.WRITE_STORE, 0);
     Completion taped = tape.completion(done);
