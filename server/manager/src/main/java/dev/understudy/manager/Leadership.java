@@ -209,6 +209,8 @@ final class Leadership implements NodeLinks.Listener {
       judges.surveys().onSurveyed(view, answer);
     } else if (message instanceof ReportMessage.Waited waited) {
       planner.onWaited(waited);
+    } else if (message instanceof ReportMessage.Leftovers question) {
+      planner.onLeftovers(view, link, question);
     } else if (message instanceof ReportMessage.Resync resync) {
       pusher.resync(view, resync.syncedVersion(), resync.held());
     } else if (message instanceof ReportMessage.Newer newer) {

@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery loses what its dry run said, and what it gave up never comes back. */
 class RecoverTest {
@@ -308,19 +307,22 @@ class RecoverTest {
       story.stop(away, Machine::kill);
       loseAllMembersWhileAway(story, away);
       story.start(away);
-      story.run(Duration.ofSeconds(5));
-      assertEquals(0, story.count(Seen.event(Step.CopyDeleted.class)));
-
-      StoryOperator operator = new StoryOperator(story);
-      assertTrue(operator.ask(dryRun(story, operator, away), Recovery.class).done());
-      assertEquals(List.of("kept"), story.client.bodies());
+      assertRecoversFrom(story, away);
     }
   }
 
+  private static void assertRecoversFrom(Story story, int away) {
+    story.run(Duration.ofSeconds(5));
+    assertEquals(0, story.count(Seen.event(Step.CopyDeleted.class)));
+
+    StoryOperator operator = new StoryOperator(story);
+    assertTrue(operator.ask(dryRun(story, operator, away), Recovery.class).done());
+    // A single machine goes on only once a write has waited.
+    story.client.append("recovered");
+    assertEquals(List.of("kept", "recovered"), story.client.bodies());
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "it acts on the news that waited for it, from when the partition was whole",
-      withExceptions = AssertionError.class)
   void aNodeThatWasOnlyPausedKeepsTheLastCopyToo() {
     try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
       story.client.append("kept");
@@ -328,8 +330,58 @@ class RecoverTest {
       story.node(away).pause();
       loseAllMembersWhileAway(story, away);
       story.node(away).resume();
-      story.run(Duration.ofSeconds(5));
-      assertEquals(0, story.count(Seen.event(Step.CopyDeleted.class)));
+      assertRecoversFrom(story, away);
+    }
+  }
+
+  /** The managers have not yet missed the members. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatReturnsJustAsTheMembersDieKeepsTheLastCopy(boolean restarts) {
+    try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
+      story.client.append("kept");
+      int away = story.backups().get(0);
+      story.run(Duration.ofSeconds(1));
+      story.node(away).pause();
+      story.await(() -> !story.config().nodes().contains(away));
+      story.config().members().forEach(member -> story.stop(member.node(), Machine::powerLoss));
+      if (restarts) {
+        story.stop(away, Machine::kill);
+        story.start(away);
+      } else {
+        story.node(away).resume();
+      }
+      assertRecoversFrom(story, away);
+    }
+  }
+
+  @Test
+  void aNodeThatIsPausedAgainDoesNotActOnTheLeaveThatWaitedForIt() {
+    try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
+      story.client.append("kept");
+      int away = story.backups().get(0);
+      story.node(away).pause();
+      story.await(() -> !story.config().nodes().contains(away));
+      story.node(away).resume();
+      story.run(Duration.ofMillis(300));
+      story.node(away).pause();
+      story.run(Duration.ofSeconds(2));
+      loseAllMembersWhileAway(story, away);
+      story.node(away).resume();
+      assertRecoversFrom(story, away);
+    }
+  }
+
+  @Test
+  void aReplacedNodeDeletesItsCopyWhileTheMembersLive() {
+    try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
+      story.client.append("kept");
+      int away = story.backups().get(0);
+      story.node(away).pause();
+      story.await(() -> !story.config().nodes().contains(away));
+      story.node(away).resume();
+      story.awaitEvent(Seen.event(Step.CopyDeleted.class).on(story.node(away)).in(0));
+      assertEquals(List.of("kept"), story.client.bodies());
     }
   }
 }

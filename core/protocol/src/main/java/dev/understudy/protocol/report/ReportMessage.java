@@ -197,6 +197,12 @@ public sealed interface ReportMessage {
   /** A commit that began after the question found no change for the node beyond that version. */
   record Confirmed(long askedNanos, long lastChange) implements ReportMessage {}
 
+  /** Asks whether the node may delete its copies of partitions that no longer name it. */
+  record Leftovers(long askedNanos, List<Integer> partitions) implements ReportMessage {}
+
+  /** These partitions are whole without the node, and a member has been heard since the question. */
+  record Expendable(long askedNanos, List<Integer> partitions) implements ReportMessage {}
+
   /** From a node that is slow to open its disk. It lapses unless it is repeated. */
   record Starting(int node) implements ReportMessage, Restricted {
     public static final long LAPSE_NANOS = 3_000_000_000L;
@@ -317,5 +323,7 @@ public sealed interface ReportMessage {
           .with(Noted.class)
           .with(Survey.class)
           .with(Surveyed.class)
-          .with(Waited.class);
+          .with(Waited.class)
+          .with(Leftovers.class)
+          .with(Expendable.class);
 }

@@ -86,7 +86,8 @@ final class Overrides {
   static void remove(NodeView view, Round round, Fleet fleet, Agenda agenda) {
     if (fleet.find(view.node()) != view
         || !view.record().draining()
-        || view.entry().partitionCount() > 0) {
+        || view.entry().partitionCount() > 0
+        || round.drafts.values().stream().anyMatch(draft -> draft.names(view.node()))) {
       return;
     }
     fleet.remove(view);

@@ -89,6 +89,7 @@ public final class Planner {
   private final Balancer balancer;
   private final Tally tally;
   private final Holds holds;
+  private final Leftovers leftovers;
   private final Map<Integer, Proposal> proposed = new LinkedHashMap<>();
 
   /** Proposals for which no write waits. A restarted fleet makes one for each partition. */
@@ -149,6 +150,7 @@ public final class Planner {
     crowd = new Crowd(facts);
     holds = new Holds(facts);
     registrar = new Registrar(facts, crowd, holds, replies);
+    leftovers = new Leftovers(facts, holds, this::submit);
     proposals = new Proposals(facts);
     succession = new Succession(facts);
     dismissals = new Dismissals(facts);
@@ -189,6 +191,10 @@ public final class Planner {
 
   public void register(NodeLink link, ReportMessage.Register form) {
     registrar.enqueue(link, form);
+  }
+
+  public void onLeftovers(NodeView view, NodeLink link, ReportMessage.Leftovers question) {
+    leftovers.onQuestion(view, link, question);
   }
 
   public void onStarting(int node) {

@@ -115,6 +115,8 @@ final class Replica {
         onResigned(resignedTerm);
       }
       endRoles();
+    } else if (!isNamed()) {
+      endRoles();
     }
     onConfigured(next.term() != previous.term());
   }
@@ -124,7 +126,6 @@ final class Replica {
     peersOf(config).forEach(peer -> node.links.to(peer).release());
     config = last;
     removed = true;
-    node.parts.managers().withdraw(partition);
     endRoles();
     announce(Activity.REMOVED);
   }
@@ -132,7 +133,7 @@ final class Replica {
   private void onConfigured(boolean newTerm) {
     member = config.member(node.self.node()) != null;
     complete = config.isComplete(node.self.node());
-    if (!node.holdsForgottenHistory(config)) {
+    if (isNamed() && !node.holdsForgottenHistory(config)) {
       // Otherwise its own configuration is the only record of who else has that history.
       log.setNote(new StoredConfig(config).toBytes());
     }
@@ -162,6 +163,11 @@ final class Replica {
     if (role instanceof Primary primary) {
       primary.onConfigured();
     }
+  }
+
+  /** If not, it only waits for leave to delete its copy. */
+  private boolean isNamed() {
+    return config.nodes().contains(node.self.node());
   }
 
   /** Whether a copy ends in a later term than the log has there, which then never committed. */
@@ -225,7 +231,7 @@ final class Replica {
     if (theirs.version() < config.version()) {
       link.send(news());
     }
-    if (theirs.term() != config.term() || !config.primary().equals(link.remote())) {
+    if (!isNamed() || theirs.term() != config.term() || !config.primary().equals(link.remote())) {
       link.send(new PeerMessage.Withdraw(partition, open.ticket()));
       return;
     }

@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.state.machine.Position;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.log.PartitionLog;
@@ -171,23 +172,47 @@ public final class Replicas implements Links.Listener {
   private void adopt(Config config) {
     int partition = config.partition();
     Replica replica = byPartition.get(partition);
-    boolean named = config.nodes().contains(self.node());
-    if (replica != null && named && !mustStartAfresh(config)) {
+    if (!config.nodes().contains(self.node())) {
+      depart(config, replica);
+    } else if (replica != null && !mustStartAfresh(config)) {
       replica.configure(config);
     } else {
-      departed.put(partition, config);
-      if (replica != null) {
-        byPartition.remove(partition);
-        replica.remove(config);
-      }
-      if (named) {
-        departed.remove(partition);
-        create(config);
-      } else {
-        delete(config, replica == null ? 0 : replica.commitIndex());
-      }
+      retire(config);
+      departed.remove(partition);
+      create(config);
     }
     onRouteChanged.accept(partition);
+  }
+
+  /** A copy that `recover` could use stays, idle, until the managers have looked afresh. */
+  private void depart(Config config, @Nullable Replica replica) {
+    int partition = config.partition();
+    Position end = parts.state().partition(partition).recoverableEnd();
+    if (end == null || end.index() == 0) {
+      delete(config);
+      return;
+    }
+    if (replica == null) {
+      retire(config);
+      checkForLostWrites(config, 0);
+    } else {
+      replica.configure(config);
+    }
+    if (diverged.contains(partition) || isNewerThan(config)) {
+      delete(config);
+    } else {
+      parts.managers().askToDelete(partition, () -> delete(config));
+    }
+  }
+
+  private void retire(Config last) {
+    int partition = last.partition();
+    departed.put(partition, last);
+    parts.managers().withdraw(partition);
+    Replica replica = byPartition.remove(partition);
+    if (replica != null) {
+      replica.remove(last);
+    }
   }
 
   /** An operator who accepts a loss may put a damaged or empty replica in charge. */
@@ -215,16 +240,23 @@ public final class Replicas implements Links.Listener {
     replica.start();
   }
 
-  private void delete(Config config, long commitIndex) {
+  /** Ends the replica, and deletes its copy unless that holds what the history lacks. */
+  private void delete(Config config) {
     int partition = config.partition();
+    Replica replica = byPartition.get(partition);
+    retire(config);
     Invariant.NAMED_COPY_IS_KEPT.require(!config.nodes().contains(self.node()), config);
-    checkForLostWrites(config, commitIndex);
-    if (parts.log().partition(partition).summary().lastTerm() > config.term()) {
+    checkForLostWrites(config, replica == null ? 0 : replica.commitIndex());
+    if (isNewerThan(config)) {
       alarm(partition, "is kept, because its log is newer than what the managers know");
     } else if (!diverged.contains(partition)) {
       parts.state().remove(partition);
       parts.log().remove(partition);
     }
+  }
+
+  private boolean isNewerThan(Config config) {
+    return parts.log().partition(config.partition()).summary().lastTerm() > config.term();
   }
 
   boolean holdsForgottenHistory(Config config) {

@@ -40,6 +40,7 @@ public final class ManagerSession implements Managers {
   private final Verifications verifications;
   private final Confirmations confirmations;
   private final Surveyor surveyor;
+  private final Deletions deletions;
   private final Reporter reporter;
   private final FirstJoin firstJoin;
   private final Recollection recollection;
@@ -77,6 +78,7 @@ public final class ManagerSession implements Managers {
     firstJoin = new FirstJoin(env, managers, group, this::askToBeInvited);
     confirmations = new Confirmations(env, group);
     surveyor = new Surveyor(env, switchboard);
+    deletions = new Deletions(env, group);
   }
 
   /** Starts looking for the managers. The listener hears nothing from inside this call. */
@@ -150,6 +152,12 @@ public final class ManagerSession implements Managers {
   public void withdraw(int partition) {
     verifications.withdraw(partition);
     petitions.withdraw(partition);
+    deletions.withdraw(partition);
+  }
+
+  @Override
+  public void askToDelete(int partition, Runnable delete) {
+    deletions.add(partition, delete);
   }
 
   @Override
@@ -374,6 +382,8 @@ public final class ManagerSession implements Managers {
         }
       } else if (message instanceof ReportMessage.Confirmed confirmed) {
         confirmations.onConfirmed(confirmed, syncedVersion);
+      } else if (message instanceof ReportMessage.Expendable expendable) {
+        deletions.onAnswer(expendable);
       } else if (message instanceof ReportMessage.Noted) {
         petitions.onNoted();
       } else if (message instanceof ReportMessage.Survey survey) {

@@ -21,6 +21,7 @@ public interface Managers {
   /** The same, after a delay that follows the fleet's size, for one that no write waits for. */
   void proposeAtLeisure(Proposal proposal);
 
+  /** Ends the partition's proposal, and any question about deleting it. */
   void withdraw(int partition);
 
   /**
@@ -46,6 +47,12 @@ public interface Managers {
    * @param holdsUp whether its peers' writes wait for it
    */
   void measureStrain(boolean holdsUp);
+
+  /**
+   * Asks, until it is answered or withdrawn, whether a partition can do without the copy here. The
+   * callback runs only on a fresh answer.
+   */
+  void askToDelete(int partition, Runnable delete);
 
   /** Brings the next status report forward, as an operator should see a change. */
   void reportSoon();
