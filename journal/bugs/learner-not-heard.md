@@ -12,4 +12,4 @@ such blackout under the exception to P4. One that comes later keeps its writes, 
 
 **Cost.** Up to 3 s more after a blackout from which a learner or former does not return.
 
-**Tests.** `OldDiskTest.aLearnerMendsMembersThatWereAllRolledBack`, and `aLearnerThatReturnsLateKeepsTheWritesThatEveryMemberHasLost`.
+**Tests.** `OldDiskTest.aLearnerMendsMembersThatWereAllRolledBack`, `aLearnerThatRanThroughoutMendsMembersThatWereAllRolledBack` and `aLearnerThatReturnsLateKeepsTheWritesThatEveryMemberHasLost`.

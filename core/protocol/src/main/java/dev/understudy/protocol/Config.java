@@ -49,13 +49,41 @@ public record Config(
    *     sure member answers must hear them all, but their answers alone never suffice.
    * @param doubtedOpenings the first entries of the latest terms that began on doubted logs
    * @param gaps where managers that had lost their memory went on from an earlier configuration
+   * @param writtenOff voters without whose logs a term may have begun on doubted ones
    */
   public record Evidence(
-      EntryId floor, List<Integer> vouchers, List<EntryId> doubtedOpenings, List<Gap> gaps) {
+      EntryId floor, List<Integer> vouchers, List<EntryId> doubtedOpenings, List<Gap> gaps, List<WrittenOff> writtenOff) {
     public static final Evidence NONE = new Evidence(EntryId.START, List.of(), List.of());
 
     public Evidence(EntryId floor, List<Integer> vouchers, List<EntryId> doubtedOpenings) {
-      this(floor, vouchers, doubtedOpenings, List.of());
+      this(floor, vouchers, doubtedOpenings, List.of(), List.of());
+    }
+
+    public boolean isWrittenOff(int node) {
+      return writtenOff.stream().anyMatch(each -> each.node == node);
+    }
+
+    /**
+     * Whether that node's log goes on where one of those terms began without it. Any entry from
+     * there on may have been acknowledged, since a commit is stored only some time after it.
+     */
+    public boolean wasPassedOver(int node, EntryId end, List<EntryId> openings) {
+      return writtenOff.stream()
+          .filter(each -> each.node == node)
+          .flatMap(each -> openings.stream().filter(each::precedes))
+          .anyMatch(opening -> opening.index() <= end.index() && opening.term() > end.term());
+    }
+  }
+
+  /**
+   * A member or voucher that an operator wrote off.
+   *
+   * @param floorTerm the term of the floor at that time
+   */
+  public record WrittenOff(int node, long floorTerm) {
+    /** Whether that term can have begun without this node's answer. */
+    public boolean precedes(EntryId opening) {
+      return floorTerm < opening.term();
     }
   }
 
@@ -161,6 +189,16 @@ public record Config(
     return committedTerm >= forcedAt
         && evidence.doubtedOpenings().stream()
             .anyMatch(opening -> opening.index() <= index && opening.term() > committedTerm);
+  }
+
+  /**
+   * Whether the log of a node that was written off has entries that this history may have lost.
+   *
+   * @param doubtedOpenings this configuration's, or those that its primary has yet to report
+   */
+  public boolean mayHaveLostTailOf(int node, LogSummary log, List<EntryId> doubtedOpenings) {
+    return log.lastTerm() >= forcedAt
+        && evidence.wasPassedOver(node, new EntryId(log.lastTerm(), log.lastIndex()), doubtedOpenings);
   }
 
   /** Whether a log on that node, which ends in that term, is of a forgotten history (rule 7). */

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that come back with less than they acknowledged, unseen by the managers. */
 class OldDiskTest {
@@ -191,6 +190,7 @@ class OldDiskTest {
       new StoryOperator(story).writeOff(intact);
       story.awaitWhole(2);
       assertEquals(1, story.count(logged(Level.ALARM, "goes on from one rebooted disk")));
+      story.client.append("since the write-off");
       story.start(intact);
       assertKeepsLostWrites(story, intact);
     }
@@ -206,6 +206,18 @@ class OldDiskTest {
       rollBackMembers.run();
       story.run(ofSeconds(2));
       story.start(learner);
+      assertEquals(
+          List.of("in the image", "after it", "which tells the learner of the commit"),
+          story.client.bodies());
+      story.awaitWhole(3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aLearnerThatRanThroughoutMendsMembersThatWereAllRolledBack(long seed) {
+    try (Story story = new Story(seed)) {
+      writeBeyondImagesWith(story, story.backups().get(1)).run();
       assertEquals(
           List.of("in the image", "after it", "which tells the learner of the commit"),
           story.client.bodies());
@@ -329,9 +341,6 @@ class OldDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the partition does not go back to the returning node's writes",
-      withExceptions = AssertionError.class)
   void anOldImageBesideAWrittenOffNodeLosesNothingOnceThatReturns() {
     Story story = afterAWriteOffBesideAnOldImage(ofSeconds(1));
     try {
@@ -342,15 +351,75 @@ class OldDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a write whose commit was not yet stored looks like an uncommitted one",
-      withExceptions = AssertionError.class)
   void aWrittenOffNodeKeepsAlsoTheLostWriteOfItsLastMoment() {
     Story story = afterAWriteOffBesideAnOldImage(Duration.ZERO);
     try {
       assertEquals(1, story.count(logged(Level.ALARM, "has committed writes")));
     } finally {
       story.world.close();
+    }
+  }
+
+  /** Gives the member that was written off, after the other had been rolled back. */
+  private static int writeOffAtTheLastMoment(Story story, boolean writesOffThePrimary) {
+    int intact = writesOffThePrimary ? story.primary() : story.backups().get(0);
+    int old = writesOffThePrimary ? story.backups().get(0) : story.primary();
+    story.client.append("in the image");
+    story.run(ofSeconds(1));
+    Drive.Snapshot image = story.image(old);
+    writeUnseenByManagers(story);
+    story.stop(intact, Machine::powerLoss);
+    rollBackAndStart(story, List.of(old), List.of(image));
+    story.run(ofSeconds(10));
+    story.losesAWrite = true;
+    new StoryOperator(story).writeOff(intact);
+    return intact;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastMomentsWriteIsKeptThroughRestarts(boolean ofThePrimary) {
+    try (Story story = new Story(1, "fleet.replicas", 2)) {
+      int intact = writeOffAtTheLastMoment(story, ofThePrimary);
+      story.awaitWhole(2);
+      story.start(intact);
+      assertKeepsLostWrites(story, intact);
+      story.stop(intact, Machine::powerLoss);
+      story.start(intact);
+      story.run(ofSeconds(10));
+      assertEquals(0, story.count(event(Step.CopyDeleted.class).on(story.node(intact))));
+    }
+  }
+
+  /** Without a second machine, the managers cannot have been told how the term began. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastMomentsWriteIsKeptByANodeThatIsAskedToStandIn(boolean ofThePrimary) {
+    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.racks", 2, "fleet.nodes", 2)) {
+      int intact = writeOffAtTheLastMoment(story, ofThePrimary);
+      story.run(ofSeconds(5));
+      story.start(intact);
+      story.run(ofSeconds(5));
+      story.client.append("since the write-off");
+      assertKeepsLostWrites(story, intact);
+    }
+  }
+
+  @Test
+  void aTailThatASureMemberRuledOutIsDroppedThoughItsNodeWasWrittenOff() {
+    try (Story story = new Story(1)) {
+      int primary = story.primary();
+      story.client.append("saved");
+      story.world.cut(List.of(story.node(primary)), story.backups().stream().map(story::node).toList());
+      story.client.sendAppend("only on the primary");
+      story.run(ofMillis(50));
+      story.stop(primary, Machine::powerLoss);
+      story.world.heal();
+      story.run(ofSeconds(5));
+      new StoryOperator(story).writeOff(primary);
+      story.start(primary);
+      story.awaitWhole(3);
+      assertEquals(0, story.count(logged(Level.ALARM, "has committed writes")));
     }
   }
 }

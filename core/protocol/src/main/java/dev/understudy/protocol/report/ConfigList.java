@@ -28,6 +28,8 @@ public final class ConfigList {
   private static final int RELEASED = 1;
   private static final int UNUSUAL = 2;
   private static final int HAS_GAPS = 4;
+  private static final int HAS_WRITTEN_OFF = 8;
+  private static final Codec<Config.WrittenOff> WRITTEN_OFF = Records.codec(Config.WrittenOff.class);
   private static final Codec<Config.Gap> GAP = Records.codec(Config.Gap.class);
   private static final Codec<Rarities> RARITIES = Records.codec(Rarities.class);
 
@@ -97,16 +99,21 @@ public final class ConfigList {
       config.evidence().vouchers().forEach(out::putSigned);
       Rarities rarities = Rarities.of(config);
       List<Config.Gap> gaps = config.evidence().gaps();
+      List<Config.WrittenOff> writtenOff = config.evidence().writtenOff();
       out.putByte(
           (config.released() ? RELEASED : 0)
               | (rarities.isNone() ? 0 : UNUSUAL)
-              | (gaps.isEmpty() ? 0 : HAS_GAPS));
+              | (gaps.isEmpty() ? 0 : HAS_GAPS) | (writtenOff.isEmpty() ? 0 : HAS_WRITTEN_OFF));
       if (!rarities.isNone()) {
         RARITIES.encode(rarities, out);
       }
       if (!gaps.isEmpty()) {
         out.putVar(gaps.size());
         gaps.forEach(gap -> GAP.encode(gap, out));
+      }
+      if (!writtenOff.isEmpty()) {
+        out.putVar(writtenOff.size());
+        writtenOff.forEach(each -> WRITTEN_OFF.encode(each, out));
       }
     }
   }
@@ -151,6 +158,7 @@ public final class ConfigList {
     int flags = in.getByte();
     Rarities rare = (flags & UNUSUAL) == 0 ? Rarities.NONE : RARITIES.decode(in);
     List<Config.Gap> gaps = (flags & HAS_GAPS) == 0 ? List.of() : list(in, () -> GAP.decode(in));
+    List<Config.WrittenOff> writtenOff = (flags & HAS_WRITTEN_OFF) == 0 ? List.of() : list(in, () -> WRITTEN_OFF.decode(in));
     return new Config(
         head.partition,
         head.version,
@@ -161,7 +169,7 @@ public final class ConfigList {
         head.formers,
         rare.filling,
         rare.dismissed,
-        new Config.Evidence(floor, vouchers, rare.doubtedOpenings, gaps),
+        new Config.Evidence(floor, vouchers, rare.doubtedOpenings, gaps, writtenOff),
         (flags & RELEASED) != 0,
         rare.successor,
         rare.solo,

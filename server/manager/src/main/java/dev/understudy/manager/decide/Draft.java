@@ -47,6 +47,7 @@ final class Draft {
   private final List<Integer> lost = new ArrayList<>(0);
   private List<EntryId> doubtedOpenings;
   private List<Config.Gap> gaps;
+  private List<Config.WrittenOff> writtenOff;
   private EntryId floor;
   private Member primary;
   private boolean released;
@@ -66,6 +67,7 @@ final class Draft {
     vouchers = new ArrayList<>(base.evidence().vouchers());
     doubtedOpenings = base.evidence().doubtedOpenings();
     gaps = base.evidence().gaps();
+    writtenOff = base.evidence().writtenOff();
     floor = base.evidence().floor();
     released = base.released();
     successor = base.successor();
@@ -179,6 +181,13 @@ final class Draft {
       doubtedOpenings =
           List.copyOf(all.subList(Math.max(0, all.size() - MAX_DOUBTED_OPENINGS), all.size()));
     }
+    if (!writtenOff.isEmpty()) {
+      writtenOff =
+          writtenOff.stream()
+              .filter(each -> !isMember(each.node()))
+              .filter(each -> doubtedOpenings.stream().anyMatch(each::precedes))
+              .toList();
+    }
     if (solo != Config.Solo.PLANNED) {
       solo = Member.spanTwoMachines(members) ? Config.Solo.FORBIDDEN : Config.Solo.TAKEN;
     }
@@ -228,6 +237,18 @@ final class Draft {
     vacate();
   }
 
+  /** Loses a node whose disk may yet return, with writes that nobody else has any more. */
+  void writeOff(int node) {
+    if (isMember(node) || vouchers.contains(node)) {
+      writtenOff =
+          Stream.concat(
+                  writtenOff.stream().skip(Math.max(0, writtenOff.size() + 1 - MAX_FORMERS)),
+                  Stream.of(new Config.WrittenOff(node, floor.term())))
+              .toList();
+    }
+    lose(node);
+  }
+
   /** Takes a node's vote, and any role that rests on its disk (rule 2). */
   void lose(int node) {
     displaced.removeIf(each -> each.node() == node);
@@ -268,6 +289,7 @@ final class Draft {
                         gap.beforeTerm(),
                         Stream.concat(gap.waived().stream(), givenUp.stream()).distinct().toList()))
             .toList();
+    writtenOff = List.of();
     learners.clear();
     displaced.clear();
     forget(source.node());
@@ -341,7 +363,7 @@ final class Draft {
         List.copyOf(formers),
         List.copyOf(filling),
         List.copyOf(dismissed),
-        new Config.Evidence(floor, List.copyOf(vouchers), doubtedOpenings, gaps),
+        new Config.Evidence(floor, List.copyOf(vouchers), doubtedOpenings, gaps, writtenOff),
         released,
         successor,
         solo,

@@ -58,6 +58,7 @@ final class Overrides {
         // A learner that was let go since it answered has deleted its copy.
         || (kept.index() > 0
             && !draft.names(source.node())
+            && !draft.base.evidence().isWrittenOff(source.node())
             && !draft.base.hasForgotten(source.node(), kept.term()))) {
       return;
     }
@@ -77,7 +78,7 @@ final class Overrides {
       if (state.doubts().awaitedBy(draft.base).contains(view.node())) {
         draft.doubtMembers();
       }
-      draft.lose(view.node());
+      draft.writeOff(view.node());
       draft.removeLearner(view.node());
     }
     agenda.note(Event.Kind.NODE_OPERATED, view.node(), "an operator wrote off " + view.name());

@@ -30,10 +30,10 @@ final class Inspection {
     this.config = config;
   }
 
-  /** A copy that the partition does not name counts only if it is of a forgotten history. */
+  /** A copy that the partition does not name counts only if the history may have missed it. */
   void add(Member life, Holding holding) {
     answers.put(life, holding);
-    if (config.nodes().contains(life.node()) || isForgotten(life)) {
+    if (config.nodes().contains(life.node()) || isForgotten(life) || isPassedOver(life)) {
       holdings.put(life, holding);
     }
   }
@@ -43,6 +43,21 @@ final class Inspection {
     Holding held = answers.get(life);
     return held != null
         && config.hasForgotten(life.node(), Math.max(held.lastTerm(), held.writtenTerm()));
+  }
+
+  /** It was written off, and a term began on doubted logs that lacked what it saw committed. */
+  boolean isPassedOver(Member life) {
+    Holding held = of(life);
+    EntryId committed = new EntryId(held.lastTerm(), Math.min(held.committedIndex(), held.lastIndex()));
+    return held.lastTerm() >= config.forcedAt()
+        && config.evidence().wasPassedOver(life.node(), committed, config.evidence().doubtedOpenings());
+  }
+
+  /** Whether every node that is named or was written off has answered. */
+  boolean hasHeardAll() {
+    return absent().isEmpty()
+        && config.evidence().writtenOff().stream()
+            .allMatch(each -> answers.keySet().stream().anyMatch(life -> life.node() == each.node()));
   }
 
   /**
@@ -109,7 +124,7 @@ final class Inspection {
   Holding best() {
     return source()
         .map(holdings::get)
-        .orElse(new Holding(config.partition(), false, 0, 0, 0, null));
+        .orElse(new Holding(config.partition(), false, 0, 0, 0, 0, null));
   }
 
   /** What a recovery would give up, in sentences. */

@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Takes a forgotten history up again when its nodes turn up, unless the partition has saved a write
+ * Takes a forgotten or written-off history up again when its nodes turn up, unless the partition has saved a write
  * since. The partition is stopped first, so that none can be saved after its members have said so.
  */
 final class Latecomers {
@@ -35,8 +35,13 @@ final class Latecomers {
 
   void onReport(NodeView node, ReportMessage.Report report) {
     for (int partition : report.diverged()) {
-      if (state.hasPartition(partition) && !state.config(partition).evidence().gaps().isEmpty()) {
+      if (!state.hasPartition(partition)) {
+        continue;
+      }
+      Config.Evidence evidence = state.config(partition).evidence();
+      if (!evidence.gaps().isEmpty() || evidence.isWrittenOff(node.node())) {
         inspector.alsoAsk(partition, List.of(node.node()));
+        inspector.alsoAsk(partition, evidence.writtenOff().stream().map(Config.WrittenOff::node).toList());
         due.add(partition);
       }
     }
@@ -61,8 +66,10 @@ final class Latecomers {
   private void judge(Inspection found) {
     int partition = found.config.partition();
     Optional<Config> forgotten = forgottenConfig(found);
-    if (forgotten.isEmpty()
-        || found.config.members().isEmpty()
+    if (forgotten.isEmpty()) {
+      judgeWrittenOff(found);
+      return;
+    } else if (found.config.members().isEmpty()
         || found.config.forcedAt() != state.config(partition).forcedAt()
         || isPartlyGivenUp(forgotten.get(), found.config)
         || found.writtenTerm() >= forgotten.get().term()) {
@@ -84,6 +91,26 @@ final class Latecomers {
                     found.restartFrom(
                         source, found.config.version(), "the return of its latest copies"));
               });
+    }
+  }
+
+  /** Every other copy is given up for that one, so none may be unheard. */
+  private void judgeWrittenOff(Inspection found) {
+    int partition = found.config.partition();
+    Optional<Member> source =
+        found
+            .latest(found::isPassedOver)
+            .filter(life -> found.writtenTerm() <= found.of(life).lastTerm())
+            .filter(life -> found.hasHeardAll() && !found.config.members().isEmpty())
+            .filter(life -> found.config.forcedAt() == state.config(partition).forcedAt());
+    planner.setSuspended(partition, source.isPresent());
+    if (source.isPresent()) {
+      due.add(partition);
+      if (haveAllStopped(found)) {
+        agenda.reached("manager: a written-off history is taken up");
+        planner.force(
+            found.restartFrom(source.get(), found.config.version(), "the return of its latest copy"));
+      }
     }
   }
 

@@ -49,7 +49,7 @@ final class Primary implements Role {
   final Grace grace;
   final ReadRight readRight;
   private final Reads reads;
-  private final Proposer proposer;
+  final Proposer proposer;
   private final NodeParts parts;
   private final long previousTerm;
   private @Nullable Takeover takeover;

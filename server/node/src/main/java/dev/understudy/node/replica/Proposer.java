@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import java.util.stream.Stream;
 import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
@@ -78,6 +79,11 @@ final class Proposer {
       doubtedOpenings =
           openings.subList(Math.max(0, openings.size() - MAX_OPENINGS), openings.size());
     }
+  }
+
+  /** Those that the managers know, and those that they are yet to be told. */
+  List<EntryId> doubtedOpenings() {
+    return Stream.concat(replica.config().evidence().doubtedOpenings().stream(), doubtedOpenings.stream()).toList();
   }
 
   /** Whether the managers know all that this term has to tell them of its start. */

@@ -274,7 +274,8 @@ public final class Replicas implements Links.Listener {
       return;
     }
     PartitionLog log = parts.log().partition(config.partition());
-    if (config.hasLostWritesOf(log.summary(), Math.max(commitIndex, log.committedIndex()))) {
+    if (config.hasLostWritesOf(log.summary(), Math.max(commitIndex, log.committedIndex()))
+        || config.mayHaveLostTailOf(self.node(), log.summary(), config.evidence().doubtedOpenings())) {
       onDiverged(config.partition(), true);
     } else if (config.forcedAt() > log.summary().lastTerm()) {
       onDiverged(config.partition(), false);
