@@ -79,6 +79,17 @@ class DecisionsTest {
     }
   }
 
+  @Test
+  void aRecoveryDoesNotGoOnFromANodeThatWasLetGoSinceItAnswered() {
+    try (Table table = new Table("down down down up")) {
+      String before = table.decide();
+      Member source = table.fleet.view(3).life();
+      long version = table.state.config(0).version();
+      table.planner.force(new Planner.Restart(0, version, source, FLOOR, List.of(source), "a test"));
+      assertEquals(before, table.decide());
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
