@@ -52,7 +52,11 @@ public record Config(
    * @param writtenOff voters without whose logs a term may have begun on doubted ones
    */
   public record Evidence(
-      EntryId floor, List<Integer> vouchers, List<EntryId> doubtedOpenings, List<Gap> gaps, List<WrittenOff> writtenOff) {
+      EntryId floor,
+      List<Integer> vouchers,
+      List<EntryId> doubtedOpenings,
+      List<Gap> gaps,
+      List<WrittenOff> writtenOff) {
     public static final Evidence NONE = new Evidence(EntryId.START, List.of(), List.of());
 
     public Evidence(EntryId floor, List<Integer> vouchers, List<EntryId> doubtedOpenings) {
@@ -198,7 +202,8 @@ public record Config(
    */
   public boolean mayHaveLostTailOf(int node, LogSummary log, List<EntryId> doubtedOpenings) {
     return log.lastTerm() >= forcedAt
-        && evidence.wasPassedOver(node, new EntryId(log.lastTerm(), log.lastIndex()), doubtedOpenings);
+        && evidence.wasPassedOver(
+            node, new EntryId(log.lastTerm(), log.lastIndex()), doubtedOpenings);
   }
 
   /** Whether a log on that node, which ends in that term, is of a forgotten history (rule 7). */

@@ -1,6 +1,5 @@
 package dev.understudy.rocks;
 
-import java.util.Optional;
 import dev.understudy.api.Rows;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
@@ -10,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -166,7 +166,12 @@ public final class RocksStore implements DiskStore {
     } else if (kept != null) {
       env.offload(
           () -> delete(kept),
-          failure -> failure.ifPresent(why -> env.log(Environment.Level.WARN, kept + " is not needed, but cannot be deleted: " + why)));
+          failure ->
+              failure.ifPresent(
+                  why ->
+                      env.log(
+                          Environment.Level.WARN,
+                          kept + " is not needed, but cannot be deleted: " + why)));
     }
   }
 

@@ -1,13 +1,12 @@
 package dev.understudy.state;
 
-import dev.understudy.log.PartitionLog;
-import dev.understudy.protocol.StoredConfig;
-import dev.understudy.protocol.Config;
-import dev.understudy.state.engine.Owner;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
+import dev.understudy.log.PartitionLog;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Schema;
@@ -18,6 +17,7 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.disk.SpreadEngine;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
+import dev.understudy.state.engine.Owner;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.memory.MemoryEngine;
 import dev.understudy.state.work.Ailment;
@@ -84,7 +84,10 @@ public final class NodeStates implements NodeState {
           if (stores == null) {
             states.joinClusterOfStates(goOn);
           } else {
-            StoreChoice.claimDisk(env, !found.isEmpty() && log.partitions().isEmpty(), () -> states.joinClusterOfStates(goOn));
+            StoreChoice.claimDisk(
+                env,
+                !found.isEmpty() && log.partitions().isEmpty(),
+                () -> states.joinClusterOfStates(goOn));
           }
         };
     StoreChoice.confirm(env, stores != null, () -> states.engine.open(opened));
@@ -277,7 +280,8 @@ public final class NodeStates implements NodeState {
       clusterOfStates = clusterOfStates == 0 ? found.cluster() : clusterOfStates;
       if (!found.equals(owner())) {
         env.halt(
-            "%s was written by %s, but this directory belongs to %s. Put the directory's own back, or".formatted(where, found, owner())
+            "%s was written by %s, but this directory belongs to %s. Put the directory's own back, or"
+                    .formatted(where, found, owner())
                 + " move this one away, so that the node copies its partitions from the others.");
       }
       return found.equals(owner());

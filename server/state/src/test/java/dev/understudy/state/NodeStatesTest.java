@@ -1,13 +1,6 @@
 package dev.understudy.state;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import java.util.stream.Collectors;
-import java.util.Map;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -19,12 +12,19 @@ import dev.understudy.protocol.Write;
 import dev.understudy.state.StateRig.Kind;
 import dev.understudy.state.StateRig.Outcome;
 import dev.understudy.state.memory.Pack;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeStatesTest {
   private final World world = new World(1);
@@ -333,7 +333,11 @@ class NodeStatesTest {
           }
           return method.invoke(real, arguments);
         };
-    rig.stores = () -> (DiskStore) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {DiskStore.class}, listening);
+    rig.stores =
+        () ->
+            (DiskStore)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {DiskStore.class}, listening);
     rig.start();
     assertEquals(List.of(cutShort), told);
   }

@@ -410,7 +410,8 @@ class OldDiskTest {
     try (Story story = new Story(1)) {
       int primary = story.primary();
       story.client.append("saved");
-      story.world.cut(List.of(story.node(primary)), story.backups().stream().map(story::node).toList());
+      story.world.cut(
+          List.of(story.node(primary)), story.backups().stream().map(story::node).toList());
       story.client.sendAppend("only on the primary");
       story.run(ofMillis(50));
       story.stop(primary, Machine::powerLoss);

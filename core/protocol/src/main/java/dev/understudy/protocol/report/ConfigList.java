@@ -29,7 +29,8 @@ public final class ConfigList {
   private static final int UNUSUAL = 2;
   private static final int HAS_GAPS = 4;
   private static final int HAS_WRITTEN_OFF = 8;
-  private static final Codec<Config.WrittenOff> WRITTEN_OFF = Records.codec(Config.WrittenOff.class);
+  private static final Codec<Config.WrittenOff> WRITTEN_OFF =
+      Records.codec(Config.WrittenOff.class);
   private static final Codec<Config.Gap> GAP = Records.codec(Config.Gap.class);
   private static final Codec<Rarities> RARITIES = Records.codec(Rarities.class);
 
@@ -103,7 +104,8 @@ public final class ConfigList {
       out.putByte(
           (config.released() ? RELEASED : 0)
               | (rarities.isNone() ? 0 : UNUSUAL)
-              | (gaps.isEmpty() ? 0 : HAS_GAPS) | (writtenOff.isEmpty() ? 0 : HAS_WRITTEN_OFF));
+              | (gaps.isEmpty() ? 0 : HAS_GAPS)
+              | (writtenOff.isEmpty() ? 0 : HAS_WRITTEN_OFF));
       if (!rarities.isNone()) {
         RARITIES.encode(rarities, out);
       }
@@ -158,7 +160,8 @@ public final class ConfigList {
     int flags = in.getByte();
     Rarities rare = (flags & UNUSUAL) == 0 ? Rarities.NONE : RARITIES.decode(in);
     List<Config.Gap> gaps = (flags & HAS_GAPS) == 0 ? List.of() : list(in, () -> GAP.decode(in));
-    List<Config.WrittenOff> writtenOff = (flags & HAS_WRITTEN_OFF) == 0 ? List.of() : list(in, () -> WRITTEN_OFF.decode(in));
+    List<Config.WrittenOff> writtenOff =
+        (flags & HAS_WRITTEN_OFF) == 0 ? List.of() : list(in, () -> WRITTEN_OFF.decode(in));
     return new Config(
         head.partition,
         head.version,

@@ -200,7 +200,9 @@ public sealed interface ReportMessage {
   /** Asks whether the node may delete its copies of partitions that no longer name it. */
   record Leftovers(long askedNanos, List<Integer> partitions) implements ReportMessage {}
 
-  /** These partitions are whole without the node, and a member has been heard since the question. */
+  /**
+   * These partitions are whole without the node, and a member has been heard since the question.
+   */
   record Expendable(long askedNanos, List<Integer> partitions) implements ReportMessage {}
 
   /** From a node that is slow to open its disk. It lapses unless it is repeated. */

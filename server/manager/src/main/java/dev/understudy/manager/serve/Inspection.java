@@ -48,16 +48,20 @@ final class Inspection {
   /** It was written off, and a term began on doubted logs that lacked what it saw committed. */
   boolean isPassedOver(Member life) {
     Holding held = of(life);
-    EntryId committed = new EntryId(held.lastTerm(), Math.min(held.committedIndex(), held.lastIndex()));
+    EntryId committed =
+        new EntryId(held.lastTerm(), Math.min(held.committedIndex(), held.lastIndex()));
     return held.lastTerm() >= config.forcedAt()
-        && config.evidence().wasPassedOver(life.node(), committed, config.evidence().doubtedOpenings());
+        && config
+            .evidence()
+            .wasPassedOver(life.node(), committed, config.evidence().doubtedOpenings());
   }
 
   /** Whether every node that is named or was written off has answered. */
   boolean hasHeardAll() {
     return absent().isEmpty()
         && config.evidence().writtenOff().stream()
-            .allMatch(each -> answers.keySet().stream().anyMatch(life -> life.node() == each.node()));
+            .allMatch(
+                each -> answers.keySet().stream().anyMatch(life -> life.node() == each.node()));
   }
 
   /**

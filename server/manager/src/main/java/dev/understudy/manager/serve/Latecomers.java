@@ -15,8 +15,9 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Takes a forgotten or written-off history up again when its nodes turn up, unless the partition has saved a write
- * since. The partition is stopped first, so that none can be saved after its members have said so.
+ * Takes a forgotten or written-off history up again when its nodes turn up, unless the partition
+ * has saved a write since. The partition is stopped first, so that none can be saved after its
+ * members have said so.
  */
 final class Latecomers {
   private final ClusterState state;
@@ -41,7 +42,8 @@ final class Latecomers {
       Config.Evidence evidence = state.config(partition).evidence();
       if (!evidence.gaps().isEmpty() || evidence.isWrittenOff(node.node())) {
         inspector.alsoAsk(partition, List.of(node.node()));
-        inspector.alsoAsk(partition, evidence.writtenOff().stream().map(Config.WrittenOff::node).toList());
+        inspector.alsoAsk(
+            partition, evidence.writtenOff().stream().map(Config.WrittenOff::node).toList());
         due.add(partition);
       }
     }
@@ -109,7 +111,8 @@ final class Latecomers {
       if (haveAllStopped(found)) {
         agenda.reached("manager: a written-off history is taken up");
         planner.force(
-            found.restartFrom(source.get(), found.config.version(), "the return of its latest copy"));
+            found.restartFrom(
+                source.get(), found.config.version(), "the return of its latest copy"));
       }
     }
   }

@@ -130,7 +130,11 @@ public final class RebuiltState {
     }
     gaps = new Config.Gap(last.term(), version, List.of()).after(gaps);
     return new Config.Evidence(
-        last.evidence().floor(), vouchers, last.evidence().doubtedOpenings(), gaps, last.evidence().writtenOff());
+        last.evidence().floor(),
+        vouchers,
+        last.evidence().doubtedOpenings(),
+        gaps,
+        last.evidence().writtenOff());
   }
 
   /**
@@ -144,7 +148,11 @@ public final class RebuiltState {
             .toList();
     Config.Evidence none =
         new Config.Evidence(
-            EntryId.START, List.of(), List.of(), List.of(new Config.Gap(0, version, holders)), List.of());
+            EntryId.START,
+            List.of(),
+            List.of(),
+            List.of(new Config.Gap(0, version, holders)),
+            List.of());
     return config(partition, List.of(), formers, List.of(), none, null);
   }
 

@@ -85,7 +85,8 @@ class DecisionsTest {
       String before = table.decide();
       Member source = table.fleet.view(3).life();
       long version = table.state.config(0).version();
-      table.planner.force(new Planner.Restart(0, version, source, FLOOR, List.of(source), "a test"));
+      table.planner.force(
+          new Planner.Restart(0, version, source, FLOOR, List.of(source), "a test"));
       assertEquals(before, table.decide());
     }
   }

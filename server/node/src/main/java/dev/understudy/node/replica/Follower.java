@@ -247,7 +247,8 @@ final class Follower {
     if ((conflicts && config.forcedAt() <= theirs.log().lastTerm())
         || config.hasForgotten(member.node(), theirs.log().lastTerm())
         || config.hasLostWritesOf(theirs.log(), theirs.commitIndex())
-        || config.mayHaveLostTailOf(member.node(), theirs.log(), primary.proposer.doubtedOpenings())) {
+        || config.mayHaveLostTailOf(
+            member.node(), theirs.log(), primary.proposer.doubtedOpenings())) {
       stage = Stage.UNUSABLE;
       sendAlign(Alignment.CONFLICT, log.baseIndex());
     } else if (!conflicts

@@ -1,6 +1,5 @@
 package dev.understudy.node.replica;
 
-import java.util.stream.Stream;
 import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
@@ -10,6 +9,7 @@ import dev.understudy.protocol.Proposal.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +83,9 @@ final class Proposer {
 
   /** Those that the managers know, and those that they are yet to be told. */
   List<EntryId> doubtedOpenings() {
-    return Stream.concat(replica.config().evidence().doubtedOpenings().stream(), doubtedOpenings.stream()).toList();
+    return Stream.concat(
+            replica.config().evidence().doubtedOpenings().stream(), doubtedOpenings.stream())
+        .toList();
   }
 
   /** Whether the managers know all that this term has to tell them of its start. */

@@ -1,6 +1,5 @@
 package dev.understudy.node.replica;
 
-import dev.understudy.state.machine.Position;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.log.PartitionLog;
@@ -23,6 +22,7 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Versions;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.heap.Note;
+import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -275,7 +275,8 @@ public final class Replicas implements Links.Listener {
     }
     PartitionLog log = parts.log().partition(config.partition());
     if (config.hasLostWritesOf(log.summary(), Math.max(commitIndex, log.committedIndex()))
-        || config.mayHaveLostTailOf(self.node(), log.summary(), config.evidence().doubtedOpenings())) {
+        || config.mayHaveLostTailOf(
+            self.node(), log.summary(), config.evidence().doubtedOpenings())) {
       onDiverged(config.partition(), true);
     } else if (config.forcedAt() > log.summary().lastTerm()) {
       onDiverged(config.partition(), false);

@@ -335,7 +335,8 @@ public final class ManagerSession implements Managers {
         end == null ? 0 : end.term(),
         end == null ? 0 : end.index(),
         log.partition(partition).summary().lastWrittenTerm(),
-        Math.max(log.partition(partition).committedIndex(), state.partition(partition).appliedIndex()),
+        Math.max(
+            log.partition(partition).committedIndex(), state.partition(partition).appliedIndex()),
         note.length == 0 ? null : StoredConfig.fromBytes(note).config());
   }
 

@@ -1,8 +1,5 @@
 package dev.understudy.state.disk;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import dev.understudy.state.engine.Owner;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
 import dev.understudy.state.DiskStore;
@@ -11,13 +8,16 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.engine.Owner;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Slabs;
 import dev.understudy.state.work.Ailment;
 import dev.understudy.state.work.Backpressure;
 import dev.understudy.state.work.WorkQueue;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +87,8 @@ public final class DiskEngine implements Engine {
             queue.add(
                 () -> findPositions(owners),
                 found -> {
-                  if (!owners.stream().allMatch(each -> host.events().admits(each, "The disk store"))) {
+                  if (!owners.stream()
+                      .allMatch(each -> host.events().admits(each, "The disk store"))) {
                     return;
                   }
                   if (damageAtOpening != null) {
@@ -105,7 +106,10 @@ public final class DiskEngine implements Engine {
                 }));
   }
 
-  /** Runs on the worker. Gives the position in each area that holds a current state, and adds the owners. */
+  /**
+   * Runs on the worker. Gives the position in each area that holds a current state, and adds the
+   * owners.
+   */
   private TreeMap<Integer, Position> findPositions(Set<Owner> owners) {
     TreeMap<Integer, Position> found = new TreeMap<>();
     try {

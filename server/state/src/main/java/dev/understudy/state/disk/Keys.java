@@ -1,9 +1,9 @@
 package dev.understudy.state.disk;
 
-import dev.understudy.state.engine.Owner;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.DiskStore;
+import dev.understudy.state.engine.Owner;
 import dev.understudy.state.machine.Position;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

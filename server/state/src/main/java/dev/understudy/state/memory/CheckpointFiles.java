@@ -1,11 +1,11 @@
 package dev.understudy.state.memory;
 
-import dev.understudy.state.engine.Host;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.memory.CheckpointSave.Job;
 import dev.understudy.state.memory.CheckpointSave.Source;
@@ -51,7 +51,9 @@ final class CheckpointFiles {
     new PackScan(env, packs)
         .start(
             found -> {
-              if (!found.stream().filter(pack -> !pack.listed.isEmpty()).allMatch(pack -> events.admits(pack.owner, "The file " + pack.name))) {
+              if (!found.stream()
+                  .filter(pack -> !pack.listed.isEmpty())
+                  .allMatch(pack -> events.admits(pack.owner, "The file " + pack.name))) {
                 return;
               }
               TreeMap<Integer, Position> newest = new TreeMap<>();

@@ -1,9 +1,9 @@
 package dev.understudy.state.memory;
 
-import dev.understudy.state.engine.Owner;
 import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.state.engine.Owner;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
