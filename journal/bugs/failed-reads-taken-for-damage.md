@@ -17,7 +17,7 @@ nothing, and `Trimmer` reads through `EntryReader`.
 
 **Not taken.** Calling a sector bad if its neighbours can be read: the page cache answers for neighbours while the whole device is away.
 
-**Cost.** A sector that is really unreadable now stops its node until the directory is emptied, where it used to be repaired while running.
+**Cost.** A sector that is really unreadable stopped its node until the directory was emptied. [Most no longer do](bad-sector-stops-the-node.md).
 
 **Tests.** `FailedReadsTest`, `UnreadCheckpointsTest`, `DiskFaultTest.aSnapshotThatCannotBeReadIsNotTakenForDamaged`, `FailuresTest`,
 `HostTroubleTest.aCrowdOfConnectionsLeavesDescriptorsForFiles`.

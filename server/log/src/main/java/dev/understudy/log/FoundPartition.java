@@ -18,6 +18,9 @@ final class FoundPartition {
   /** Whether a batch that changed it was lost, and no whole shape has been seen since. */
   boolean missedChange;
 
+  /** See {@link PartitionLog#unreadIndex}. */
+  long unreadIndex;
+
   /** For each section: its first index, term, address, and count with length. */
   private long[] seen = new long[WORDS];
 
@@ -80,6 +83,28 @@ final class FoundPartition {
   }
 
   /**
+   * As {@link #settle}, but keeps the whole shape. The entries through the last that is missing
+   * count as lying at the log's very start, so that no segment is dropped while they are needed.
+   */
+  SectionIndex settleAroundUnread() {
+    long checkpointed = Math.max(checkpointedIndex, shape.baseIndex());
+    long low = Math.max(checkpointed, shape.lastIndex() - entriesSeen);
+    int[] places = places(low, shape.lastIndex());
+    int from = places.length;
+    while (from > 0 && places[from - 1] >= 0) {
+      from--;
+    }
+    if (low + from == checkpointed || missedChange) {
+      return settle();
+    }
+    unreadIndex = low + from;
+    shape.raiseBase(checkpointed);
+    SectionIndex index = new SectionIndex();
+    index.add(checkpointed + 1, unreadIndex, 0, 0);
+    return addSections(index, places, low, from, places.length);
+  }
+
+  /**
    * Cuts the shape to the unbroken stretch of stored entries around the checkpoint, flags the
    * partition if that loses any after it, and says where they lie.
    */
@@ -99,7 +124,10 @@ final class FoundPartition {
     damaged |= missedChange || low + to < shape.lastIndex();
     shape.truncateAfter(low + to);
     shape.raiseBase(low + from);
-    SectionIndex index = new SectionIndex();
+    return addSections(new SectionIndex(), places, low, from, to);
+  }
+
+  private SectionIndex addSections(SectionIndex index, int[] places, long low, int from, int to) {
     while (from < to) {
       int at = places[from];
       long first = low + from + 1;

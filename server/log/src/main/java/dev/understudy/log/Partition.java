@@ -60,6 +60,7 @@ final class Partition implements PartitionLog {
   /** Whether it is on the list of commit points to be stored. */
   boolean commitQueued;
 
+  long unreadIndex;
   boolean carrying;
   long checkpointCost;
   long checkpointAskedNanos;
@@ -195,7 +196,17 @@ final class Partition implements PartitionLog {
 
   @Override
   public void read(long fromIndex, int maxBytes, Consumer<List<Entry>> then) {
-    log.reader.read(this, fromIndex, maxBytes, then);
+    if (fromIndex <= unreadIndex) {
+      // Whoever asks will ask again at once.
+      log.env.schedule(SharedLog.RETRY_NANOS, () -> then.accept(List.of()));
+    } else {
+      log.reader.read(this, fromIndex, maxBytes, then);
+    }
+  }
+
+  @Override
+  public long unreadIndex() {
+    return unreadIndex > baseIndex() ? unreadIndex : 0;
   }
 
   @Override
@@ -220,6 +231,10 @@ final class Partition implements PartitionLog {
       log.trimmer.reviewSoon();
     }
     checkpointedIndex = index;
+    if (unreadIndex() != 0 && unreadIndex <= index) {
+      raiseBase(unreadIndex);
+      reshape();
+    }
   }
 
   @Override
@@ -289,6 +304,7 @@ final class Partition implements PartitionLog {
     writtenIndex = storedIndex;
     committedIndex = other.committedIndex;
     checkpointedIndex = other.checkpointedIndex;
+    unreadIndex = other.unreadIndex;
   }
 
   boolean isShelved() {
@@ -436,6 +452,7 @@ final class Partition implements PartitionLog {
     writtenIndex = Math.min(writtenIndex, index);
     uncachedIndex = Math.min(uncachedIndex, index);
     checkpointedIndex = Math.min(checkpointedIndex, index);
+    unreadIndex = Math.min(unreadIndex, index);
     sections().truncateAfter(index);
     if (cache != null) {
       cache.dropAfter(index);

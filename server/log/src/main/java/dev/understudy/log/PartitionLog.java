@@ -53,9 +53,15 @@ public interface PartitionLog {
   /**
    * Reads consecutive entries from an index above the base: at least one, and about that many
    * bytes. The answer comes in a later callback. It is empty if the first entry was trimmed,
-   * truncated or found damaged meanwhile, and never holds an entry that is no longer in this log.
+   * truncated or found damaged meanwhile, or is {@link #unreadIndex unread}, and never holds an entry that is no longer in this log.
    */
   void read(long fromIndex, int maxBytes, Consumer<List<Entry>> then);
+
+  /**
+   * The entries through this index could not be read in this boot, or it is 0. They are not lost,
+   * and the next boot looks for them again. A checkpoint at or past it makes it the base.
+   */
+  long unreadIndex();
 
   /** Says that the entries through this index are committed. It is stored within a second. */
   void committed(long index);

@@ -1,5 +1,7 @@
 package dev.understudy.log;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
@@ -12,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a directory at start-up, and refuses one that is not this node's. It writes nothing. */
 final class Recovery {
-  private static final int READ_BYTES = 1 << 20;
   private static final int MAX_FILE_BYTES = 1 << 30;
 
   private final Environment env;
@@ -20,6 +21,7 @@ final class Recovery {
   private final Consumer<Outcome> then;
   private final TreeMap<String, Long> files;
   private final ArrayDeque<String> unread = new ArrayDeque<>();
+  private final List<SegmentLoad.Unread> failedReads = new ArrayList<>();
   private @Nullable Identity identity;
   private byte[] buffer = new byte[0];
 
@@ -95,26 +97,29 @@ final class Recovery {
     if (buffer.length < length) {
       buffer = new byte[length];
     }
-    readFrom(env.disk().open(name, Disk.Lane.BULK), name, 0, length, scan);
+    new SegmentLoad(
+            env,
+            name,
+            buffer,
+            length,
+            loaded -> {
+              if (loaded.unread() != null) {
+                failedReads.add(loaded.unread());
+              }
+              scan.onSegment(Segment.numberOf(name), buffer, loaded.length());
+              readNext(scan);
+            })
+        .start();
   }
 
-  private void readFrom(DiskFile file, String name, int offset, int length, Scan scan) {
-    int wanted = Math.min(READ_BYTES, length - offset);
-    file.read(
-        offset,
-        wanted,
-        bytes -> {
-          System.arraycopy(bytes, 0, buffer, offset, bytes.length);
-          int end = offset + bytes.length;
-          if (bytes.length == wanted && end < length) {
-            readFrom(file, name, end, length, scan);
-          } else {
-            file.close();
-            scan.onSegment(Segment.numberOf(name), buffer, end);
-            readNext(scan);
-          }
-        },
-        failure -> halt(name, failure));
+  /**
+   * Whether the log's shape is known without that place. Each segment starts with all shapes, so an
+   * earlier one has only entries to give. A later one that starts with no batch has nothing.
+   */
+  private static boolean isDispensable(SegmentLoad.Unread place, Scan scan) {
+    int number = Segment.numberOf(place.file());
+    return number < scan.lastSegment
+        || (number > scan.lastSegment && place.offset() > 0 && !scan.badTail);
   }
 
   private void finish(Scan scan) {
@@ -129,6 +134,20 @@ final class Recovery {
     boolean damaged = scan.sawNewDamage() || (identity == null && files.containsKey(Identity.FILE));
     boolean lostUnknown =
         formatted && (scan.lostTrack || scan.lastSegment < promised || (damaged && scan.badTail));
+    for (SegmentLoad.Unread place : failedReads) {
+      // A failed read shows nothing about what is stored, so it must not count as a loss.
+      if (identity == null || lostUnknown || !isDispensable(place, scan)) {
+        halt(place.file(), place.cause());
+        return;
+      }
+    }
+    for (SegmentLoad.Unread place : failedReads) {
+      env.log(
+          Environment.Level.WARN,
+          "cannot read '%s' at byte %d (%s); partitions that need it take a peer's state"
+              .formatted(place.file(), place.offset(), place.cause().getMessage()));
+      scan.hasUnreadParts = true;
+    }
     long cluster = manifest == null ? 0 : manifest.cluster();
     if (cluster == 0 && identity != null) {
       cluster = identity.cluster();

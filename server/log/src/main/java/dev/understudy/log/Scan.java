@@ -56,6 +56,9 @@ final class Scan {
   /** Whether a segment's last batch had one wrong bit, which was put right in memory. */
   boolean mendedTail;
 
+  /** Whether entries may be missing only because they could not be read. */
+  boolean hasUnreadParts;
+
   /** The records of the last intact batch, whose sync may never have succeeded. */
   private byte[] lastRecords = new byte[0];
 

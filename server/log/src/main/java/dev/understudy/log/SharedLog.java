@@ -349,7 +349,7 @@ public final class SharedLog implements NodeLog {
                 current.shareSectionsWith(shelved);
               }
             });
-    scan.partitions.forEach(this::adopt);
+    scan.partitions.forEach((number, found) -> adopt(number, found, scan.hasUnreadParts));
     // The last batch may be only in the page cache, and if its sync had failed, a second sync would
     // succeed without writing it. So its entries are written again, with this boot's manifest.
     scan.forEachLastSection(
@@ -362,7 +362,7 @@ public final class SharedLog implements NodeLog {
             }
           }
         });
-    reportDamage(scan.sawNewDamage());
+    reportDamage(scan.sawNewDamage() && !scan.hasUnreadParts);
     if (proofs.behind) {
       env.log(Environment.Level.ALARM, OLD_IMAGE_ALARM);
     }
@@ -379,14 +379,16 @@ public final class SharedLog implements NodeLog {
     writer.saveManifest(() -> {});
   }
 
-  private void adopt(int number, FoundPartition found) {
-    SectionIndex sections = found.settle();
+  private void adopt(int number, FoundPartition found, boolean hasUnreadParts) {
+    SectionIndex sections = hasUnreadParts ? found.settleAroundUnread() : found.settle();
     if (found.damaged || found.note.length > 0 || !found.shape.isUntouched()) {
       // Nobody counts on a shelved log to be complete.
       boolean damaged = (found.damaged || lostUnknown) && number < Partition.SHELF;
-      add(
+      Partition partition =
           new Partition(
-              this, number, found.shape, sections, damaged, found.committedIndex(), found.note));
+              this, number, found.shape, sections, damaged, found.committedIndex(), found.note);
+      partition.unreadIndex = found.unreadIndex;
+      add(partition);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.understudy.log;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -7,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A read that fails shows nothing about what is stored. */
 class FailedReadsTest {
@@ -45,12 +45,69 @@ class FailedReadsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "one bad sector cannot be told from a failing device, so it stops the node",
-      withExceptions = AssertionError.class)
   void aNodeStartsThoughOneOldSegmentCannotBeRead() {
     host.drive.failReads(host.segments().get(0)::equals);
     host.machine.kill();
+    assertEquals(null, host.tryOpening(Host.NODE));
+  }
+
+  private void restartWithABadSectorIn(String segment) {
+    host.machine.kill();
+    host.drive.failSector(segment, 5000);
+    host.open();
+  }
+
+  @Test
+  void entriesThatCannotBeReadAreKeptThroughAnyNumberOfStarts() {
+    String oldest = host.segments().get(0);
+    for (int start = 0; start < 3; start++) {
+      restartWithABadSectorIn(oldest);
+      assertFalse(host.partition(1).isDamaged());
+      assertEquals(List.of(), host.read(1, 1, 1 << 20));
+      assertFalse(host.read(1, host.partition(1).unreadIndex() + 1, 1 << 20).isEmpty());
+      host.append(1, 10);
+      host.sync();
+    }
+    host.machine.kill();
+    host.drive.heal();
+    host.open();
+    assertEquals(0, host.partition(1).unreadIndex());
+    assertEquals(230, host.verify(1));
+  }
+
+  @Test
+  void aCheckpointPastThemEndsTheNeedForThem() {
+    String oldest = host.segments().get(0);
+    restartWithABadSectorIn(oldest);
+    long unread = host.partition(1).unreadIndex();
+    host.partition(1).checkpointed(unread - 1);
+    assertEquals(unread, host.partition(1).unreadIndex());
+    host.partition(1).checkpointed(unread);
+    host.sync();
+    restartWithABadSectorIn(oldest);
+    assertEquals(0, host.partition(1).unreadIndex());
+    assertEquals(200 - unread, host.verify(1));
+  }
+
+  @Test
+  void anEndThatCannotBeReadStopsTheNodeAndCutsNothing() {
+    List<String> segments = host.segments();
+    host.machine.kill();
+    host.drive.failSector(segments.get(segments.size() - 1), 0);
+    assertTrue(String.valueOf(host.tryOpening(Host.NODE)).contains("cannot read"));
+    host.drive.heal();
+    host.open();
+    assertEquals(200, host.verify(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without its newest segment, a node cannot know what it has acknowledged",
+      withExceptions = AssertionError.class)
+  void aNodeStartsThoughItsNewestSegmentCannotBeRead() {
+    List<String> segments = host.segments();
+    host.machine.kill();
+    host.drive.failSector(segments.get(segments.size() - 1), 0);
     assertEquals(null, host.tryOpening(Host.NODE));
   }
 }

@@ -22,6 +22,7 @@ final class PartitionHandle implements PartitionState {
 
   private final NodeStates node;
   private final int partition;
+  private final PartitionLog currentLog;
 
   /** Where the state is durable, or null if there is none, not even shelved. */
   private @Nullable Position durable;
@@ -34,6 +35,7 @@ final class PartitionHandle implements PartitionState {
   /** Whether a damaged state is still stored, which no call uses. */
   private boolean keptDamaged;
 
+  private boolean hasToldOfUnreadEntries;
   private int erasures;
   private long lastCallIndex;
   private @Nullable ForeignCall foreignCall;
@@ -42,6 +44,7 @@ final class PartitionHandle implements PartitionState {
     this.node = node;
     this.partition = partition;
     this.durable = durable;
+    currentLog = node.log.partition(partition);
   }
 
   @Override
@@ -56,7 +59,19 @@ final class PartitionHandle implements PartitionState {
 
   @Override
   public boolean isBusy() {
-    return exists() && (foreignCall != null || live().isBusy());
+    return exists() && (foreignCall != null || stopsAtUnreadEntries() || live().isBusy());
+  }
+
+  private boolean stopsAtUnreadEntries() {
+    if (lacksEntries() && !hasToldOfUnreadEntries) {
+      hasToldOfUnreadEntries = true;
+      node.env.schedule(0, () -> node.onReady(partition));
+    }
+    return lacksEntries();
+  }
+
+  private boolean lacksEntries() {
+    return currentLog.unreadIndex() != 0 && currentLog.unreadIndex() > appliedIndex();
   }
 
   @Override
@@ -129,6 +144,9 @@ final class PartitionHandle implements PartitionState {
 
   @Override
   public @Nullable Rerun rerun() {
+    if (exists() && lacksEntries()) {
+      return new Unreadable("its log through entry " + currentLog.unreadIndex() + " cannot be read");
+    }
     return !exists() ? null : foreignCall != null ? foreignCall : live().rerun();
   }
 
@@ -152,7 +170,7 @@ final class PartitionHandle implements PartitionState {
   @Override
   public void repair(Supplier<List<Address>> sources, Runnable done) {
     long minIndex = foreignCall == null ? appliedIndex() : foreignCall.index();
-    node.copies.receive(partition, minIndex, sources, false, done);
+    node.copies.receive(partition, Math.max(minIndex, currentLog.unreadIndex()), sources, false, done);
   }
 
   /** Without a state, the copy on its way is one that must go on. */

@@ -1,5 +1,8 @@
 package dev.understudy.state;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -46,14 +49,37 @@ class UnreadCheckpointsTest {
     assertStopsAndLosesNothing(rig);
   }
 
-  @Test
-  void contentsThatCannotBeReadAreNotSetAside() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, Pack.HEAD_BYTES / 2})
+  void eitherHalfOfAHeadWillDo(int badSector) {
     StateRig rig = saved(Kind.MEMORY);
+    rig.machine.drive().list().keySet().stream()
+        .filter(UnreadCheckpointsTest::isPack)
+        .forEach(name -> rig.machine.drive().failSector(name, badSector));
+    rig.restart();
+    assertTrue(rig.machine.isRunning());
+    assertEquals(100, rig.states.partition(0).appliedIndex());
+    rig.assertExact(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MEMORY, false", "MEMORY, true", "HEAP, true"})
+  void contentsThatCannotBeReadAreNotSetAside(Kind kind, boolean restarts) {
+    StateRig rig = saved(kind);
     int[] reads = {0};
     rig.machine.drive().failReads(name -> isPack(name) && ++reads[0] > 1);
     rig.restart();
     assertTrue(rig.states.partition(0).isBusy());
-    assertStopsAndLosesNothing(rig);
+    world.runFor(Duration.ofMinutes(1));
+    assertEquals(List.of(), rig.damaged);
+    assertTrue(rig.machine.isRunning());
+    assertInstanceOf(Stop.Unloadable.class, rig.states.partition(0).rerun().stop());
+    rig.machine.drive().heal();
+    if (restarts) {
+      rig.restart();
+    }
+    assertEquals(100, rig.states.partition(0).appliedIndex());
+    rig.assertExact(0);
   }
 
   @Test

@@ -17,6 +17,7 @@ public final class Drive {
   private final Hardware hardware;
   private final SeededRandom random;
   private final List<Runnable> hung = new ArrayList<>();
+  private final Map<String, Long> badSectors = new TreeMap<>();
   private long syncNanos;
   private int syncsToFail;
   private boolean stalled;
@@ -70,11 +71,17 @@ public final class Drive {
     unreadable = names;
   }
 
+  /** Fails the reads that touch one byte of a file, until it is healed. */
+  public void failSector(String name, long position) {
+    badSectors.put(name, position);
+  }
+
   /** Ends every fault. Damage stays. */
   public void heal() {
     syncNanos = hardware.syncNanos();
     syncsToFail = 0;
     unreadable = name -> false;
+    badSectors.clear();
     fill(false);
     stall(false);
   }
@@ -137,8 +144,9 @@ public final class Drive {
     return syncNanos * 9 / 10 + random.nextLong(1 + syncNanos / 5);
   }
 
-  boolean failsRead(String name) {
-    return unreadable.test(name);
+  boolean failsRead(String name, long position, int length) {
+    long bad = badSectors.getOrDefault(name, -1L);
+    return unreadable.test(name) || (position <= bad && bad - position < length);
   }
 
   boolean failsSync() {

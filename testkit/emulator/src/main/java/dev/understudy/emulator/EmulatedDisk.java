@@ -149,7 +149,7 @@ final class EmulatedDisk implements Disk {
           new DiskLane.Operation(0, false, done) {
             @Override
             void begin() throws IOException {
-              if (drive.failsRead(name)) {
+              if (drive.failsRead(name, position, length)) {
                 throw new IOException("Input/output error");
               }
               result[0] = opened().read(position, length);

@@ -48,7 +48,7 @@ public sealed interface Stop {
     }
   }
 
-  /** The service cannot load its checkpoint, which is kept. A resumption only tries again. */
+  /** Its checkpoint or log cannot be loaded, and is kept. A resumption only tries again. */
   record Unloadable(String describe) implements Stop {
     @Override
     public Note.Resumption resumption() {

@@ -35,6 +35,9 @@ final class CheckpointLoad {
 
     /** The checkpoint is intact, but the service's own code failed on it. */
     void onUnloadable(String reason);
+
+    /** Reads keep failing, which shows nothing about what is stored. */
+    void onUnreadable(String reason);
   }
 
   CheckpointLoad(Host host, Packs packs, Checkpoint checkpoint, Outcome outcome) {
@@ -66,9 +69,8 @@ final class CheckpointLoad {
     if (++failedReads < READ_TRIES) {
       env.schedule(RETRY_NANOS, () -> reopen(length));
     } else {
-      // That shows nothing about what is stored, and its cause may be shared by every replica.
-      env.halt(
-          "cannot read " + pack.name + ": " + failure.getMessage() + ". It was left as it is.");
+      close();
+      outcome.onUnreadable(name + " cannot be read: " + failure.getMessage());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.understudy.state.memory;
 
+import dev.understudy.state.Unreadable;
 import dev.understudy.env.Completion;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entries;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** One partition's state on the heap. It is busy while it loads. */
 final class MemoryState implements LiveState {
   private static final byte[] NOTHING = {};
+  private static final long REREAD_NANOS = 10_000_000_000L;
 
   private final MemoryEngine engine;
   private final int partition;
@@ -42,6 +44,9 @@ final class MemoryState implements LiveState {
 
   /** Null for a service on a store. */
   private final @Nullable HeapCalls heap;
+
+  /** Set while the checkpoint of a service on a store fails to load. */
+  private @Nullable Unreadable unreadable;
 
   private boolean reloadDue;
 
@@ -166,7 +171,7 @@ final class MemoryState implements LiveState {
 
   @Override
   public @Nullable Rerun rerun() {
-    return heap;
+    return unreadable == null ? heap : unreadable;
   }
 
   @Override
@@ -365,6 +370,7 @@ final class MemoryState implements LiveState {
           public void onLoaded(Contents loaded, long fileBytes) {
             engine.loads.release();
             if (!closed) {
+              unreadable = null;
               keep(loaded);
               checkpointBytes = fileBytes;
               engine.host.events().onDurable(partition, durable, fileBytes);
@@ -388,6 +394,18 @@ final class MemoryState implements LiveState {
               Objects.requireNonNull(heap).onUnloadable(reason);
               resume();
             }
+          }
+
+          @Override
+          public void onUnreadable(String reason) {
+            if (heap != null) {
+              onUnloadable(reason);
+              return;
+            }
+            engine.loads.release();
+            unreadable = new Unreadable(reason);
+            onReady();
+            engine.host.env().schedule(REREAD_NANOS, () -> engine.loads.take(MemoryState.this::load));
           }
         };
     new CheckpointLoad(engine.host, engine.files.packs, engine.files.current(partition), outcome)

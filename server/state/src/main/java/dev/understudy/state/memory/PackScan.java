@@ -64,25 +64,40 @@ final class PackScan {
   }
 
   private void readHead(Pack pack) {
-    DiskFile file = env.disk().open(pack.name, Lane.BULK);
     unreadHeads++;
-    file.read(
-        0,
-        Pack.HEAD_BYTES,
-        head -> {
-          Pack.decodeHead(head).forEach(pack::list);
-          pack.owner = Pack.decodeOwner(head);
-          settle(pack);
-          onHeadDone();
-        },
+    read(pack, 0, Pack.HEAD_BYTES, head -> onHead(pack, head), failure -> readEitherHalf(pack, failure));
+  }
+
+  /** A half that lists nothing may be a torn one, so the file is not deleted on its word. */
+  private void readEitherHalf(Pack pack, IOException cause) {
+    Consumer<IOException> halt =
         failure ->
             env.halt(
-                "cannot read "
-                    + pack.name
-                    + ": "
-                    + failure.getMessage()
-                    + ". It was left as it is."));
+                "cannot read " + pack.name + ": " + failure.getMessage() + ". It was left as it is.");
+    Consumer<byte[]> onHalf =
+        half -> {
+          if (Pack.decodeHead(half).isEmpty()) {
+            halt.accept(cause);
+          } else {
+            onHead(pack, half);
+          }
+        };
+    int bytes = Pack.HEAD_BYTES / 2;
+    read(pack, 0, bytes, onHalf, failure -> read(pack, bytes, bytes, onHalf, halt));
+  }
+
+  private void read(
+      Pack pack, int offset, int length, Consumer<byte[]> then, Consumer<IOException> failed) {
+    DiskFile file = env.disk().open(pack.name, Lane.BULK);
+    file.read(offset, length, then, failed);
     file.close();
+  }
+
+  private void onHead(Pack pack, byte[] head) {
+    Pack.decodeHead(head).forEach(pack::list);
+    pack.owner = Pack.decodeOwner(head);
+    settle(pack);
+    onHeadDone();
   }
 
   /** A killed process may have left a head unsynced. A spare is not worth a sync at this time. */

@@ -1,0 +1,88 @@
+package dev.understudy.simulation;
+
+import static dev.understudy.simulation.Seen.logged;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Drive;
+import dev.understudy.emulator.Machine;
+import dev.understudy.env.Environment.Level;
+import dev.understudy.state.memory.Pack;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a node cannot read it takes from a peer, and gives nothing up before that. */
+class BadSectorTest {
+  private static final List<Integer> NODES = List.of(0, 1, 2);
+
+  private enum Place {
+    LOG,
+    CHECKPOINT
+  }
+
+  private static Story storyFor(String store, Place place) {
+    return place == Place.LOG
+        ? new Story(1, "settings.store", store)
+        : Story.withSmallLog(1, store, "4KB");
+  }
+
+  /** Leaves every node stopped, with the writes in a checkpoint or in an older segment. */
+  private static List<String> fillAndStop(Story story) {
+    IntStream.range(0, 150).forEach(i -> story.client.append("write " + i + " ".repeat(100)));
+    List<String> saved = new ArrayList<>(story.client.bodies());
+    NODES.forEach(node -> story.stop(node, Machine::kill));
+    NODES.forEach(story::start);
+    story.run(ofSeconds(5));
+    NODES.forEach(node -> story.stop(node, Machine::kill));
+    return saved;
+  }
+
+  private static void spoil(Story story, int node, Place place) {
+    story.cluster.nodes.get(node).mayHalt = true;
+    Drive drive = story.node(node).drive();
+    if (place == Place.LOG) {
+      drive.failSector(drive.list().ceilingKey("log-"), 5000);
+    } else {
+      drive.list().keySet().stream()
+          .filter(name -> Pack.numberOf(name) >= 0)
+          .forEach(name -> drive.failSector(name, Pack.HEAD_BYTES));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"memory, LOG, 0", "memory, LOG, 1", "disk, LOG, 0", "memory, CHECKPOINT, 0", "memory, CHECKPOINT, 2"})
+  void twoReplicasWithABadSectorTakeTheStateOfTheThird(String store, Place place, int intact) {
+    try (Story story = storyFor(store, place)) {
+      List<String> saved = fillAndStop(story);
+      List<Integer> spoilt = NODES.stream().filter(node -> node != intact).toList();
+      spoilt.forEach(node -> spoil(story, node, place));
+      NODES.forEach(story::start);
+      assertEquals(saved, story.client.bodies());
+      story.run(ofSeconds(15));
+      assertEquals(2, story.count(logged(Level.INFO, "runs again, from the primary's state")));
+      story.stop(intact, Machine::kill);
+      assertEquals(saved, story.client.bodies());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"memory, LOG", "disk, LOG", "memory, CHECKPOINT"})
+  void anErrorThatEveryReplicaSharesLosesNothingOnceItHasPassed(String store, Place place) {
+    try (Story story = storyFor(store, place)) {
+      List<String> saved = fillAndStop(story);
+      NODES.forEach(node -> spoil(story, node, place));
+      NODES.forEach(story::start);
+      story.run(ofSeconds(60));
+      assertTrue(story.count(logged(Level.ALARM, "cannot be read")) >= NODES.size());
+      NODES.forEach(node -> story.stop(node, Machine::kill));
+      NODES.forEach(node -> story.node(node).drive().heal());
+      NODES.forEach(story::start);
+      assertEquals(saved, story.client.bodies());
+      story.awaitWhole(3);
+    }
+  }
+}
