@@ -189,6 +189,7 @@ public final class StandInFleet {
               empty(NodeLog.class),
               empty(NodeState.class),
               schema,
+              1,
               node % RACKS,
               new Address("127.0.0.1", 1 + node),
               addresses,

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FewerLoopsTest {
   @TempDir private Path scratch;
@@ -31,9 +30,6 @@ class FewerLoopsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the managers keep the loop that is gone",
-      withExceptions = AssertionError.class)
   void aNodeThatReturnsEmptyWithFewerLoopsLeavesNoneBehind() throws Exception {
     try (Run leader =
         Run.start(

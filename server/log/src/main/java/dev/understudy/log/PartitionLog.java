@@ -53,7 +53,8 @@ public interface PartitionLog {
   /**
    * Reads consecutive entries from an index above the base: at least one, and about that many
    * bytes. The answer comes in a later callback. It is empty if the first entry was trimmed,
-   * truncated or found damaged meanwhile, or is {@link #unreadIndex unread}, and never holds an entry that is no longer in this log.
+   * truncated or found damaged meanwhile, or is {@link #unreadIndex unread}, and never holds an
+   * entry that is no longer in this log.
    */
   void read(long fromIndex, int maxBytes, Consumer<List<Entry>> then);
 

@@ -191,6 +191,9 @@ final class Leadership implements NodeLinks.Listener {
       onReport(link, view, report);
     } else if (message instanceof ReportMessage.Ack ack) {
       fleet.onAnswer(view, ack.syncedVersion());
+      if (view.report() == null) {
+        planner.forgetLoopsBeyond(link);
+      }
       if (fleet.isAhead(view) || ack.syncedVersion() > view.entry().lastChange()) {
         planner.catchUpWith(view, ack.syncedVersion());
       }
@@ -240,6 +243,7 @@ final class Leadership implements NodeLinks.Listener {
   private void onReport(NodeLink link, NodeView view, ReportMessage.Report report) {
     judges.vitals().onReport(view, report);
     pusher.onReport(view, report.syncedVersion());
+    planner.forgetLoopsBeyond(link);
     operations.onReport(view, report);
     if (state.isLaidOut() && !agenda.isRushed()) {
       link.keepTold(charter());

@@ -156,6 +156,7 @@ public final class Node {
               log,
               state,
               service.schema(),
+              options.loops(),
               options.rack(),
               options.address(),
               options.managers(),

@@ -9,10 +9,12 @@ import java.util.List;
  * How one node runs.
  *
  * @param node its id, from {@link NodeIds#of}
+ * @param loops how many its process runs
  * @param address where others reach it
  */
 public record NodeOptions(
     int node,
+    int loops,
     int rack,
     Address address,
     List<Address> managers,

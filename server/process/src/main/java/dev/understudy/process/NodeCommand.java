@@ -102,6 +102,7 @@ public final class NodeCommand implements Callable<Integer> {
                 loop ->
                     new NodeOptions(
                         NodeIds.of(id, loop),
+                        loops,
                         rack,
                         server.address(loop),
                         server.managers(),

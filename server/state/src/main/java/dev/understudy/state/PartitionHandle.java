@@ -145,7 +145,8 @@ final class PartitionHandle implements PartitionState {
   @Override
   public @Nullable Rerun rerun() {
     if (exists() && lacksEntries()) {
-      return new Unreadable("its log through entry " + currentLog.unreadIndex() + " cannot be read");
+      return new Unreadable(
+          "its log through entry " + currentLog.unreadIndex() + " cannot be read");
     }
     return !exists() ? null : foreignCall != null ? foreignCall : live().rerun();
   }
@@ -170,7 +171,8 @@ final class PartitionHandle implements PartitionState {
   @Override
   public void repair(Supplier<List<Address>> sources, Runnable done) {
     long minIndex = foreignCall == null ? appliedIndex() : foreignCall.index();
-    node.copies.receive(partition, Math.max(minIndex, currentLog.unreadIndex()), sources, false, done);
+    node.copies.receive(
+        partition, Math.max(minIndex, currentLog.unreadIndex()), sources, false, done);
   }
 
   /** Without a state, the copy on its way is one that must go on. */

@@ -88,6 +88,7 @@ final class Cluster implements Targets.View {
               startNode(
                   new NodeOptions(
                       NodeIds.of(node, loop),
+                      fleet.loops(),
                       machine.rack(),
                       machine.address(),
                       managerAddresses,

@@ -54,7 +54,13 @@ class BadSectorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"memory, LOG, 0", "memory, LOG, 1", "disk, LOG, 0", "memory, CHECKPOINT, 0", "memory, CHECKPOINT, 2"})
+  @CsvSource({
+    "memory, LOG, 0",
+    "memory, LOG, 1",
+    "disk, LOG, 0",
+    "memory, CHECKPOINT, 0",
+    "memory, CHECKPOINT, 2"
+  })
   void twoReplicasWithABadSectorTakeTheStateOfTheThird(String store, Place place, int intact) {
     try (Story story = storyFor(store, place)) {
       List<String> saved = fillAndStop(story);

@@ -139,6 +139,7 @@ final class HeapRig implements AutoCloseable {
     NodeOptions options =
         new NodeOptions(
             NodeIds.of(node, 0),
+            1,
             node,
             machine.address(),
             managers,

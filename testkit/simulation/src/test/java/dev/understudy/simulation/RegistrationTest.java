@@ -22,6 +22,7 @@ import dev.understudy.manager.ManagerOptions;
 import dev.understudy.node.Node;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.node.Timing;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.service.Services;
@@ -101,10 +102,15 @@ public class RegistrationTest {
   }
 
   private void startNode(Machine machine, int id, Class<?> service) {
+    startLoop(machine, id, 1, service);
+  }
+
+  private void startLoop(Machine machine, int id, int loops, Class<?> service) {
     NodeOptions options =
         new NodeOptions(
             id,
-            id,
+            loops,
+            NodeIds.machine(id),
             machine.address(),
             addresses,
             Timing.DEFAULTS,
@@ -206,5 +212,36 @@ public class RegistrationTest {
     Status status = running.get(0).status();
     assertEquals(3, status.nodesUp());
     assertEquals(0, status.underReplicated());
+  }
+
+  private void awaitLoops(int count) {
+    world.await(
+        () ->
+            running.stream()
+                .map(Manager::status)
+                .anyMatch(status -> status.serving() == partitions && status.nodes() == count),
+        Duration.ofMinutes(15));
+  }
+
+  @Test
+  void aLoopThatIsNoLongerRunIsForgottenAndMayReturn() {
+    startCluster(0);
+    List<Machine> loops = List.of(world.add("loop0", 3), world.add("loop1", 3));
+    Runnable startBoth =
+        () ->
+            IntStream.range(0, 2)
+                .forEach(loop -> startLoop(loops.get(loop), NodeIds.of(3, loop), 2, First.class));
+    startBoth.run();
+    awaitLoops(5);
+    world.runFor(Duration.ofSeconds(60));
+    loops.forEach(Machine::kill);
+    Machine empty = world.add("empty", 3);
+    startNode(empty, 3, First.class);
+    awaitLoops(4);
+    empty.kill();
+    startBoth.run();
+    awaitLoops(5);
+    world.runFor(Duration.ofSeconds(10));
+    assertTrue(loops.stream().allMatch(Machine::isRunning));
   }
 }

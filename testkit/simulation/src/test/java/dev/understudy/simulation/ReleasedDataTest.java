@@ -271,6 +271,7 @@ class ReleasedDataTest {
       var options =
           new NodeOptions(
               NodeIds.of(id, 0),
+              1,
               id,
               address,
               managers(),

@@ -58,8 +58,9 @@ public sealed interface ReportMessage {
    * A node's first message on a connection, and a rare keep-alive.
    *
    * @param knownVersion the highest version that its disk or this boot has heard of
+   * @param loops how many its process runs
    */
-  record Ping(long syncedVersion, long knownVersion) implements ReportMessage, FromNode {}
+  record Ping(long syncedVersion, long knownVersion, int loops) implements ReportMessage, FromNode {}
 
   /** A follower's answer to a {@link Ping} or {@link Report}, with the managers that it knows. */
   record NotLeader(List<NodeAddress> managers) implements ReportMessage {}

@@ -85,14 +85,9 @@ final class Overrides {
   }
 
   static void remove(NodeView view, Round round, Fleet fleet, Agenda agenda) {
-    if (fleet.find(view.node()) != view
-        || !view.record().draining()
-        || view.entry().partitionCount() > 0
-        || round.drafts.values().stream().anyMatch(draft -> draft.names(view.node()))) {
+    if (!view.record().draining() || !forget(view, round, fleet)) {
       return;
     }
-    fleet.remove(view);
-    round.batch.removedNodes.add(view.node());
     agenda.note(Event.Kind.NODE_OPERATED, view.node(), view.name() + " was removed");
     round.afterCommit.add(
         () -> {
@@ -101,5 +96,17 @@ final class Overrides {
             link.send(new ReportMessage.Rejected(Planner.REMOVED));
           }
         });
+  }
+
+  /** Forgets a node unless a partition names it, and returns whether it did. */
+  static boolean forget(NodeView view, Round round, Fleet fleet) {
+    if (fleet.find(view.node()) != view
+        || view.entry().partitionCount() > 0
+        || round.drafts.values().stream().anyMatch(draft -> draft.names(view.node()))) {
+      return false;
+    }
+    fleet.remove(view);
+    round.batch.removedNodes.add(view.node());
+    return true;
   }
 }

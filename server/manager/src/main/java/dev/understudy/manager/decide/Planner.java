@@ -193,6 +193,34 @@ public final class Planner {
     registrar.enqueue(link, form);
   }
 
+  /**
+   * Forgets the loops that a registered node's process no longer runs, once their copies have been
+   * made elsewhere. Should its old directory return, they join anew.
+   */
+  public void forgetLoopsBeyond(NodeLink link) {
+    int machine = NodeIds.machine(link.life().node());
+    for (int loop = Math.max(1, link.loops()); loop < NodeIds.MAX_LOOPS; loop++) {
+      NodeView view = fleet.find(NodeIds.of(machine, loop));
+      if (view != null && view.entry().partitionCount() == 0) {
+        Member gone = view.life();
+        submit(round -> forgetLoop(view, gone, round));
+      }
+    }
+  }
+
+  private void forgetLoop(NodeView view, Member gone, Round round) {
+    // The first placement counts on every node that was there when it began.
+    if (view.life().equals(gone)
+        && !state.isLayingOut()
+        && !holds.awaits(view.node())
+        && fleet.link(view) == null
+        && Overrides.forget(view, round, fleet)) {
+      String reason = view.name() + " no longer runs loop " + NodeIds.loop(view.node());
+      agenda.note(Event.Kind.NODE_OPERATED, view.node(), reason);
+      round.afterCommit.add(registrar::reconsiderSchemaSoon);
+    }
+  }
+
   public void onLeftovers(NodeView view, NodeLink link, ReportMessage.Leftovers question) {
     leftovers.onQuestion(view, link, question);
   }
@@ -429,7 +457,9 @@ public final class Planner {
   }
 
   private boolean layOutIfDue(Round round) {
-    if (state.isLaidOut() || fleet.views().size() < state.plan().expectedNodes()) {
+    if (state.isLaidOut()
+        || !round.batch.removedNodes.isEmpty()
+        || fleet.views().size() < state.plan().expectedNodes()) {
       return false;
     }
     round.batch.layout = state.nextLayoutStep();

@@ -1,6 +1,7 @@
 package dev.understudy.manager.link;
 
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.report.Charter;
@@ -23,6 +24,7 @@ public final class NodeLink {
   private @Nullable Charter toldCharter;
   long syncedVersion = -1;
   long knownVersion;
+  int loops = NodeIds.MAX_LOOPS;
   List<Suspicion> suspicions = List.of();
   long complainedNanos;
 
@@ -51,6 +53,11 @@ public final class NodeLink {
   /** From its last ping. */
   public long knownVersion() {
     return knownVersion;
+  }
+
+  /** How many its process runs. */
+  public int loops() {
+    return loops;
   }
 
   /** Its latest complaints, which a follower keeps in case it comes to lead. */

@@ -130,6 +130,7 @@ public final class NodeLinks {
           links.put(from.life(), from);
         }
         from.syncedVersion = ping.syncedVersion();
+        from.loops = ping.loops();
         from.knownVersion = ping.knownVersion();
       } else if (message instanceof ReportMessage.Complaints complaints) {
         note(from, complaints.suspicions());

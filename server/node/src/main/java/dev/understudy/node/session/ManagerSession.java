@@ -88,6 +88,7 @@ public final class ManagerSession implements Managers {
       NodeLog log,
       NodeState state,
       byte[] schema,
+      int loops,
       int rack,
       Address self,
       List<Address> managers,
@@ -95,7 +96,13 @@ public final class ManagerSession implements Managers {
     List<Address> distinct = managers.stream().distinct().toList();
     ManagerSession session =
         new ManagerSession(
-            env, switchboard, log, state, new Identity(schema, rack, self), distinct, listener);
+            env,
+            switchboard,
+            log,
+            state,
+            new Identity(schema, loops, rack, self),
+            distinct,
+            listener);
     switchboard.identify(log.cluster(), log.self());
     Arrival arrival =
         new Arrival(
@@ -125,7 +132,7 @@ public final class ManagerSession implements Managers {
   }
 
   private ReportMessage.Ping ping() {
-    return new ReportMessage.Ping(syncedVersion, heard.get());
+    return new ReportMessage.Ping(syncedVersion, heard.get(), identity.loops());
   }
 
   private void askToBeInvited() {

@@ -17,7 +17,7 @@ import java.util.Arrays;
 public final class RecordingFile {
   public static final String SUFFIX = ".recording";
 
-  private static final byte[] HEAD = "Understudy recording 1\n".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] HEAD = "Understudy recording 2\n".getBytes(StandardCharsets.US_ASCII);
 
   private RecordingFile() {}
 

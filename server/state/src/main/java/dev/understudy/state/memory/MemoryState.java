@@ -1,12 +1,12 @@
 package dev.understudy.state.memory;
 
-import dev.understudy.state.Unreadable;
 import dev.understudy.env.Completion;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.Rerun;
+import dev.understudy.state.Unreadable;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
@@ -405,7 +405,10 @@ final class MemoryState implements LiveState {
             engine.loads.release();
             unreadable = new Unreadable(reason);
             onReady();
-            engine.host.env().schedule(REREAD_NANOS, () -> engine.loads.take(MemoryState.this::load));
+            engine
+                .host
+                .env()
+                .schedule(REREAD_NANOS, () -> engine.loads.take(MemoryState.this::load));
           }
         };
     new CheckpointLoad(engine.host, engine.files.packs, engine.files.current(partition), outcome)

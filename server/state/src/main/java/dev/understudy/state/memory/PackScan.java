@@ -65,7 +65,12 @@ final class PackScan {
 
   private void readHead(Pack pack) {
     unreadHeads++;
-    read(pack, 0, Pack.HEAD_BYTES, head -> onHead(pack, head), failure -> readEitherHalf(pack, failure));
+    read(
+        pack,
+        0,
+        Pack.HEAD_BYTES,
+        head -> onHead(pack, head),
+        failure -> readEitherHalf(pack, failure));
   }
 
   /** A half that lists nothing may be a torn one, so the file is not deleted on its word. */
@@ -73,7 +78,11 @@ final class PackScan {
     Consumer<IOException> halt =
         failure ->
             env.halt(
-                "cannot read " + pack.name + ": " + failure.getMessage() + ". It was left as it is.");
+                "cannot read "
+                    + pack.name
+                    + ": "
+                    + failure.getMessage()
+                    + ". It was left as it is.");
     Consumer<byte[]> onHalf =
         half -> {
           if (Pack.decodeHead(half).isEmpty()) {
