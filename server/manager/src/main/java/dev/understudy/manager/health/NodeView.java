@@ -61,6 +61,9 @@ public final class NodeView {
 
   long saturatedNanos;
 
+  /** When its present spell of saturation was first reported. */
+  long saturatedSinceNanos;
+
   NodeView(NodeEntry entry) {
     this.entry = entry;
     this.record = entry.record();

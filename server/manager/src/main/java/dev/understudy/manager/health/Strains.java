@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 public final class Strains {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long BUSY_INTERVAL_NANOS = SECOND_NANOS / 4;
+  private static final long ONSET_NANOS = SECOND_NANOS / 2;
   private static final long RESTED_NANOS = SECOND_NANOS;
 
   private static final long RECOVERED_NANOS = 3 * SECOND_NANOS;
@@ -43,6 +44,9 @@ public final class Strains {
       view.behindNanos = agenda.now();
     }
     if (strain.isAtLeast(Level.SATURATED)) {
+      if (view.saturatedNanos == 0 || agenda.now() - view.saturatedNanos >= RECOVERED_NANOS) {
+        view.saturatedSinceNanos = agenda.now();
+      }
       view.saturatedNanos = agenda.now();
       saturated.add(view);
       agenda.wake();
@@ -81,7 +85,12 @@ public final class Strains {
   /** Whether most of its peers do better. If not, the fleet is too busy and not the node. */
   public boolean gainsByRelief(NodeView view) {
     List<NodeView> peers = peersOf(view);
-    return 2 * peers.stream().filter(peer -> doesBetter(peer, view)).count() > peers.size()
+    long better = peers.stream().filter(peer -> doesBetter(peer, view)).count();
+    // When the load rises everywhere, the first to say so sees peers that have yet to.
+    boolean mayBeFirst =
+        agenda.now() - view.saturatedSinceNanos < ONSET_NANOS && 4 * better < 3L * peers.size();
+    return 2 * better > peers.size()
+        && !mayBeFirst
         && !areAllSwamped()
         && takesRequests(view, peers);
   }
