@@ -16,7 +16,8 @@ We first meant to judge by B's stored configuration alone. That takes the tail o
 for a history that a rebuild missed. Every node that is named or was written off must have answered, since the restart gives their copies up.
 They do not go back for a mere tail: after an ordinary blackout that would trade intact copies for one, and gain nothing.
 
-**What remains.** Once writes have followed the write-off there are two histories, and only an operator can choose.
+**What remains.** Once writes have followed the write-off there are two histories, and only an operator can choose. The tester's script keeps writing, and so still shows its loss, with the
+copies kept. `writesSinceAWriteOffDoNotCostTheEarlierOnes` is expected to fail.
 
 **Cost.** A node that is written off after a blackout and returns after all may hold a tail that was never acknowledged. It then raises the alarm too, and stays out of those
 partitions until its directory is emptied.

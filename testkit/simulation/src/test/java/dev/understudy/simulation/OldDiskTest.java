@@ -8,6 +8,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
@@ -15,6 +16,8 @@ import dev.understudy.env.Environment.Level;
 import dev.understudy.node.link.PeerMessage.Ack;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.OperatorMessage.Recover;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.simulation.trace.Step;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that come back with less than they acknowledged, unseen by the managers. */
 class OldDiskTest {
@@ -421,6 +425,38 @@ class OldDiskTest {
       story.start(primary);
       story.awaitWhole(3);
       assertEquals(0, story.count(logged(Level.ALARM, "has committed writes")));
+    }
+  }
+
+  @Test
+  void anOperatorCanGoOnFromTheLastMomentsWrite() {
+    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.nodes", 4)) {
+      int intact = writeOffAtTheLastMoment(story, true);
+      story.awaitWhole(2);
+      story.start(intact);
+      story.run(ofSeconds(10));
+      story.config().members().forEach(member -> story.stop(member.node(), Machine::kill));
+      story.run(ofSeconds(10));
+      StoryOperator operator = new StoryOperator(story);
+      Recovery offer = operator.ask(new Recover(0, 0), Recovery.class);
+      assertEquals(intact, offer.source());
+      story.leaveTheModel();
+      operator.ask(new Recover(0, offer.version()), Recovery.class);
+      assertEquals(SAVED, story.client.bodies());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "there are two histories by then, and only an operator can choose",
+      withExceptions = AssertionError.class)
+  void writesSinceAWriteOffDoNotCostTheEarlierOnes() {
+    try (Story story = new Story(1, "fleet.replicas", 2)) {
+      int intact = writeOffAtTheLastMoment(story, true);
+      story.client.append("since the write-off");
+      story.start(intact);
+      story.run(ofSeconds(10));
+      assertTrue(story.client.bodies().contains("after it"));
     }
   }
 }

@@ -60,7 +60,8 @@ public sealed interface ReportMessage {
    * @param knownVersion the highest version that its disk or this boot has heard of
    * @param loops how many its process runs
    */
-  record Ping(long syncedVersion, long knownVersion, int loops) implements ReportMessage, FromNode {}
+  record Ping(long syncedVersion, long knownVersion, int loops)
+      implements ReportMessage, FromNode {}
 
   /** A follower's answer to a {@link Ping} or {@link Report}, with the managers that it knows. */
   record NotLeader(List<NodeAddress> managers) implements ReportMessage {}

@@ -115,7 +115,7 @@ class NamedKeysTest {
   void nobodySpeaksForAnotherNode() {
     assertTrue(isHeard(node(1), manager(0), REPORTS, new ReportMessage.Starting(1)));
     assertFalse(isHeard(node(1), manager(0), REPORTS, new ReportMessage.Starting(2)));
-    assertFalse(isHeard(manager(1), manager(0), REPORTS, new ReportMessage.Ping(1, 1)));
+    assertFalse(isHeard(manager(1), manager(0), REPORTS, new ReportMessage.Ping(1, 1, 1)));
     assertFalse(isHeard(manager(1), node(0), REPLICATION, ANYONES));
     assertFalse(isHeard(manager(1), node(0), COPY, ANYONES));
   }

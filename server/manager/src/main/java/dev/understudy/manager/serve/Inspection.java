@@ -33,7 +33,9 @@ final class Inspection {
   /** A copy that the partition does not name counts only if the history may have missed it. */
   void add(Member life, Holding holding) {
     answers.put(life, holding);
-    if (config.nodes().contains(life.node()) || isForgotten(life) || isPassedOver(life)) {
+    if (config.nodes().contains(life.node())
+        || isForgotten(life)
+        || config.evidence().isWrittenOff(life.node())) {
       holdings.put(life, holding);
     }
   }
