@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Activity;
@@ -219,4 +220,39 @@ class StandInTest {
         .filter(node -> !spared.contains(node))
         .toList();
   }
+
+  @ParameterizedTest
+  @CsvSource({"3, memory", "4, disk"})
+  void aFormerThatHasMissedMuchStandsInWithoutIt(int nodes, String store) {
+    try (Story story = new Story(1, "fleet.nodes", nodes, "settings.store", store)) {
+      int former = returnBehindASlowLink(story, 200);
+      assertEquals(202L, story.client.append("after"));
+      assertEquals(List.of(former), story.config().filling());
+    }
+  }
+
+  @Test
+  void oneThatCatchesUpInTimeNeedsNoCopy() {
+    try (Story story = new Story(1)) {
+      returnBehindASlowLink(story, 20);
+      assertEquals(22L, story.client.append("after"));
+      assertEquals(List.of(), story.config().filling());
+    }
+  }
+
+  /** Each missed write takes its link 0.2 s. It returns the node, which is the last beside the primary. */
+  private static int returnBehindASlowLink(Story story, int missedWrites) {
+    story.client.append("before");
+    int former = story.backups().get(0);
+    story.stop(former, Machine::kill);
+    for (int write = 0; write < missedWrites; write++) {
+      story.client.append("x".repeat(100_000));
+    }
+    story.node(former).limitNetwork(8);
+    story.start(former);
+    story.await(() -> !story.config().learners().isEmpty());
+    story.stop(story.backups().get(0), Machine::kill);
+    return former;
+  }
+
 }

@@ -29,6 +29,9 @@ final class Follower {
   /** The same for the only link to another machine: the largest write takes 7 s at 20 Mbit/s. */
   private static final long SOLE_LINK_NANOS = 9_000_000_000L;
 
+  /** How long a learner gets to fetch what it has missed, before it may have to do without. */
+  private static final long CATCH_UP_NANOS = 3_000_000_000L;
+
   /** What the configuration makes of the replica. */
   enum Role {
     MEMBER,
@@ -71,6 +74,10 @@ final class Follower {
   private long cacheAfterIndex = Long.MAX_VALUE;
   private boolean reading;
   private boolean queued;
+  private long alignedAt;
+
+  /** Whether it is to go on from the commit point, and has yet to acknowledge that. */
+  private boolean skipsBacklog;
   private long progressAt;
   private long progressNanos;
 
@@ -135,6 +142,27 @@ final class Follower {
   /** Whether it has caught up, and gets each new entry as it comes. */
   boolean keepsUp() {
     return stage == Stage.LIVE && ackedIndex >= liveAtIndex;
+  }
+
+  /** Whether it follows, or is about to, and no long backlog keeps it from standing in. */
+  boolean isNearlyReady() {
+    return skipsBacklog || (isFenced() && !isUnusable() && !isFarBehind());
+  }
+
+  /** Whether it has been catching up for a while, and committed entries are still to be sent. */
+  boolean isFarBehind() {
+    return stage == Stage.CATCHING_UP
+        && nextIndex <= replica.commitIndex()
+        && replica.node.parts.clock().awakeNanos() - alignedAt >= CATCH_UP_NANOS;
+  }
+
+  /** Has a learner shelve its state and log new writes at once, as if this log were trimmed. */
+  void skipBacklog() {
+    if (!mayHoldSecondCopy(replica.config())) {
+      replica.node.parts.env().reached("a stand-in skips its backlog");
+      skipsBacklog = true;
+      primary.onDetached(this);
+    }
   }
 
   Fitness fitness() {
@@ -253,6 +281,7 @@ final class Follower {
       sendAlign(Alignment.CONFLICT, log.baseIndex());
     } else if (!conflicts
         && common >= 0
+        && !(skipsBacklog && isAwaited() && !isRequired() && common < replica.commitIndex())
         && (theirs.log().lastIndex() > 0 || hasBeenMember() || replica.commitIndex() == 0)) {
       behindCommits = common < replica.commitIndex();
       sendAlign(Alignment.CONTINUE, common);
@@ -260,7 +289,7 @@ final class Follower {
     } else if (role == Role.MEMBER) {
       // It lacks committed entries, so it is lost. It returns as a learner.
       stage = Stage.UNUSABLE;
-    } else if (mayHoldSecondCopy(config)) {
+    } else if (mayHoldSecondCopy(config) && config.dismissed().isEmpty()) {
       replica.node.parts.env().reached("a former keeps its state until a second member has one");
       return;
     } else {
@@ -280,7 +309,6 @@ final class Follower {
     Member former = config.former(member.node());
     return config.completeMembers() < 2
         && config.members().size() > 1
-        && config.dismissed().isEmpty()
         && former != null
         && !former.isLost();
   }
@@ -296,6 +324,7 @@ final class Follower {
 
   private void startAfter(long index) {
     stage = Stage.CATCHING_UP;
+    alignedAt = replica.node.parts.clock().awakeNanos();
     nextIndex = index + 1;
     sentCommitIndex = -1;
     noteProgress();
@@ -326,6 +355,7 @@ final class Follower {
       return;
     }
     noteProgress();
+    skipsBacklog = false;
     ackedIndex = Math.min(ack.index(), nextIndex - 1);
     // The collector rescans an old object after any store of a reference, even the same one.
     if (fitness != ack.fitness()) {

@@ -8,6 +8,7 @@ import dev.understudy.protocol.Member;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +142,17 @@ final class Followers implements Iterable<Follower> {
       }
     }
     return true;
+  }
+
+  /** Spares one learner the entries that it has missed, if only they keep each from standing in. */
+  void hurryAStandIn() {
+    List<Follower> learners =
+        Arrays.stream(all)
+            .filter(each -> each.role == Follower.Role.LEARNER && each.isOnAnotherMachine())
+            .toList();
+    if (isShortOfAMachine() && learners.stream().noneMatch(Follower::isNearlyReady)) {
+      learners.stream().filter(Follower::isFarBehind).findFirst().ifPresent(Follower::skipBacklog);
+    }
   }
 
   /** The index after which entries should stay in memory for a follower that is catching up. */

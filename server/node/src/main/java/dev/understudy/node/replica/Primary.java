@@ -40,6 +40,9 @@ final class Primary implements Role {
   /** P4 has room for a successor that does not know of a shorter wait. */
   private static final long LONG_WAIT_NANOS = 1_000_000_000L;
 
+  /** So long a write waits for a stand-in's backlog, since the other way takes a full copy. */
+  private static final long BACKLOG_NANOS = 6_000_000_000L;
+
   final Replica replica;
   final long term;
   final Admission.Share share;
@@ -418,6 +421,9 @@ final class Primary implements Role {
     advance();
     if (isLeading()) {
       proposer.considerDrops();
+      if (writeWaitNanos() >= BACKLOG_NANOS) {
+        followers.hurryAStandIn();
+      }
     }
     reads.expire(nowNanos);
     endWaitIfOver();
