@@ -11,6 +11,8 @@ In eight runs of two such nodes after an outage of 10 s, the longest wait fell f
 **What remains** is load beyond what the link carries. In seed 950006263 of `014d4fa8`, which has the same workload as the first, a stand-in received 2.9 MB in 8.3 s. That is 350 KB/s, where the clients offer about 750.
 Such writes now wait, and stay on two machines. `OpenScenariosTest.largeWritesOnLossyLinksAreSavedInTime` is expected to fail.
 
+Seed 61321814 of 6434e623 is of this kind too. Its links lose 2%, one partition takes 250 requests a second, and repeated power losses leave thousands of writes to be sent at once. Members are dropped as silent behind that queue. Its scenario still fails.
+
 **Cost.** A primary that is cut from the only other machine, and from its clients, is replaced 2 s later.
 
 **Tests.** `GoingAloneTest.aFullLinkThatLosesPacketsIsNoCut`, `CutNodesTest.aShortCutBetweenTheLastTwoMovesNoRole`, and `OpenScenariosTest.aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks`.

@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Operator {
   private static final long ATTEMPT_NANOS = OperatorMessage.FRESH_NANOS * 3 / 2;
+
+  /** A recovery waits for the nodes and for several commits, and a repeat would start it again. */
+  private static final long RECOVERY_NANOS = 8_000_000_000L;
+
   private static final long PAUSE_NANOS = 50_000_000L;
 
   private final Environment env;
@@ -88,7 +92,10 @@ public final class Operator {
       // A manager that is in no cluster yet has nothing of another's to show or to change.
       if (hello.cluster() == 0 || hello.cluster() == switchboard.cluster()) {
         channel.send(request);
-        giveUpAfter(ATTEMPT_NANOS, channel);
+        boolean recovers =
+            request instanceof OperatorMessage.Recover
+                || request instanceof OperatorMessage.RecoverAll;
+        giveUpAfter(recovers ? RECOVERY_NANOS : ATTEMPT_NANOS, channel);
         return;
       }
       endAttempt.run();

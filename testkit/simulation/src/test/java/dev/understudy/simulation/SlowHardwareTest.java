@@ -96,9 +96,24 @@ class SlowHardwareTest {
   }
 
   @Test
-  @ExpectedToFail(value = "it is refused, or unanswered", withExceptions = AssertionError.class)
-  void aRecoveryIsCarriedOutWhileTheManagersAreSlowToo() {
+  void aRecoveryIsAnsweredByManagersThatHaveBeenSlowForAWhile() {
     for (long seed = 1; seed <= 8; seed++) {
+      recover(
+          seed,
+          story -> {
+            slowDown(story);
+            new StoryOperator(story).ask(new Recover(0, 0), Recovery.class);
+            story.run(ofSeconds(20));
+          });
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the first slow write moves the leadership, which ends the dry run",
+      withExceptions = AssertionError.class)
+  void aRecoveryIsCarriedOutWhileTheManagersAreSlowToo() {
+    for (long seed = 1; seed <= 40; seed++) {
       recover(seed, SlowHardwareTest::slowDown);
     }
   }

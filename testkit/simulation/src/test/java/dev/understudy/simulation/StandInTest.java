@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Activity;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -240,7 +240,10 @@ class StandInTest {
     }
   }
 
-  /** Each missed write takes its link 0.2 s. It returns the node, which is the last beside the primary. */
+  /**
+   * Each missed write takes its link 0.2 s. It returns the node, which is the last beside the
+   * primary.
+   */
   private static int returnBehindASlowLink(Story story, int missedWrites) {
     story.client.append("before");
     int former = story.backups().get(0);
@@ -254,5 +257,4 @@ class StandInTest {
     story.stop(story.backups().get(0), Machine::kill);
     return former;
   }
-
 }

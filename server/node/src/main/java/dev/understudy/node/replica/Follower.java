@@ -78,6 +78,7 @@ final class Follower {
 
   /** Whether it is to go on from the commit point, and has yet to acknowledge that. */
   private boolean skipsBacklog;
+
   private long progressAt;
   private long progressNanos;
 
