@@ -24,7 +24,8 @@ final class Predecessor {
     this.partitions = partitions;
     this.directory = directory;
     requireSameCluster();
-    finished = Files.exists(directory.finished()) ? Manifest.read(directory.finished()) : null;
+    finished =
+        DurableFiles.exists(directory.finished()) ? Manifest.read(directory.finished()) : null;
     if (finished != null) {
       try (DirectoryLock lock = DirectoryLock.tryToReplace(directory)) {
         if (lock == null) {
@@ -45,7 +46,7 @@ final class Predecessor {
   private void requireSameCluster() throws IOException {
     List<Path> manifests =
         List.of(directory.finished(), directory.unfinished()).stream()
-            .filter(Files::exists)
+            .filter(DurableFiles::exists)
             .toList();
     if (manifests.isEmpty() && !directory.files().isEmpty()) {
       throw new IllegalArgumentException(

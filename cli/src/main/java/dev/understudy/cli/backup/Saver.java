@@ -54,7 +54,7 @@ public final class Saver {
   public Report save(boolean resume, @Nullable Duration archiving) throws IOException {
     try (Fetcher fetcher = new Fetcher(partitions, directory.incoming(), atOnce, sweep)) {
       Predecessor predecessor = new Predecessor(partitions, directory, sweep);
-      boolean resumed = resume && Files.exists(directory.unfinished());
+      boolean resumed = resume && DurableFiles.exists(directory.unfinished());
       Manifest plan = resumed ? Manifest.read(directory.unfinished()) : plan(archiving != null);
       List<SnapshotFile> usable =
           directory.files().stream().filter(file -> fits(file, plan, resumed)).toList();

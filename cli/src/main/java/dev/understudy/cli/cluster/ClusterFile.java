@@ -1,8 +1,8 @@
 package dev.understudy.cli.cluster;
 
 import dev.understudy.process.support.Json;
+import dev.understudy.runtime.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +43,7 @@ public record ClusterFile(
   }
 
   public static boolean existsIn(Path directory) {
-    return Files.exists(directory.resolve(NAME));
+    return DurableFiles.exists(directory.resolve(NAME));
   }
 
   public static ClusterFile read(Path directory) throws IOException {

@@ -8,9 +8,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.TreeMap;
@@ -33,10 +35,16 @@ final class DataDirectory implements Storage {
   private DataDirectory(Path path, FileChannel lock) throws IOException {
     this.path = path;
     this.lock = lock;
-    try (var files = Files.newDirectoryStream(path, Files::isRegularFile)) {
+    try (var files = Files.newDirectoryStream(path)) {
       for (Path file : files) {
-        filesAtStart.put(file.getFileName().toString(), Files.size(file));
+        // A failure must not leave the file out: it would count as lost.
+        BasicFileAttributes found = Files.readAttributes(file, BasicFileAttributes.class);
+        if (found.isRegularFile()) {
+          filesAtStart.put(file.getFileName().toString(), found.size());
+        }
       }
+    } catch (DirectoryIteratorException failure) {
+      throw failure.getCause();
     }
     filesAtStart.remove(LOCK);
   }

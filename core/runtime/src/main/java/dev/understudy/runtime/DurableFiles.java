@@ -5,8 +5,10 @@ import static java.nio.file.StandardOpenOption.READ;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.util.Objects;
 
@@ -32,6 +34,18 @@ public final class DurableFiles {
     sync(Files.write(Files.createFile(draft, attributes), contents));
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+  }
+
+  /** {@link Files#exists} also says no if the disk fails, and a caller may then overwrite data. */
+  public static boolean exists(Path path) {
+    try {
+      Files.readAttributes(path, BasicFileAttributes.class);
+      return true;
+    } catch (NoSuchFileException absent) {
+      return false;
+    } catch (IOException failure) {
+      throw new SetupException("cannot look at " + path + ": " + failure, failure);
+    }
   }
 
   /** Syncs a file, or the names in a directory. */

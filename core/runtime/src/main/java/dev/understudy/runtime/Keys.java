@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
@@ -67,7 +66,7 @@ public final class Keys {
   public static void generate(
       Path directory, List<String> hosts, Duration validity, int nodes, int managers)
       throws IOException {
-    if (Files.exists(directory.resolve(Tls.AUTHORITY + ".pem"))) {
+    if (DurableFiles.exists(directory.resolve(Tls.AUTHORITY + ".pem"))) {
       throw new SetupException(directory + " already holds keys; name a new directory");
     }
     DurableFiles.createDirectories(directory);

@@ -19,7 +19,7 @@ final class Nameplate {
   static void claim(Path directory, String identity) throws IOException {
     Path file = directory.resolve(FILE);
     String owner =
-        Files.exists(file)
+        DurableFiles.exists(file)
             ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8).trim()
             : "";
     if (withAsciiDigits(owner).equals(identity)) {

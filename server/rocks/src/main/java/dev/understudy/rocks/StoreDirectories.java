@@ -3,6 +3,7 @@ package dev.understudy.rocks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -21,7 +22,7 @@ public final class StoreDirectories {
 
   /** The stores that a loop's directory has. If it has none yet, as many as are wanted. */
   public static List<Path> in(Path loop, int wanted) {
-    List<Integer> counts = Files.isDirectory(loop) ? countsIn(loop) : List.of();
+    List<Integer> counts = countsIn(loop);
     if (counts.size() > 1) {
       throw new IllegalArgumentException(loop + " has the stores of more than one node");
     }
@@ -39,6 +40,8 @@ public final class StoreDirectories {
           .map(name -> name.group(1) == null ? 1 : Integer.parseInt(name.group(1)))
           .distinct()
           .toList();
+    } catch (NoSuchFileException absent) {
+      return List.of();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

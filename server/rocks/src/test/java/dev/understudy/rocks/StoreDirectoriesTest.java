@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,5 +34,11 @@ class StoreDirectoriesTest {
     Files.createDirectory(loop.resolve("store"));
     Files.createDirectory(loop.resolve("store-0-of-2"));
     assertThrows(IllegalArgumentException.class, () -> StoreDirectories.in(loop, 2));
+  }
+
+  @Test
+  void aLoopThatCannotBeLookedAtIsNotTakenForANewOne(@TempDir Path node) throws IOException {
+    Path broken = Files.createSymbolicLink(node.resolve("loop-0"), Path.of("loop-0"));
+    assertThrows(UncheckedIOException.class, () -> StoreDirectories.in(broken, 2));
   }
 }

@@ -91,7 +91,7 @@ public final class KeptVersions {
       return version;
     }
     Path home = homeOf(version);
-    if (Files.exists(home)) {
+    if (DurableFiles.exists(home)) {
       try (Stream<Path> remains = Files.walk(home)) {
         for (Path each : remains.sorted(Comparator.reverseOrder()).toList()) {
           Files.delete(each);
@@ -129,11 +129,13 @@ public final class KeptVersions {
 
   private List<Long> list(long own) throws IOException {
     long head =
-        Files.exists(first) ? HexFormat.fromHexDigitsToLong(Files.readString(first).strip()) : own;
+        DurableFiles.exists(first)
+            ? HexFormat.fromHexDigitsToLong(Files.readString(first).strip())
+            : own;
     List<Long> kept = new ArrayList<>(List.of(head));
     try (Stream<Path> homes = Files.list(directory)) {
       homes
-          .filter(home -> Files.exists(home.resolve(CLASS)))
+          .filter(home -> DurableFiles.exists(home.resolve(CLASS)))
           .map(home -> home.getFileName().toString())
           .filter(name -> name.matches("\\p{XDigit}{16}"))
           .sorted()
@@ -161,7 +163,7 @@ public final class KeptVersions {
   /** A start with the wrong jar, which the managers refuse, must not decide what old logs mean. */
   private synchronized void onAdmitted(long own) {
     try {
-      if (!Files.exists(first)) {
+      if (!DurableFiles.exists(first)) {
         write(first, Versions.name(own).getBytes(UTF_8));
       }
     } catch (IOException failure) {
@@ -180,7 +182,7 @@ public final class KeptVersions {
   private List<Path> entriesOf(long version) {
     return Stream.iterate(0, number -> number + 1)
         .map(number -> homeOf(version).resolve(number.toString()))
-        .takeWhile(Files::exists)
+        .takeWhile(DurableFiles::exists)
         .toList();
   }
 }

@@ -1,0 +1,16 @@
+# A file that could not be looked at counted as missing
+
+**Found by** a tester of disks, on real processes with a library that made `stat` fail.
+
+**How it showed.** Nodes restarted while `stat` of one segment gave an I/O error. Each took its log for damaged and cut it, and 36 of 36 keys were lost. Managers started blank in the same way.
+
+**Cause.** `Files.isRegularFile`, `isDirectory` and `exists` answer false on any failure. The list of a directory's files left the segment out.
+
+**Fix.** The listing throws, and the process stops unchanged. `DurableFiles.exists` is false only for "no such file". It now decides wherever absence lets something be made anew
+or deleted: `process.txt`, the kept versions, a backup's manifests, `cluster.json` and an authority's keys. The number of stores is found likewise.
+
+Looked at and left: where a wrong "no" only gives an error, or leads to a move or a creation that refuses to overwrite.
+
+**Cost.** A dangling link in a loop's or manager's directory now stops the start.
+
+**Tests.** `FailedStatTest`, and `StoreDirectoriesTest.aLoopThatCannotBeLookedAtIsNotTakenForANewOne`.
