@@ -1,5 +1,8 @@
 package dev.understudy.cli;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import dev.understudy.api.ServiceException;
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.support.Failure;
@@ -121,10 +124,23 @@ final class CallCommand implements Callable<Integer> {
     Signature method = schema.method(words.get(0));
     byte[] command = method.encodeText(words.subList(1, words.size()));
     try {
-      return method.plainResult(cluster.call(method, command, given).join());
+      byte[] result = cluster.call(method, command, given).join();
+      return (method.knowsAllOf(result) ? method : latest(cluster, method)).plainResult(result);
     } catch (CompletionException failed) {
       throw failed.getCause() instanceof CallFailedException cause ? cause : failed;
     }
+  }
+
+  /** The schema may have come from a manager that has not heard of a new version. */
+  private Signature latest(Connection cluster, Signature method) {
+    CompletableFuture<Boolean> news = new CompletableFuture<>();
+    cluster.refreshSchema(() -> news.complete(true));
+    if (!news.completeOnTimeout(false, 3, TimeUnit.SECONDS).join()) {
+      throw failure(
+          "unknown",
+          "the call ran, but its result has new parts, and no manager answers that could tell of a new version");
+    }
+    return Objects.requireNonNullElse(cluster.schema().counterpart(method), method);
   }
 
   private Failure failure(CallFailedException failed) {

@@ -1,5 +1,6 @@
 package dev.understudy.client;
 
+import java.util.BitSet;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
@@ -28,6 +29,7 @@ final class Directory implements Channel.Handler<RouteMessage> {
   private static final long LONGEST_PATIENCE_NANOS = 6_400_000_000L;
   private static final long PAUSE_NANOS = 50_000_000;
   private static final long LONGEST_PAUSE_NANOS = 1_000_000_000;
+  private static final long LEADERLESS_PAUSE_NANOS = 500_000_000;
   private static final int PAGES_AT_ONCE = 4;
 
   /** Hears what the managers say. */
@@ -47,7 +49,9 @@ final class Directory implements Channel.Handler<RouteMessage> {
   private final Listener listener;
   private final TreeSet<Integer> wantedPages = new TreeSet<>();
   private final Set<Integer> wantedPartitions = new LinkedHashSet<>();
+  private final BitSet staleManagers = new BitSet();
   private boolean wantsOverview;
+  private boolean awaitsLeader;
   private @Nullable Channel<RouteMessage> channel;
   private @Nullable Timer timer;
   private int unanswered;
@@ -154,13 +158,13 @@ final class Directory implements Channel.Handler<RouteMessage> {
   @Override
   public void onMessage(Channel<RouteMessage> from, RouteMessage message) {
     boolean helpful = true;
-    if (message instanceof RouteMessage.Overview overview) {
+    if ((message instanceof RouteMessage.Stale stale ? stale.overview() : message)
+        instanceof RouteMessage.Overview overview) {
       if (overview.partitions() <= 0) {
         fail("the cluster has no partitions yet");
         return;
       }
-      wantsOverview = false;
-      listener.onOverview(overview);
+      onOverview(overview, message instanceof RouteMessage.Stale);
     } else if (message instanceof RouteMessage.Page page) {
       try {
         onPage(page);
@@ -183,8 +187,37 @@ final class Directory implements Channel.Handler<RouteMessage> {
       manager += env.random().nextInt(Math.max(1, managers.size() - 1));
       turnToNext(Math.min(LONGEST_PAUSE_NANOS, PAUSE_NANOS * fruitless++));
     } else if (--unanswered == 0) {
-      cancelTimer();
-      askSoon();
+      if (wantsOverview && staleManagers.get(manager)) {
+        turnToNext(0);
+      } else {
+        cancelTimer();
+        askSoon();
+      }
+    }
+  }
+
+  /**
+   * A stale overview confirms no schema. Once all have been asked, it still lets a new client
+   * start, as partitions serve without a majority of the managers.
+   */
+  private void onOverview(RouteMessage.Overview overview, boolean stale) {
+    if (stale && !staleManagers.get(manager)) {
+      staleManagers.set(manager);
+      return;
+    }
+    staleManagers.clear();
+    wantsOverview = false;
+    if (!stale || routes.partitions() == 0) {
+      listener.onOverview(overview);
+    } else if (!awaitsLeader) {
+      // A pause of the whole conversation would hold up the search for routes.
+      awaitsLeader = true;
+      env.schedule(
+          LEADERLESS_PAUSE_NANOS,
+          () -> {
+            awaitsLeader = false;
+            wantOverview();
+          });
     }
   }
 

@@ -185,7 +185,7 @@ final class Dispatcher implements NodeConnection.Listener {
         && !link.isLeaving()
         && now - oldest.sentNanos >= links.pace.beyondUsual(RESEND_AFTER_NANOS)
         && link.isDrained()
-        && (lane.relayed || !link.mayBeBehindLargeMessages(oldest, now))) {
+        && !link.mayBeBehindLargeMessages(oldest, lane.relayed, now)) {
       env.reached("client resends an unanswered call");
       lane.relayChoice++;
       lane.recall(false);

@@ -1,5 +1,6 @@
 package dev.understudy.client;
 
+import dev.understudy.protocol.wire.Upload;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.NodeIds;
@@ -28,7 +29,8 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
   /** A node that wakes from a pause greets a new connection and answers an old one together. */
   private static final long HEAD_START_NANOS = 20_000_000;
 
-  private static final int LARGE_BYTES = 64 << 10;
+  /** Two hops of the largest result at 8 Mbit/s. */
+  private static final long RELAYED_DOWNLOAD_NANOS = 8_000_000_000L;
 
   /** Hears from links. */
   interface Listener {
@@ -142,7 +144,7 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
   }
 
   void send(Call call, boolean relayed, long now) {
-    if (call.command.length >= LARGE_BYTES) {
+    if (call.command.length >= Upload.LARGE_BYTES) {
       upload.onSent(call.command.length, now);
     }
     send(call.request(relayed));
@@ -166,9 +168,17 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
     return heardNanos > nanos;
   }
 
-  /** Whether the call's answer may be late only because it waits behind large messages. */
-  boolean mayBeBehindLargeMessages(Call call, long now) {
-    return now - largeAnswerNanos < FIRST_PATIENCE_NANOS || upload.mayDelay(call, now);
+  /**
+   * Whether the call's answer may be late only because of large messages. A relay may have lost a
+   * call, so what may be another call's size is no lasting excuse there.
+   */
+  boolean mayBeBehindLargeMessages(Call call, boolean relayed, long now) {
+    if (relayed) {
+      boolean arriving = now - largeAnswerNanos < FIRST_PATIENCE_NANOS;
+      return (arriving && now - call.sentNanos < RELAYED_DOWNLOAD_NANOS)
+          || (call.command.length >= Upload.LARGE_BYTES && upload.mayDelay(call.sentNanos, now));
+    }
+    return now - largeAnswerNanos < FIRST_PATIENCE_NANOS || upload.mayDelay(call.sentNanos, now);
   }
 
   boolean isDrained() {
@@ -307,12 +317,18 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
   public void onMessage(Channel<CallMessage> from, CallMessage message) {
     heard();
     if (message instanceof CallMessage.Response response) {
-      largeAnswerNanos = response.body().length >= LARGE_BYTES ? heardNanos : largeAnswerNanos;
+      largeAnswerNanos = response.body().length >= Upload.LARGE_BYTES ? heardNanos : largeAnswerNanos;
       patienceNanos = FIRST_PATIENCE_NANOS;
     } else if (message instanceof CallMessage.Pong) {
       upload.onPong(heardNanos);
     }
     links.listener.onMessage(this, message);
+  }
+
+  @Override
+  public void onPiece() {
+    heard();
+    largeAnswerNanos = heardNanos;
   }
 
   @Override
@@ -339,6 +355,11 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
     @Override
     public void onMessage(Channel<CallMessage> from, CallMessage message) {
       NodeConnection.this.onMessage(from, message);
+    }
+
+    @Override
+    public void onPiece() {
+      NodeConnection.this.onPiece();
     }
 
     @Override

@@ -143,7 +143,10 @@ final class NodeConnections {
   }
 
   Channel<CallMessage> dial(Address address, Channel.Handler<CallMessage> handler) {
-    return switchboard.connect(address, Hello.Purpose.CALLS, CallMessage.CODEC, handler);
+    Channel<CallMessage> channel =
+        switchboard.connect(address, Hello.Purpose.CALLS, CallMessage.CODEC, handler);
+    channel.receivePieces();
+    return channel;
   }
 
   /**

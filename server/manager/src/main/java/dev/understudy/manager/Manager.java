@@ -99,6 +99,7 @@ public final class Manager {
             () -> state,
             this::addressesForClients,
             this::shouldLeaveRoutesToFollowers,
+            this::isUpToDate,
             counter);
     switchboard.accept(Hello.Purpose.OPERATIONS, OperatorMessage.CODEC, Operators::new);
     raft = Raft.start(env, switchboard, options.raft(), new Log());
@@ -201,6 +202,10 @@ public final class Manager {
 
   private boolean shouldLeaveRoutesToFollowers() {
     return leadership != null && leadership.isRushed() && raft.seats().size() > 1;
+  }
+
+  private boolean isUpToDate() {
+    return raft.isUpToDate();
   }
 
   private int fleetSize() {

@@ -15,6 +15,7 @@ final class Follower {
   private long matchedIndex;
 
   private long reportedIndex;
+  private long leadersCommitIndex;
 
   Follower(Replica replica) {
     this.replica = replica;
@@ -23,6 +24,10 @@ final class Follower {
 
   @Nullable Seat leader() {
     return leader;
+  }
+
+  boolean isCaughtUp(long appliedIndex) {
+    return leader != null && appliedIndex >= leadersCommitIndex;
   }
 
   void forgetLeader() {
@@ -44,6 +49,7 @@ final class Follower {
     if (!follow(from, append.term(), append.attempt(), reply)) {
       return;
     }
+    leadersCommitIndex = append.commitIndex();
     long index = append.previousIndex();
     if (index > log.baseIndex() && !log.contains(index, append.previousTerm())) {
       reply.accept(position(false, retryIndex(index)));
@@ -77,6 +83,7 @@ final class Follower {
       return;
     }
     Snapshot snapshot = install.block().snapshot();
+    leadersCommitIndex = snapshot.index();
     if (snapshot.index() <= log.commitIndex() || log.contains(snapshot.index(), snapshot.term())) {
       replica.snapshots.stopReceiving();
       matchedIndex = Math.max(matchedIndex, snapshot.index());

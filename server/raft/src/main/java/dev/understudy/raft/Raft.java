@@ -43,6 +43,9 @@ public interface Raft {
   /** The manager believed to lead, which may be this one. */
   @Nullable Seat leader();
 
+  /** Whether it leads, or has a leader and has applied all that it has heard to be committed. */
+  boolean isUpToDate();
+
   /** The cluster's id, or 0 until this manager has joined one. */
   long cluster();
 

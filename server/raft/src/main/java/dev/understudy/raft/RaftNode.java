@@ -78,6 +78,12 @@ final class RaftNode implements Raft {
   }
 
   @Override
+  public boolean isUpToDate() {
+    return isLeader()
+        || (replica != null && replica.follower.isCaughtUp(applier.appliedIndex()));
+  }
+
+  @Override
   public long cluster() {
     return replica == null ? 0 : replica.cluster();
   }

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import dev.understudy.protocol.CallMessage;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -38,6 +39,42 @@ class SlowLinksTest {
       assertAllSucceedWithin(ofSeconds(13), story, calls);
       assertEquals(0, story.count(VERDICT));
       assertEquals(version, story.config().version());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLargeResultCrossesSlowLinksOnce(boolean relayed) {
+    try (Story story = new Story(1)) {
+      Machine primary = story.node(story.primary());
+      if (relayed) {
+        story.world.cut(List.of(story.client.machine), List.of(primary));
+      }
+      story.client.append(kilobytes(3900));
+      story.run(Story.LIMIT);
+      story.client.append("small");
+      Seen read = Seen.received(CallMessage.ReadRequest.class).on(primary);
+      long before = story.count(read);
+      story.client.machine.limitNetwork(20);
+      story.nodes().forEach(node -> node.limitNetwork(20));
+      assertAllSucceedWithin(
+          Story.LIMIT, story, List.of(story.client.send("list", Story.USER, 2)));
+      assertEquals(before + 1, story.count(read));
+    }
+  }
+
+  @Test
+  void aLargeWriteCrossesSlowLinksOnceThroughARelay() {
+    try (Story story = new Story(1)) {
+      Machine primary = story.node(story.primary());
+      story.world.cut(List.of(story.client.machine), List.of(primary));
+      story.client.append("through a backup");
+      Seen write = Seen.received(CallMessage.WriteRequest.class).on(primary);
+      long before = story.count(write);
+      story.nodes().forEach(node -> node.limitNetwork(20));
+      assertAllSucceedWithin(
+          Story.LIMIT, story, List.of(story.client.sendAppend(kilobytes(4000))));
+      assertEquals(before + 1, story.count(write));
     }
   }
 

@@ -24,6 +24,9 @@ public sealed interface RouteMessage {
    */
   record Overview(int partitions, long wallMillis, byte[] schema) implements RouteMessage {}
 
+  /** From a manager that has no leader or lags behind it, and so may have an earlier schema. */
+  record Stale(Overview overview) implements RouteMessage {}
+
   /** A manager that has no such page answers with an {@link Overview}. */
   record AskPage(int page) implements RouteMessage {}
 
@@ -55,5 +58,6 @@ public sealed interface RouteMessage {
           .with(Lookup.class)
           .with(Found.class)
           .with(AskManagers.class)
-          .with(Managers.class);
+          .with(Managers.class)
+.with(Stale.class);
 }

@@ -36,6 +36,7 @@ public final class Channel<M> {
   /** Null unless the other side's certificate names its holder. */
   private @Nullable Identity holder;
 
+  private boolean sendsPieces;
   private boolean greeted;
   private boolean fromOutside;
 
@@ -92,6 +93,17 @@ public final class Channel<M> {
 
   /** Lets long frames travel in pieces. Both ends must ask for it before the first such frame. */
   public void usePieces() {
+    sendPieces();
+    receivePieces();
+  }
+
+  /** Half of {@link #usePieces}. A node gathers none from clients, whose memory it must ration. */
+  public void sendPieces() {
+    sendsPieces = true;
+  }
+
+  /** The other half. */
+  public void receivePieces() {
     pieces = new Pieces();
   }
 
@@ -118,7 +130,7 @@ public final class Channel<M> {
     Encoder full = buffer;
     if (full != null) {
       buffer = null;
-      if (connection != null && pieces != null && full.length() > LONG_BYTES) {
+      if (connection != null && sendsPieces && full.length() > LONG_BYTES) {
         Pieces.send(connection, full.array(), full.length());
       } else if (connection != null) {
         connection.send(full.array(), full.length());

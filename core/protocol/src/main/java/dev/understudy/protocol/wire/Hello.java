@@ -27,6 +27,12 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
   /** From this revision on, a client slows down when a node refuses it as one of a crowd. */
   public static final int CROWDED_REFUSALS = 3;
 
+  /** From this revision on, a client takes long answers in pieces. */
+  public static final int ANSWERS_IN_PIECES = 5;
+
+  /** From this revision on, a client is told when a manager's overview may be stale. */
+  public static final int STALE_OVERVIEWS = 5;
+
   /** Servers and operators of earlier revisions speak another protocol. Their clients do not. */
   private static final int SERVERS_REVISION = 5;
 

@@ -18,7 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Answers clients from the applied state, on followers as on the leader. */
-public final class RouteServer implements Channel.Handler<RouteMessage> {
+public final class RouteServer {
   /** A client that asks for more than it reads is cut off. */
   private static final long MAX_BACKLOG_BYTES = 64 << 20;
 
@@ -26,6 +26,7 @@ public final class RouteServer implements Channel.Handler<RouteMessage> {
   private final Supplier<ClusterState> states;
   private final Supplier<List<NodeAddress>> managers;
   private final BooleanSupplier busy;
+  private final BooleanSupplier upToDate;
   private final Observer observer;
   private final Map<Integer, byte[]> pages = new HashMap<>();
 
@@ -36,17 +37,27 @@ public final class RouteServer implements Channel.Handler<RouteMessage> {
       Supplier<ClusterState> states,
       Supplier<List<NodeAddress>> managers,
       BooleanSupplier busy,
+      BooleanSupplier upToDate,
       Observer observer) {
     this.env = env;
     this.states = states;
     this.managers = managers;
     this.busy = busy;
+    this.upToDate = upToDate;
     this.observer = observer;
-    switchboard.accept(Hello.Purpose.ROUTES, RouteMessage.CODEC, () -> this);
+    switchboard.accept(Hello.Purpose.ROUTES, RouteMessage.CODEC, Asker::new);
   }
 
   public void onChanged(int partition) {
     pages.remove(RoutePage.pageOf(partition));
+  }
+
+  private final class Asker implements Channel.Handler<RouteMessage> {
+  private boolean knowsOfStaleness;
+
+  @Override
+  public void onOpen(Channel<RouteMessage> channel, Hello hello) {
+    knowsOfStaleness = hello.revision() >= Hello.STALE_OVERVIEWS;
   }
 
   @Override
@@ -56,7 +67,11 @@ public final class RouteServer implements Channel.Handler<RouteMessage> {
       return;
     }
     observer.onManagerMessages(2);
-    channel.send(answer(states.get(), message));
+    RouteMessage answer = answer(states.get(), message);
+    channel.send(
+        knowsOfStaleness && answer instanceof RouteMessage.Overview overview && !upToDate.getAsBoolean()
+            ? new RouteMessage.Stale(overview)
+            : answer);
     if (channel.backlogBytes() > MAX_BACKLOG_BYTES) {
       channel.close();
     }
@@ -64,6 +79,7 @@ public final class RouteServer implements Channel.Handler<RouteMessage> {
 
   @Override
   public void onClosed(Channel<RouteMessage> channel, Channel.Ending ending, String reason) {}
+}
 
   private RouteMessage answer(ClusterState state, RouteMessage message) {
     int partitions = state.isLaidOut() ? state.plan().partitions() : 0;

@@ -141,6 +141,9 @@ public final class Calls {
       if (hello.revision() >= Hello.CROWDED_REFUSALS) {
         opened.onOverdue(this::onOverdue);
       }
+      if (hello.revision() >= Hello.ANSWERS_IN_PIECES) {
+        opened.sendPieces();
+      }
     }
 
     private void onOverdue(int shareBytes) {

@@ -1,5 +1,6 @@
 package dev.understudy.node.calls;
 
+import dev.understudy.protocol.wire.Upload;
 import dev.understudy.env.Address;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Caller;
@@ -45,7 +46,9 @@ final class Relay {
   void onTick() {
     if (!byPrimary.isEmpty()) {
       for (Hop hop : List.copyOf(byPrimary.values())) {
-        long quietNanos = parts.clock().awakeNanos() - hop.activeAt;
+        long now = parts.clock().awakeNanos();
+        hop.activeAt = hop.upload.goesOn(hop.channel, now) ? now : hop.activeAt;
+        long quietNanos = now - hop.activeAt;
         if (quietNanos > PATIENCE_NANOS) {
           hop.end();
         } else if (quietNanos > PATIENCE_NANOS / 3) {
@@ -59,6 +62,7 @@ final class Relay {
     private final int node;
     private final Channel<CallMessage> channel;
     private final Map<Long, Passed> open = new LinkedHashMap<>();
+    private final Upload upload = new Upload();
     private long lastTag;
     private long activeAt;
     private boolean pinged;
@@ -66,6 +70,7 @@ final class Relay {
     Hop(int node, Address address) {
       this.node = node;
       channel = parts.switchboard().connect(address, Hello.Purpose.CALLS, CallMessage.CODEC, this);
+      channel.receivePieces();
     }
 
     void pass(Caller caller, Request request) {
@@ -82,14 +87,30 @@ final class Relay {
           request instanceof WriteRequest write
               ? new WriteRequest(lastTag, partition, false, write.write())
               : new ReadRequest(lastTag, partition, false, ((ReadRequest) request).command()));
+      int bytes = Calls.commandOf(request).length;
+      if (bytes >= Upload.LARGE_BYTES) {
+        upload.onSent(bytes, parts.clock().awakeNanos());
+        // Its answer shows that the bytes have arrived.
+        sendPing();
+      }
     }
 
     /** A call may take far longer than the patience, so it is the primary that must answer. */
     void ping() {
       if (!pinged && !open.isEmpty()) {
-        pinged = true;
-        channel.send(new CallMessage.Ping());
+        sendPing();
       }
+    }
+
+    private void sendPing() {
+      pinged = true;
+      upload.onPing();
+      channel.send(new CallMessage.Ping());
+    }
+
+    @Override
+    public void onPiece() {
+      activeAt = parts.clock().awakeNanos();
     }
 
     @Override
@@ -101,6 +122,8 @@ final class Relay {
         if (passed != null) {
           passed.caller().answer(passed.tag(), response.status(), response.body());
         }
+      } else if (message instanceof CallMessage.Pong) {
+        upload.onPong(activeAt);
       }
     }
 

@@ -1,12 +1,13 @@
-package dev.understudy.client;
-
-import dev.understudy.protocol.wire.Channel;
+package dev.understudy.protocol.wire;
 
 /**
  * The large calls on one connection. A ping waits behind them, and a client that gave up and sent
  * them again would only fill a slow link further.
  */
-final class Upload {
+public final class Upload {
+  /** A call or result is large from this size on. */
+  public static final int LARGE_BYTES = 64 << 10;
+
   /** 8 Mbit/s, for the bytes that the kernel has taken, whose progress cannot be seen. */
   private static final long NANOS_PER_BYTE = 1000;
 
@@ -25,18 +26,18 @@ final class Upload {
   private long movedNanos;
   private long sentNanos;
 
-  void onSent(int bytes, long now) {
+  public void onSent(int bytes, long now) {
     movedNanos = unconfirmedBytes == 0 ? now : movedNanos;
     unconfirmedBytes += bytes;
     sentNanos = now;
   }
 
-  void onPing() {
+  public void onPing() {
     pings++;
     bytesBeforePing = unconfirmedBytes;
   }
 
-  void onPong(long now) {
+  public void onPong(long now) {
     pings = Math.max(0, pings - 1);
     if (pings == 0) {
       unconfirmedBytes -= bytesBeforePing;
@@ -46,7 +47,7 @@ final class Upload {
   }
 
   /** Whether they explain why the node has not answered. */
-  boolean goesOn(Channel<?> channel, long now) {
+  public boolean goesOn(Channel<?> channel, long now) {
     if (unconfirmedBytes == 0 || !channel.isOpen()) {
       return false;
     }
@@ -58,7 +59,7 @@ final class Upload {
   }
 
   /** Later uploads do not lengthen a call's wait, or a stream of them would make it endless. */
-  boolean mayDelay(Call call, long now) {
-    return sentNanos != 0 && now - Math.min(sentNanos, call.sentNanos) < REPLICATION_NANOS;
+  public boolean mayDelay(long callSentNanos, long now) {
+    return sentNanos != 0 && now - Math.min(sentNanos, callSentNanos) < REPLICATION_NANOS;
   }
 }

@@ -1,0 +1,14 @@
+# A cut-off manager made a gateway hide a new field
+
+**Found by** a tester of the clients. With one follower cut from the other managers during an upgrade, each gateway thread that talked to it left a result's new field out, and denied the new method. So did `call`, one time in three.
+
+**Cause.** Any manager's answer counted as the latest schema. That is right for routes, which are hints, but not for this.
+
+**Fix.** A manager that has no leader, or has not applied what its leader has committed, marks its answer as stale, and the client asks the next. If all do, a new client still starts, but no refresh is confirmed:
+the gateway and `call` then give `UNKNOWN` for a result with parts that they do not know.
+
+**Not chosen.** Keeping the widest schema, since going back to an earlier version narrows it. Hanging up, since new clients must start without a majority of the managers.
+
+**Cost.** Without a leader, a new client asks every manager before it starts, which takes 0.4 s for each silent one. A gateway or `call` of 6434e623 is not told, and behaves as before.
+
+**Test.** `StaleManagerTest`.
