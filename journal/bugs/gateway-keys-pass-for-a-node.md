@@ -11,3 +11,4 @@ Earlier keys cannot be given the pair, since their authority's key was never kep
 at the last step. A renewal on real processes showed it. It now chooses each time that it reads the files.
 
 **Tests.** `TlsTest.aGatewaysKeysCannotPassForAServer` and `aGatewayOnTheServersPairTakesUpItsOwnWithoutARestart`, `HelloTest.aGatewayMayDoOnlyWhatAClientMay`.
+None of them starts the commands, so `OwnKeysTest` was added, which fails if one loads the server's pair in place of its own.

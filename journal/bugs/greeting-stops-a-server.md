@@ -15,3 +15,4 @@ value, closes that connection.
 still fails the run, so the catch hides nothing. The fuzzing found no such handler.
 
 **Tests.** `SwitchboardTest`, `NetworkTest.aGreetingAndAClientsFramesHaveLowerLimits`, `LogTest`, `StrangeMessagesTest`.
+`LogTest` still passed with the escaping taken out of the loop's log, so `LoopLogTest` was added, which does not.

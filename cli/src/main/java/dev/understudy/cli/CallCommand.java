@@ -1,8 +1,5 @@
 package dev.understudy.cli;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
 import dev.understudy.api.ServiceException;
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.support.Failure;
@@ -19,9 +16,12 @@ import dev.understudy.service.Signature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -4,7 +4,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.cli.cluster.FreePorts;
+import dev.understudy.env.Address;
 import dev.understudy.process.support.Waiting;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.routes.RouteMessage;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.runtime.RealEnvironment;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.runtime.Security;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -16,6 +25,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -71,6 +81,46 @@ class HostTroubleTest {
       manager.process().destroy();
       manager.exits(0);
     }
+  }
+
+  @Test
+  void aCrowdOfClientsLeavesDescriptorsForOperators() throws Exception {
+    RuntimeOptions options =
+        RuntimeOptions.client("crowd", Security.LOOPBACK, Throwable::printStackTrace);
+    try (Run manager = manager("ulimit -n 400; exec \"$@\"").awaitOutput("is ready");
+        RealEnvironment env = RealEnvironment.start(options)) {
+      while (isGreeted(env, Hello.Purpose.ROUTES)) {
+        assertTrue(manager.process().isAlive());
+      }
+      for (int i = 0; i < 10; i++) {
+        assertTrue(isGreeted(env, Hello.Purpose.OPERATIONS));
+      }
+    }
+  }
+
+  /** Leaves the connection open. */
+  private boolean isGreeted(RealEnvironment env, Hello.Purpose purpose) {
+    CompletableFuture<Boolean> greeted = new CompletableFuture<>();
+    Channel.Handler<RouteMessage> handler =
+        new Channel.Handler<>() {
+          @Override
+          public void onOpen(Channel<RouteMessage> channel, Hello hello) {
+            greeted.complete(true);
+          }
+
+          @Override
+          public void onMessage(Channel<RouteMessage> channel, RouteMessage message) {}
+
+          @Override
+          public void onClosed(Channel<RouteMessage> channel, Channel.Ending ending, String why) {
+            greeted.complete(false);
+          }
+        };
+    env.execute(
+        () ->
+            new Switchboard(env, 0, Member.NOBODY)
+                .connect(new Address("127.0.0.1", port), purpose, RouteMessage.CODEC, handler));
+    return greeted.join();
   }
 
   @Test

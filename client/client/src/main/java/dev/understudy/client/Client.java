@@ -89,7 +89,9 @@ public final class Client {
     directory.wantOverview();
   }
 
-  /** As {@link #refreshSchema()}, and runs the task once a manager that is up to date has answered. */
+  /**
+   * As {@link #refreshSchema()}, and runs the task once a manager that is up to date has answered.
+   */
   public void refreshSchema(Runnable answered) {
     awaitingSchema.add(answered);
     refreshSchema();

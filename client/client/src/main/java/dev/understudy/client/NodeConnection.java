@@ -1,11 +1,11 @@
 package dev.understudy.client;
 
-import dev.understudy.protocol.wire.Upload;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Upload;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -317,7 +317,8 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
   public void onMessage(Channel<CallMessage> from, CallMessage message) {
     heard();
     if (message instanceof CallMessage.Response response) {
-      largeAnswerNanos = response.body().length >= Upload.LARGE_BYTES ? heardNanos : largeAnswerNanos;
+      largeAnswerNanos =
+          response.body().length >= Upload.LARGE_BYTES ? heardNanos : largeAnswerNanos;
       patienceNanos = FIRST_PATIENCE_NANOS;
     } else if (message instanceof CallMessage.Pong) {
       upload.onPong(heardNanos);

@@ -79,8 +79,7 @@ final class RaftNode implements Raft {
 
   @Override
   public boolean isUpToDate() {
-    return isLeader()
-        || (replica != null && replica.follower.isCaughtUp(applier.appliedIndex()));
+    return isLeader() || (replica != null && replica.follower.isCaughtUp(applier.appliedIndex()));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import dev.understudy.protocol.CallMessage;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -9,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.operations.Event;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,8 +57,7 @@ class SlowLinksTest {
       long before = story.count(read);
       story.client.machine.limitNetwork(20);
       story.nodes().forEach(node -> node.limitNetwork(20));
-      assertAllSucceedWithin(
-          Story.LIMIT, story, List.of(story.client.send("list", Story.USER, 2)));
+      assertAllSucceedWithin(Story.LIMIT, story, List.of(story.client.send("list", Story.USER, 2)));
       assertEquals(before + 1, story.count(read));
     }
   }
@@ -72,8 +71,7 @@ class SlowLinksTest {
       Seen write = Seen.received(CallMessage.WriteRequest.class).on(primary);
       long before = story.count(write);
       story.nodes().forEach(node -> node.limitNetwork(20));
-      assertAllSucceedWithin(
-          Story.LIMIT, story, List.of(story.client.sendAppend(kilobytes(4000))));
+      assertAllSucceedWithin(Story.LIMIT, story, List.of(story.client.sendAppend(kilobytes(4000))));
       assertEquals(before + 1, story.count(write));
     }
   }

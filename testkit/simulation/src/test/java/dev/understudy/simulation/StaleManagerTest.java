@@ -49,7 +49,8 @@ class StaleManagerTest {
   void aNewClientStartsThoughNoManagerKnowsBetter() {
     try (Story story = new Story(1)) {
       List<Machine> others = story.managers().subList(1, story.managers().size());
-      story.world.cut(others, story.world.machines().stream().filter(each -> !others.contains(each)).toList());
+      story.world.cut(
+          others, story.world.machines().stream().filter(each -> !others.contains(each)).toList());
       story.world.cut(others.subList(0, 1), others.subList(1, others.size()));
       story.run(ofSeconds(5));
       assertEquals(1, new StoryClient(story).append("without a leader"));

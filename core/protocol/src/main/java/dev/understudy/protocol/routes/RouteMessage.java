@@ -59,5 +59,5 @@ public sealed interface RouteMessage {
           .with(Found.class)
           .with(AskManagers.class)
           .with(Managers.class)
-.with(Stale.class);
+          .with(Stale.class);
 }

@@ -53,33 +53,35 @@ public final class RouteServer {
   }
 
   private final class Asker implements Channel.Handler<RouteMessage> {
-  private boolean knowsOfStaleness;
+    private boolean knowsOfStaleness;
 
-  @Override
-  public void onOpen(Channel<RouteMessage> channel, Hello hello) {
-    knowsOfStaleness = hello.revision() >= Hello.STALE_OVERVIEWS;
-  }
-
-  @Override
-  public void onMessage(Channel<RouteMessage> channel, RouteMessage message) {
-    if (busy.getAsBoolean()) {
-      channel.close();
-      return;
+    @Override
+    public void onOpen(Channel<RouteMessage> channel, Hello hello) {
+      knowsOfStaleness = hello.revision() >= Hello.STALE_OVERVIEWS;
     }
-    observer.onManagerMessages(2);
-    RouteMessage answer = answer(states.get(), message);
-    channel.send(
-        knowsOfStaleness && answer instanceof RouteMessage.Overview overview && !upToDate.getAsBoolean()
-            ? new RouteMessage.Stale(overview)
-            : answer);
-    if (channel.backlogBytes() > MAX_BACKLOG_BYTES) {
-      channel.close();
-    }
-  }
 
-  @Override
-  public void onClosed(Channel<RouteMessage> channel, Channel.Ending ending, String reason) {}
-}
+    @Override
+    public void onMessage(Channel<RouteMessage> channel, RouteMessage message) {
+      if (busy.getAsBoolean()) {
+        channel.close();
+        return;
+      }
+      observer.onManagerMessages(2);
+      RouteMessage answer = answer(states.get(), message);
+      channel.send(
+          knowsOfStaleness
+                  && answer instanceof RouteMessage.Overview overview
+                  && !upToDate.getAsBoolean()
+              ? new RouteMessage.Stale(overview)
+              : answer);
+      if (channel.backlogBytes() > MAX_BACKLOG_BYTES) {
+        channel.close();
+      }
+    }
+
+    @Override
+    public void onClosed(Channel<RouteMessage> channel, Channel.Ending ending, String reason) {}
+  }
 
   private RouteMessage answer(ClusterState state, RouteMessage message) {
     int partitions = state.isLaidOut() ? state.plan().partitions() : 0;

@@ -1,6 +1,5 @@
 package dev.understudy.node.calls;
 
-import dev.understudy.protocol.wire.Upload;
 import dev.understudy.env.Address;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Caller;
@@ -11,6 +10,7 @@ import dev.understudy.protocol.CallMessage.WriteRequest;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Upload;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
