@@ -2,6 +2,8 @@ package dev.understudy.cli.replay;
 
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
+import dev.understudy.service.Digests;
+import dev.understudy.service.Dropped;
 import dev.understudy.state.heap.Note;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +17,9 @@ import java.util.TreeMap;
  * so all are read in advance, and each write can then be run once and checked at once.
  */
 final class HeapNotes {
+  private static final OptionalInt DROPPED_DIGEST =
+      OptionalInt.of(Digests.ofResult(Dropped.result("")));
+
   private final TreeMap<Long, Note.Check> checksByFirstIndex = new TreeMap<>();
   private final Set<Long> skippedIndexes = new HashSet<>();
   private final Set<List<Long>> skippedIds = new HashSet<>();
@@ -37,7 +42,10 @@ final class HeapNotes {
   /** Whether the cluster left this entry out, or the write that it repeats. Ask in order. */
   boolean wasSkipped(Entry entry) {
     Write write = entry.write();
-    boolean skipped = skippedIndexes.contains(entry.index());
+    // A skip may have later writes dropped without a note of their own.
+    boolean skipped =
+        skippedIndexes.contains(entry.index())
+            || (write != null && digestAt(entry.index()).equals(DROPPED_DIGEST));
     if (write == null || skippedIndexes.isEmpty()) {
       return skipped;
     }

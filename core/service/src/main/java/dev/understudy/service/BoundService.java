@@ -23,7 +23,17 @@ public final class BoundService implements Service {
   /** The contract's methods, as this class runs them. */
   private final TypedMethod[] runners;
 
-  BoundService(Class<?> implementation, Contract contract, Factory factory, JavaType state) {
+  /** For what earlier releases logged. */
+  private final TypedMethod[] earlierRunners;
+
+  private final JavaType earlierState;
+
+  BoundService(Class<?> implementation, Contract contract, Factory factory, JavaType state, JavaType earlierState) {
+    this.earlierState = earlierState;
+    earlierRunners =
+        contract.methods().stream()
+            .map(each -> each.ofEarlierRelease().runBy(implementation))
+            .toArray(TypedMethod[]::new);
     this.implementation = implementation;
     this.contract = contract;
     this.factory = factory;
@@ -109,6 +119,7 @@ public final class BoundService implements Service {
     private final RowGuard guard = new RowGuard();
     private final Supplier<Object> instances;
     private Object instance;
+    private boolean repeatsEarlierRelease;
 
     Machine(Store store, Runnable onContextUsed) {
       WriteContext offered = new WriteContext(onContextUsed);
@@ -153,7 +164,7 @@ public final class BoundService implements Service {
       TypedMethod method;
       try {
         heading = Heading.read(command);
-        method = runnerOf(heading);
+        method = (repeatsEarlierRelease ? earlierRunners : runners)[description.positionOf(heading)];
       } catch (MalformedException unknown) {
         // Going on would skip a write that other replicas applied.
         throw new LinkageError(
@@ -166,10 +177,15 @@ public final class BoundService implements Service {
     }
 
     @Override
+    public void repeatEarlierRelease(boolean repeats) {
+      repeatsEarlierRelease = repeats;
+    }
+
+    @Override
     public void save(DataOutput out) throws IOException {
       if (instance instanceof HeapState<?> heap) {
         Encoder bytes = new Encoder(256);
-        state.writer().write(heap.save(), bytes);
+        (repeatsEarlierRelease ? earlierState : state).writer().write(heap.save(), bytes);
         out.writeInt(bytes.length());
         out.write(bytes.array(), 0, bytes.length());
       }

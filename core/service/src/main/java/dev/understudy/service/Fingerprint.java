@@ -5,6 +5,7 @@ import dev.understudy.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sums up a saved state. Its content leaves out the order within lists, which is summed up apart
@@ -21,7 +22,7 @@ final class Fingerprint {
     long forwards;
     long backwards;
 
-    /** How many items follow another. */
+    /** How many items follow another, in the longest of them. */
     long successions;
   }
 
@@ -36,10 +37,10 @@ final class Fingerprint {
   Fingerprint(Shape shape, byte[] saved) {
     this.saved = saved;
     root = placeOf(shape);
-    content = Long.hashCode(digest(root, state()));
+    content = Long.hashCode(digest(root, stateIn(saved)));
   }
 
-  private Decoder state() {
+  private static Decoder stateIn(byte[] saved) {
     return new Decoder(saved, Integer.BYTES, saved.length - Integer.BYTES);
   }
 
@@ -60,7 +61,7 @@ final class Fingerprint {
     return orders.stream().map(order -> Long.hashCode(order.forwards)).toList();
   }
 
-  /** How many items follow another in a place, or 0 if its lists read the same either way. */
+  /** How many items follow another in a place's longest list, or 0 if its lists read the same either way. */
   long successions(int place) {
     Order order = orders.get(place);
     return order.forwards == order.backwards ? 0 : order.successions;
@@ -69,6 +70,11 @@ final class Fingerprint {
   /** Whether the lists in a place are those of the other state, backwards. */
   boolean mirrors(Fingerprint other, int place) {
     return orders.get(place).forwards == other.orders.get(place).backwards;
+  }
+
+  /** Whether the lists in a place are those of the other state, either way round. */
+  boolean follows(Fingerprint other, int place) {
+    return orders.get(place).forwards == other.orders.get(place).forwards || mirrors(other, place);
   }
 
   private long digest(Place place, Decoder in) {
@@ -111,7 +117,7 @@ final class Fingerprint {
       Order order = orders.get(place.number);
       order.forwards += mix(forwards);
       order.backwards += mix(backwards);
-      order.successions += count - 1;
+      order.successions = Math.max(order.successions, count - 1);
     }
     return sum;
   }
@@ -124,37 +130,53 @@ final class Fingerprint {
   /** The saved state, with the lists in some places backwards. */
   byte[] reversedIn(BitSet places) {
     byte[] copy = saved.clone();
-    reverse(root, places, new Decoder(copy, Integer.BYTES, copy.length - Integer.BYTES));
+    rewrite(root, places, false, null, stateIn(copy));
     return copy;
   }
 
-  private static void reverse(Place place, BitSet places, Decoder in) {
+  /** The state with other values in the items of those lists, made up from a seed. */
+  Fingerprint disguisedIn(BitSet places, long seed) {
+    byte[] copy = saved.clone();
+    rewrite(root, places, false, new Disguise(seed), stateIn(copy));
+    return new Fingerprint(root.shape, copy);
+  }
+
+  /** Reverses those lists in place, or else disguises what is inside them. */
+  private static void rewrite(
+      Place place, BitSet places, boolean isInside, @Nullable Disguise disguise, Decoder in) {
     switch (place.shape.kind()) {
       case RECORD -> {
         int end = Tuples.readEnd(in);
         for (Place field : place.parts) {
           if (Tuples.has(field.shape, in, end)) {
-            reverse(field, places, in);
+            rewrite(field, places, isInside, disguise, in);
           }
         }
       }
       case OPTIONAL -> {
         if (in.getBoolean()) {
-          reverse(place.parts.get(0), places, in);
+          rewrite(place.parts.get(0), places, isInside, disguise, in);
         }
       }
       case LIST, SET, MAP -> {
+        boolean isChosen = place.number >= 0 && places.get(place.number);
         int count = in.getCount();
         List<Integer> bounds = new ArrayList<>(List.of(in.position()));
         for (int left = count; left > 0; left--) {
-          place.parts.forEach(part -> reverse(part, places, in));
+          place.parts.forEach(part -> rewrite(part, places, isInside || isChosen, disguise, in));
           bounds.add(in.position());
         }
-        if (place.number >= 0 && places.get(place.number)) {
+        if (isChosen && disguise == null) {
           reverseBetween(bounds, in.array());
         }
       }
-      default -> Scalars.skip(place.shape.kind(), in);
+      default -> {
+        int start = in.position();
+        Scalars.skip(place.shape.kind(), in);
+        if (isInside && disguise != null) {
+          disguise.alter(place.shape.kind(), in.array(), start, in.position());
+        }
+      }
     }
   }
 

@@ -23,6 +23,11 @@ public abstract class ForwardingMachine implements StateMachine {
   }
 
   @Override
+  public void repeatEarlierRelease(boolean repeats) {
+    machine.repeatEarlierRelease(repeats);
+  }
+
+  @Override
   public void save(DataOutput out) throws IOException {
     machine.save(out);
   }

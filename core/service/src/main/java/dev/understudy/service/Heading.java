@@ -15,6 +15,9 @@ record Heading(int methodId, @Nullable Shape readable) {
   /** Stands where a method's id would, and says that a shape comes before that. */
   private static final int SHAPE_FOLLOWS = -1;
 
+  /** Logged reasons are known by this text, so it must stay as it is. */
+  static final String UNREADABLE = "had a result that its caller's version cannot read";
+
   static Heading read(Decoder command) {
     int first = command.getInt();
     if (first != SHAPE_FOLLOWS) {
@@ -38,7 +41,7 @@ record Heading(int methodId, @Nullable Shape readable) {
         readable.walkKnownFields(Results.open(result));
       } catch (MalformedException | IllegalArgumentException unknown) {
         throw new VersionGap(
-            "had a result that its caller's version cannot read: " + unknown.getMessage());
+            UNREADABLE + ": " + unknown.getMessage());
       }
     }
   }

@@ -36,18 +36,21 @@ final class JavaTypes {
   private static final List<Class<?>> MAPS =
       List.of(Map.class, SortedMap.class, NavigableMap.class, TreeMap.class);
 
-  private static final JavaTypes COMPUTED = new JavaTypes(Scalars::write, false);
-  private static final JavaTypes ARGUMENTS = new JavaTypes(Scalars::writeArgument, false);
-  private static final JavaTypes STORED = new JavaTypes(Scalars::write, true);
+  private static final JavaTypes COMPUTED = new JavaTypes(Scalars::write, false, true);
+  private static final JavaTypes ARGUMENTS = new JavaTypes(Scalars::writeArgument, false, true);
+  private static final JavaTypes STORED = new JavaTypes(Scalars::write, true, true);
+  private static final JavaTypes EARLIER = new JavaTypes(Scalars::write, false, false);
 
   private final ScalarWriter scalars;
   private final boolean keepsOrderOfConstants;
+  private final boolean keepsDecimalsApart;
 
   private interface ScalarWriter {
     void write(Kind kind, Object value, Encoder out);
   }
 
-  private JavaTypes(ScalarWriter scalars, boolean keepsOrderOfConstants) {
+  private JavaTypes(ScalarWriter scalars, boolean keepsOrderOfConstants, boolean keepsDecimalsApart) {
+    this.keepsDecimalsApart = keepsDecimalsApart;
     this.keepsOrderOfConstants = keepsOrderOfConstants;
     this.scalars = scalars;
   }
@@ -65,6 +68,11 @@ final class JavaTypes {
   /** The same for rows, whose shape lists constants in the order by which sets are written. */
   static JavaType ofCodec(AnnotatedType type) {
     return STORED.of(type, 0);
+  }
+
+  /** The same as earlier releases had it, for which 1.0 and 1.00 were one key. */
+  static JavaType ofEarlierRelease(AnnotatedType type) {
+    return EARLIER.of(type, 0);
   }
 
   private JavaType of(AnnotatedType type, int depth) {
@@ -165,7 +173,7 @@ final class JavaTypes {
         });
   }
 
-  private static JavaType collection(Kind kind, JavaType item) {
+  private JavaType collection(Kind kind, JavaType item) {
     Comparator<Object> order = exactOrder(item);
     return JavaType.of(
         Shape.of(kind, item.shape()),
@@ -199,13 +207,13 @@ final class JavaTypes {
    * The order that keeps all unequal keys apart, or null if the natural one does. A service gets it
    * only in a set or map that needs it.
    */
-  private static @Nullable Comparator<Object> exactOrder(JavaType key) {
-    return key.shape().kind() == Kind.DECIMAL
+  private @Nullable Comparator<Object> exactOrder(JavaType key) {
+    return keepsDecimalsApart && key.shape().kind() == Kind.DECIMAL
         ? Comparator.comparing(BigDecimal.class::cast, Decimals.EXACT_ORDER)
         : null;
   }
 
-  private static JavaType map(JavaType key, JavaType item) {
+  private JavaType map(JavaType key, JavaType item) {
     Comparator<Object> order = exactOrder(key);
     return JavaType.of(
         Shape.of(Kind.MAP, key.shape(), item.shape()),

@@ -5,7 +5,7 @@ public enum Likeness {
   /** Equal, but for the order of lists that the service does not keep, as from a hash table. */
   SAME,
 
-  /** A list has another order, and is too short to show whether the service keeps it. */
+  /** A list has another order, and no probe shows whether the service keeps it. */
   MAYBE_OTHER_ORDER,
 
   OTHER_ORDER,

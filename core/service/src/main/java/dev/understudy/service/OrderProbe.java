@@ -8,11 +8,16 @@ import java.util.List;
  * Finds out whether lists in another order make another state. A saved list may be a queue, or a
  * hash table's entries, whose order is chance. So two spare instances load the state, one of them
  * with those lists backwards, and save it again: a queue then comes out backwards, and a hash table
- * does not.
+ * does not. One whose keys all share a bucket does, so that is tried again with made-up items.
  */
 final class OrderProbe {
-  /** A hash table's items come out backwards if they share a bucket, which four seldom do. */
+  /** Constants cannot be made up, and share a bucket by chance, which four seldom do. */
   private static final int SURE_SUCCESSIONS = 3;
+
+  /** So many disguises must come out backwards. A few more are tried, as items may merge in one. */
+  private static final int SURE_DISGUISES = 4;
+
+  private static final int MOST_DISGUISES = 8;
 
   private final Reloader reloader;
 
@@ -43,30 +48,66 @@ final class OrderProbe {
       return Likeness.SAME;
     }
     try {
-      Fingerprint state = present.save();
-      return judge(
-          differing,
-          reloader.reload(state.reversedIn(new BitSet())),
-          reloader.reload(state.reversedIn(differing)));
-    } catch (IOException | RuntimeException orderMatters) {
-      return Likeness.OTHER_ORDER;
+      return judge(differing, present.save());
+    } catch (IOException | RuntimeException | AssertionError | StackOverflowError unloadable) {
+      // It may need the rows of each key in order, and the keys in any.
+      return Likeness.MAYBE_OTHER_ORDER;
     }
   }
 
-  private Likeness judge(BitSet differing, Fingerprint straight, Fingerprint reversed) {
-    if (straight.content() != reversed.content()) {
-      return Likeness.OTHER_ORDER;
+  private Likeness judge(BitSet differing, Fingerprint state) throws IOException {
+    Reloaded real = reload(state, differing);
+    if (!real.hasOneContent()) {
+      return Likeness.MAYBE_OTHER_ORDER;
     }
-    long successions = 0;
-    for (int place : differing.stream().toArray()) {
-      if (!reversed.mirrors(straight, place)) {
-        unordered.set(place);
-      } else if (!unordered.get(place)) {
-        successions = Math.max(successions, straight.successions(place));
+    noteUnordered(differing, real);
+    int mirrored = 0;
+    for (int seed = 0; seed < MOST_DISGUISES && mirrored < SURE_DISGUISES; seed++) {
+      if (successions(differing, real.straight) == 0) {
+        return Likeness.SAME;
+      }
+      Fingerprint disguised = state.disguisedIn(differing, seed);
+      Reloaded madeUp = reload(disguised, differing);
+      if (madeUp.hasOneContent()
+          && successions(differing, madeUp.straight) == successions(differing, disguised)) {
+        noteUnordered(differing, madeUp);
+        mirrored++;
       }
     }
+    long successions = successions(differing, real.straight);
+    boolean isSure =
+        mirrored == SURE_DISGUISES
+            && successions >= SURE_SUCCESSIONS
+            && differing.stream()
+                .allMatch(place -> unordered.get(place) || real.straight.follows(state, place));
     return successions == 0
         ? Likeness.SAME
-        : successions < SURE_SUCCESSIONS ? Likeness.MAYBE_OTHER_ORDER : Likeness.OTHER_ORDER;
+        : isSure ? Likeness.OTHER_ORDER : Likeness.MAYBE_OTHER_ORDER;
+  }
+
+  private record Reloaded(Fingerprint straight, Fingerprint reversed) {
+    boolean hasOneContent() {
+      return straight.content() == reversed.content();
+    }
+  }
+
+  private Reloaded reload(Fingerprint state, BitSet places) throws IOException {
+    return new Reloaded(
+        reloader.reload(state.reversedIn(new BitSet())), reloader.reload(state.reversedIn(places)));
+  }
+
+  private void noteUnordered(BitSet places, Reloaded both) {
+    places.stream()
+        .filter(place -> !both.reversed.mirrors(both.straight, place))
+        .forEach(unordered::set);
+  }
+
+  /** In the longest list of those places whose order may be kept. */
+  private long successions(BitSet places, Fingerprint state) {
+    return places.stream()
+        .filter(place -> !unordered.get(place))
+        .mapToLong(state::successions)
+        .max()
+        .orElse(0);
   }
 }

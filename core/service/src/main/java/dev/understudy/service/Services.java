@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Turns an ordinary class into a service. */
 public final class Services {
@@ -35,8 +36,15 @@ public final class Services {
               + " must keep its state in exactly one way: either take a Store in its constructor,"
               + " or implement HeapState to save and load its fields.");
     }
-    JavaType state = factory.usesStore() ? JavaType.VOID : stateOf(implementation);
-    BoundService service = new BoundService(implementation, contract, factory, state);
+    BoundService service =
+        factory.usesStore()
+            ? new BoundService(implementation, contract, factory, JavaType.VOID, JavaType.VOID)
+            : new BoundService(
+                implementation,
+                contract,
+                factory,
+                stateOf(implementation, JavaTypes::of),
+                stateOf(implementation, JavaTypes::ofEarlierRelease));
     // A constructor that rejects its settings should do so now, and not at the first request.
     service.open(
         group -> {
@@ -76,13 +84,13 @@ public final class Services {
     return found.get(0);
   }
 
-  private static JavaType stateOf(Class<?> implementation) {
+  private static JavaType stateOf(Class<?> implementation, Function<AnnotatedType, JavaType> types) {
     for (Class<?> type = implementation; type != null; type = type.getSuperclass()) {
       for (AnnotatedType candidate : type.getAnnotatedInterfaces()) {
         if (candidate instanceof AnnotatedParameterizedType generic
             && ((ParameterizedType) generic.getType()).getRawType() == HeapState.class) {
           try {
-            return JavaTypes.of(generic.getAnnotatedActualTypeArguments()[0]);
+            return types.apply(generic.getAnnotatedActualTypeArguments()[0]);
           } catch (IllegalArgumentException bad) {
             throw new IllegalArgumentException(
                 "The state of " + implementation.getName() + ": " + bad.getMessage() + ".", bad);

@@ -20,6 +20,12 @@ public interface StateMachine {
 
   byte[] read(byte[] command);
 
+  /**
+   * Says whether what comes next was logged by an earlier release. Callers and the log have what
+   * that gave, so it must come out the same.
+   */
+  default void repeatEarlierRelease(boolean repeats) {}
+
   /** Writes the heap state. State in the store is not part of it. */
   void save(DataOutput out) throws IOException;
 

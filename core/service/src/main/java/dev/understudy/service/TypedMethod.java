@@ -10,6 +10,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
 import java.nio.BufferOverflowException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -78,6 +79,27 @@ public final class TypedMethod {
         parameters[i] = parameters[i].readAsText();
       }
     }
+  }
+
+  private TypedMethod(TypedMethod declared, JavaType[] parameters, JavaType result) {
+    method = declared.method;
+    signature = declared.signature;
+    invoker = declared.invoker;
+    heading = declared.heading;
+    this.parameters = parameters;
+    this.result = result;
+  }
+
+  /** This method with the encoding that earlier releases had. */
+  TypedMethod ofEarlierRelease() {
+    return new TypedMethod(
+        this,
+        Arrays.stream(method.getAnnotatedParameterTypes())
+            .map(JavaTypes::ofEarlierRelease)
+            .toArray(JavaType[]::new),
+        method.getReturnType() == void.class
+            ? JavaType.VOID
+            : JavaTypes.ofEarlierRelease(method.getAnnotatedReturnType()));
   }
 
   /** This method as it is {@link #run} on instances of a class. */

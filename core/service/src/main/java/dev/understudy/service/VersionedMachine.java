@@ -2,6 +2,7 @@ package dev.understudy.service;
 
 import dev.understudy.api.Store;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.protocol.wire.Decoder;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
@@ -19,6 +20,10 @@ public final class VersionedMachine implements StateMachine {
   /** Starts a saved state. The first release began with a length, which is never negative. */
   private static final int FORMAT = -2;
 
+  /** The same, with {@link OutdatedCallers} in front. */
+  private static final int FORMAT_WITH_CALLERS = -3;
+
+  private final OutdatedCallers outdated = new OutdatedCallers();
   private final Versions versions;
   private final Store store;
   private long version;
@@ -63,9 +68,14 @@ public final class VersionedMachine implements StateMachine {
   }
 
   public Sample sample() throws IOException {
-    byte[] saved = saved(instance());
-    Fingerprint state = fingerprintOf(saved);
-    return new Sample(state.content(), state.orders(), saved.length);
+    instance().repeatEarlierRelease(repeatsEarlierRelease);
+    try {
+      byte[] saved = saved(instance());
+      Fingerprint state = fingerprintOf(saved);
+      return new Sample(state.content(), state.orders(), saved.length);
+    } finally {
+      instance().repeatEarlierRelease(false);
+    }
   }
 
   /** Why the state cannot be saved, or null if it can. */
@@ -107,10 +117,8 @@ public final class VersionedMachine implements StateMachine {
     imposedResult = result;
   }
 
-  /**
-   * Says whether the next writes were logged by an earlier release. Their callers have the results
-   * that it gave, so they must come out the same.
-   */
+  /** It holds for writes and samples. Reads and checkpoints are always this release's. */
+  @Override
   public void repeatEarlierRelease(boolean repeats) {
     repeatsEarlierRelease = repeats;
   }
@@ -123,13 +131,19 @@ public final class VersionedMachine implements StateMachine {
   @Override
   public byte[] write(byte[] bytes, int offset, int length, long wallMillis, long seed) {
     if (imposedResult != null) {
+      outdated.onSkipped(new Decoder(bytes, offset, length), imposedResult, wallMillis);
       return imposedResult;
     } else if (repeatsEarlierRelease) {
+      instance().repeatEarlierRelease(true);
       byte[] result = instance().write(bytes, offset, length, wallMillis, seed);
+      instance().repeatEarlierRelease(false);
       Signature method = schema().methodOf(Arrays.copyOfRange(bytes, offset, offset + length));
       return Results.asEarlierReleases(method.result(), result);
     }
     byte[] refusal = refusalOf(bytes, offset, length);
+    if (refusal == null) {
+      refusal = outdated.refusalOf(new Decoder(bytes, offset, length), wallMillis);
+    }
     return refusal != null ? refusal : instance().write(bytes, offset, length, wallMillis, seed);
   }
 
@@ -161,7 +175,12 @@ public final class VersionedMachine implements StateMachine {
 
   @Override
   public void save(DataOutput out) throws IOException {
-    out.writeInt(FORMAT);
+    if (outdated.isEmpty()) {
+      out.writeInt(FORMAT);
+    } else {
+      out.writeInt(FORMAT_WITH_CALLERS);
+      outdated.save(out);
+    }
     out.writeLong(version);
     out.writeInt(memo.length);
     out.write(memo);
@@ -171,7 +190,10 @@ public final class VersionedMachine implements StateMachine {
   @Override
   public void load(DataInput in) throws IOException {
     int length = in.readInt();
-    if (length == FORMAT) {
+    if (length == FORMAT_WITH_CALLERS) {
+      outdated.load(in);
+    }
+    if (length == FORMAT || length == FORMAT_WITH_CALLERS) {
       version = in.readLong();
       memo = readBytes(in, in.readInt());
       length = in.readInt();

@@ -179,6 +179,11 @@ final class HeapRig implements AutoCloseable {
     return send(client, id, name, arguments);
   }
 
+  /** The same with a command from another version of the interface. */
+  CompletableFuture<Object> sendCommand(byte[] command, String name, Object... arguments) {
+    return send(client, null, name, arguments, command);
+  }
+
   RequestId newId() {
     return client.newId();
   }
@@ -202,6 +207,12 @@ final class HeapRig implements AutoCloseable {
   private CompletableFuture<Object> send(
       Client caller, @Nullable RequestId id, String name, Object[] arguments) {
     TypedMethod method = contract.contract().method(name).statingItsResults();
+    return send(caller, id, name, arguments, method.encode(arguments));
+  }
+
+  private CompletableFuture<Object> send(
+      Client caller, @Nullable RequestId id, String name, Object[] arguments, byte[] command) {
+    TypedMethod method = contract.contract().method(name);
     CompletableFuture<Object> answer = new CompletableFuture<>();
     Callback done =
         (outcome, body) -> {
@@ -215,11 +226,11 @@ final class HeapRig implements AutoCloseable {
           }
         };
     if (id != null) {
-      caller.write(id, method.key(arguments), method.encode(arguments), done);
+      caller.write(id, method.key(arguments), command, done);
     } else if (method.signature().write()) {
-      caller.write(method.key(arguments), method.encode(arguments), done);
+      caller.write(method.key(arguments), command, done);
     } else {
-      caller.read(method.key(arguments), method.encode(arguments), done);
+      caller.read(method.key(arguments), command, done);
     }
     return answer;
   }

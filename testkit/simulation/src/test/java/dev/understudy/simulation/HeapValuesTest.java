@@ -12,6 +12,7 @@ import dev.understudy.service.Services;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -145,6 +146,21 @@ public class HeapValuesTest {
 
     assertEquals("a\ud83d", rig.call("preview", "k"));
     assertEquals(1040, rig.call("scale", "k"));
+  }
+
+  @Test
+  void decimalsThatTheLastReleaseTookForOneKeyReplayAsTheyRan() {
+    BoundService book = Services.bind(Book.OnHeap.class);
+    rig = HeapRig.onImage("decimals", book, book);
+    rig.run(5);
+    assertEquals(List.of(), rig.alarms);
+    assertEquals("{1.5=1, 1.50=1, 2.5=1}", rig.call("offers", "k").toString());
+
+    rig.call("offerAll", "k", Set.of(new BigDecimal("2.5"), new BigDecimal("2.50")));
+    rig.restartAll(book);
+
+    assertEquals("{1.5=1, 1.50=1, 2.5=2, 2.50=1}", rig.call("offers", "k").toString());
+    assertEquals(List.of(), rig.alarms);
   }
 
   @Test

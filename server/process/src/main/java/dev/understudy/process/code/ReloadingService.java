@@ -167,6 +167,11 @@ public final class ReloadingService implements Service {
       }
     }
 
+  @Override
+  public void repeatEarlierRelease(boolean repeats) {
+    machine.repeatEarlierRelease(repeats);
+  }
+
     @Override
     public void save(DataOutput out) throws IOException {
       try {

@@ -105,6 +105,11 @@ public sealed interface Note {
         : note;
   }
 
+  /** {@link #of} does not show that. */
+  static boolean isEarlierCheck(Entry entry) {
+    return CODEC.decode(new Decoder(entry.note())) instanceof EarlierCheck;
+  }
+
   default Entry addTo(Entry entry) {
     return entry.withNote(CODEC.toBytes(this));
   }

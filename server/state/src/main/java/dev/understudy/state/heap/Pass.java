@@ -105,7 +105,10 @@ final class Pass {
       return stopAt(new Stop.Doubted(doubt));
     }
     instance.impose(skipReason == null ? null : Dropped.result(skipReason));
-    instance.repeatEarlierRelease(!(note instanceof Note.Held));
+    instance.repeatEarlierRelease(
+        note instanceof Note.Check stated
+            ? stated.samples() && Note.isEarlierCheck(entry)
+            : !(note instanceof Note.Held));
     // A state that is spoilt already is no fault of this write, which may be on the way to mend it.
     boolean mustStaySavable =
         chargedBytes > 0

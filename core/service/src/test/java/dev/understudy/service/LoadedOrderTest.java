@@ -1,0 +1,165 @@
+package dev.understudy.service;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import dev.understudy.api.HeapState;
+import dev.understudy.api.Key;
+import dev.understudy.api.Write;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A hash table whose keys all share a bucket loads in another order, and is no queue. */
+class LoadedOrderTest {
+  interface Notes {
+    @Write
+    void add(@Key String user);
+  }
+
+  record Row(String user, int number) {}
+
+  /** {@code computeIfAbsent} puts a key at the head of its bucket. */
+  static class Table implements Notes, HeapState<List<Row>> {
+    final Map<String, List<Integer>> numbers = new HashMap<>();
+
+    List<Integer> of(String user) {
+      return numbers.computeIfAbsent(user, any -> new ArrayList<>());
+    }
+
+    @Override
+    public void add(String user) {
+      of(user).add(of(user).size());
+    }
+
+    @Override
+    public List<Row> save() {
+      List<Row> rows = new ArrayList<>();
+      numbers.forEach((user, all) -> all.forEach(number -> rows.add(new Row(user, number))));
+      return rows;
+    }
+
+    @Override
+    public void load(List<Row> rows) {
+      rows.forEach(row -> of(row.user).add(row.number));
+    }
+  }
+
+  /** It needs each user's rows in order, and the users in any. */
+  static final class Strict extends Table {
+    @Override
+    public void load(List<Row> rows) {
+      for (Row row : rows) {
+        if (of(row.user).size() != row.number) {
+          throw new IllegalStateException("a row is out of order");
+        }
+        add(row.user);
+      }
+    }
+  }
+
+  static final class Backwards implements Notes, HeapState<List<String>> {
+    private final ArrayDeque<String> queue = new ArrayDeque<>();
+
+    @Override
+    public void add(String user) {
+      queue.addLast(user);
+    }
+
+    @Override
+    public List<String> save() {
+      return new ArrayList<>(queue);
+    }
+
+    @Override
+    public void load(List<String> users) {
+      users.forEach(queue::addFirst);
+    }
+  }
+
+  /** Its keys cannot be made up. */
+  static final class ByConstant implements Notes, HeapState<Map<String, List<ByConstant.Entry>>> {
+    enum Currency {
+      EUR,
+      USD
+    }
+
+    record Entry(Currency currency) {
+      @Override
+      public boolean equals(Object other) {
+        return other instanceof Entry entry && entry.currency == currency;
+      }
+
+      @Override
+      public int hashCode() {
+        return 0;
+      }
+    }
+
+    private final Map<String, Map<Entry, Integer>> tables = new HashMap<>();
+
+    private void put(String user, Entry entry) {
+      tables.computeIfAbsent(user, any -> new HashMap<>()).merge(entry, 1, Integer::sum);
+    }
+
+    @Override
+    public void add(String user) {
+      put(user, new Entry(Currency.EUR));
+      put(user, new Entry(Currency.USD));
+    }
+
+    @Override
+    public Map<String, List<Entry>> save() {
+      Map<String, List<Entry>> saved = new HashMap<>();
+      tables.forEach((user, table) -> saved.put(user, List.copyOf(table.keySet())));
+      return saved;
+    }
+
+    @Override
+    public void load(Map<String, List<Entry>> saved) {
+      saved.forEach((user, entries) -> entries.forEach(entry -> put(user, entry)));
+    }
+  }
+
+  /** Each letter is a user. 1, A, Q, a and q share a bucket. */
+  private static Likeness afterLoading(Class<?> code, String users) throws IOException {
+    BoundService service = Services.bind(code);
+    VersionedMachine first = Versions.of(service).open(BindingTest.NO_STORE);
+    for (char user : users.toCharArray()) {
+      first.write(service.contract().method("add").encode(String.valueOf(user)), 0, 0);
+    }
+    ByteArrayOutputStream saved = new ByteArrayOutputStream();
+    first.save(new DataOutputStream(saved));
+    VersionedMachine second = Versions.of(service).open(BindingTest.NO_STORE);
+    second.load(new DataInputStream(new ByteArrayInputStream(saved.toByteArray())));
+    return second.likenessToLoaded();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"aq", "aaq", "aaqq", "aaaaaaqqqqqq", "1AQaq"})
+  void aHashTableIsTheSame(String users) throws IOException {
+    assertEquals(Likeness.SAME, afterLoading(Table.class, users));
+  }
+
+  @Test
+  void oneThatCannotBeProbedIsNotSureToDiffer() throws IOException {
+    assertNotEquals(Likeness.OTHER_ORDER, afterLoading(Strict.class, "aaqqbcd"));
+    assertNotEquals(Likeness.OTHER_ORDER, afterLoading(ByConstant.class, "abcdef"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abcd", "1AQaq", "aaab"})
+  void aQueueThatLoadsBackwardsDiffers(String users) throws IOException {
+    assertEquals(Likeness.OTHER_ORDER, afterLoading(Backwards.class, users));
+  }
+}
