@@ -13,6 +13,6 @@ The five that it listed began at the power loss that ends the episode, so they m
 
 **Cost.** A read that was slow for a passing reason also fails for those 10 s.
 
-**Not covered.** Endless reads whose arguments differ each time.
+[Endless reads whose arguments differ](endless-reads-with-other-arguments.md) came later.
 
 **Test.** `SlowCallTest.aReadThatHasJustRunOutOfTimeIsNotRunAgain`.

@@ -353,6 +353,26 @@ class SlowCallTest implements Host.Events {
     assertDropped("has just run out of time", repeat.thenApply(sleep::decode));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMethodThatKeepsRunningOutOfTimeRestsWhateverItsArguments(boolean onHeap) {
+    service = Services.bind(onHeap ? Sleeper.class : Counter.class);
+    start(false, new CallLimits(1_000_000_000, 1 << 20, 64 << 20));
+    TypedMethod sleep = service.contract().method("sleep");
+    LiveState partition = partitions.get(0);
+    CompletableFuture<Status> third = new CompletableFuture<>();
+    Runnable sendThird =
+        () -> partition.read(sleep.encode("c"), (status, result) -> third.complete(status));
+
+    env.execute(
+        () -> {
+          partition.read(sleep.encode("a"), (status, result) -> env.execute(sendThird));
+          partition.read(sleep.encode("b"), (status, result) -> {});
+        });
+
+    assertEquals(Status.OVERLOADED, third.join());
+  }
+
   private static void assertDropped(String cause, CompletableFuture<Object> call) {
     ServiceException thrown =
         (ServiceException) assertThrows(RuntimeException.class, call::join).getCause();

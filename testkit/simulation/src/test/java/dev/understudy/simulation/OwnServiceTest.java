@@ -8,6 +8,7 @@ import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Rows;
+import dev.understudy.api.Setting;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
 import dev.understudy.simulation.explore.Explorer;
@@ -128,6 +129,38 @@ public class OwnServiceTest {
     }
   }
 
+  /** Its fields are a cache of its rows, or, if it does not write them, all that it has. */
+  public static class Caching implements Counters {
+    private final Store store;
+    private final boolean writesRows;
+    private final Map<String, Long> cache = new HashMap<>();
+
+    public Caching(Store store, @Setting(name = "rows", orElse = "true") boolean writesRows) {
+      this.store = store;
+      this.writesRows = writesRows;
+    }
+
+    @Override
+    public long add(String name, int amount) {
+      long sum = get(name) + amount;
+      cache.put(name, sum);
+      if (writesRows) {
+        store.rows(name).put(Rows.key(0), Rows.key(sum));
+      }
+      return sum;
+    }
+
+    @Override
+    public long get(String name) {
+      return cache.computeIfAbsent(name, this::stored);
+    }
+
+    private long stored(String name) {
+      byte[] held = store.rows(name).get(Rows.key(0));
+      return held == null ? 0 : Rows.number(held);
+    }
+  }
+
   /** Keeps its time in a field, outside the store and shared by all keys. */
   public static class StampsInAField extends StoredStamps {
     private long last;
@@ -217,6 +250,29 @@ public class OwnServiceTest {
         new Simulation(shared, Subject.of(StampsInAField.class, Map.of(), null), 1).run();
 
     assertTrue(result.firstViolation().contains("not linearizable"), result.firstViolation());
+  }
+
+  @Test
+  void aCachePassesAFailoverAndAStateThatIsOnlyInAFieldDoesNot() {
+    Scenario failover =
+        Scenario.parse(
+            """
+            [workload]
+            users = 30
+            rate = 100
+            duration = '3s'
+            [[fault]]
+            at = '1s'
+            do = 'kill'
+            target = 'node:0'
+            """);
+
+    Result cached = new Simulation(failover, Subject.of(Caching.class, Map.of(), null), 1).run();
+    Result lost =
+        new Simulation(failover, Subject.of(Caching.class, Map.of("rows", "false"), null), 1).run();
+
+    assertEquals("", cached.firstViolation());
+    assertTrue(lost.firstViolation().contains("not linearizable"), lost.firstViolation());
   }
 
   @Test

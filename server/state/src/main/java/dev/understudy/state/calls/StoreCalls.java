@@ -442,7 +442,7 @@ public final class StoreCalls {
       if (track.bars(request.bytes(), queuedNanos)) {
         return by.dropped(request, Track.BARRED);
       }
-      return track.isJammedSince(mark) ? Runner.NO_ROOM : super.screen(machine);
+      return track.mustGiveWay(request.bytes(), mark, queuedNanos) ? Runner.NO_ROOM : super.screen(machine);
     }
 
     @Override

@@ -244,16 +244,28 @@ public final class HeapCalls implements Rerun {
     }
   }
 
-  /** Whether the state, after the entries given so far, is one that others may go on from. */
-  public boolean maySave(long appliedIndex) {
-    return stage instanceof Running && appliedIndex >= resumptions.lastIndex();
+  /**
+   * Whether a checkpoint would get past that index, with a state that others may go on from. It
+   * leaves out the writes that are held back, since it could not be rid of one that is skipped.
+   */
+  public boolean mayCheckpoint(long appliedIndex, long durableIndex) {
+    return maySave(appliedIndex) && unproven.lastReleasedIndex(appliedIndex) > durableIndex;
   }
 
-  /** Saves the state on the worker, after the entries given so far. */
+  private boolean maySave(long appliedIndex) {
+    return stage instanceof Running
+        && unproven.lastReleasedIndex(appliedIndex) >= resumptions.lastIndex();
+  }
+
+  /** A copy must have every entry given so far. */
+  public void prepareCopy() {
+    runAll(false);
+  }
+
+  /** Saves the state on the worker, after the entries that are not held back. */
   public <T> void save(
       long appliedIndex, Supplier<T> saving, Consumer<T> then, Consumer<IOException> failed) {
     if (stage instanceof Running running && maySave(appliedIndex)) {
-      runAll(false);
       shared.queue.add(new HeapSave<>(this, running.pass, saving, then, failed));
     } else {
       failed.accept(new IOException("the state has stopped"));

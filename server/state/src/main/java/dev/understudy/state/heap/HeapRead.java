@@ -29,7 +29,7 @@ final class HeapRead extends HeapJob {
     if (calls.track.bars(command, queuedNanos)) {
       result = Dropped.result(call() + " " + Track.BARRED);
     } else {
-      result = calls.track.isJammedSince(mark) ? null : pass.read(command);
+      result = calls.track.mustGiveWay(command, mark, queuedNanos) ? null : pass.read(command);
     }
   }
 

@@ -33,6 +33,11 @@ final class Unproven {
     return !entries.isEmpty() && entries.element().index() <= index;
   }
 
+  /** The last entry that is not held back, of those through that index. */
+  long lastReleasedIndex(long givenIndex) {
+    return entries.isEmpty() ? givenIndex : entries.element().index() - 1;
+  }
+
   /** The next entry, if it need not wait. */
   @Nullable Entry pollProven() {
     Entry next = entries.peek();

@@ -197,7 +197,7 @@ final class MemoryState implements LiveState {
   public void checkpoint() {
     if (appliedIndex == durable.index()) {
       engine.host.events().onDurable(partition, durable, checkpointBytes);
-    } else if (!checkpointing && (heap == null || heap.maySave(appliedIndex))) {
+    } else if (!checkpointing && (heap == null || heap.mayCheckpoint(appliedIndex, durable.index()))) {
       checkpointing = true;
       boolean small = calls != null && checkpointBytes + unsavedBytes < SaveQueue.LARGE_BYTES;
       unsavedBytes = 0;
@@ -261,6 +261,11 @@ final class MemoryState implements LiveState {
 
   @Override
   public void export(Consumer<Snapshots.@Nullable Export> then) {
+    if (heap != null && held != null) {
+      held.add(heap::prepareCopy);
+    } else if (heap != null) {
+      heap.prepareCopy();
+    }
     freeze(
         frozen -> then.accept(new MemoryExport(engine.host.env(), frozen)),
         failure -> then.accept(null));

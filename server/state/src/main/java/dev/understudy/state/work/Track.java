@@ -1,5 +1,6 @@
 package dev.understudy.state.work;
 
+import dev.understudy.service.Glance;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class Track {
   /** What became of a read that is {@link #bars barred}. */
   public static final String BARRED = "was not run, since the same call has just run out of time";
+
+  /** For so many times the limit, a read that has run out of time is not run again. */
+  private static final int BARRED_LIMITS = 2;
 
   /** About a millisecond of work, which is what another partition's call may find ahead. */
   private static final int SHARE_COST = 128;
@@ -30,6 +34,9 @@ public final class Track {
   /** Only the loop replaces it. */
   private volatile List<Bar> bars = List.of();
 
+  /** Likewise. */
+  private volatile @Nullable Pause pause;
+
   // The rest belongs to the loop.
   private @Nullable ArrayDeque<WorkQueue.Task> surplus;
 
@@ -41,7 +48,10 @@ public final class Track {
   private int callsOut;
   private int usualCost = 1;
 
-  private record Bar(ByteBuffer command, long untilNanos) {}
+  private record Bar(ByteBuffer command, int method, long untilNanos) {}
+
+  /** Reads of that method that are queued before that time give up their place. */
+  private record Pause(int method, long untilNanos) {}
 
   /**
    * Whether a call has the partition's state on a thread of its own, so that no other may touch it.
@@ -54,12 +64,15 @@ public final class Track {
     revocations.incrementAndGet();
   }
 
-  void bar(byte[] command, long nowNanos, long forNanos) {
-    bars =
-        Stream.concat(
-                bars.stream().filter(bar -> bar.untilNanos > nowNanos),
-                Stream.of(new Bar(ByteBuffer.wrap(command), nowNanos + forNanos)))
-            .toList();
+  /** A read has run out of time. */
+  void onOverrun(byte[] command, long nowNanos, long limitNanos) {
+    int method = Glance.methodOf(command);
+    List<Bar> recent = bars.stream().filter(bar -> bar.untilNanos > nowNanos).toList();
+    if (recent.stream().anyMatch(bar -> bar.method == method)) {
+      pause = new Pause(method, nowNanos + limitNanos / 2);
+    }
+    Bar added = new Bar(ByteBuffer.wrap(command), method, nowNanos + BARRED_LIMITS * limitNanos);
+    bars = Stream.concat(recent.stream(), Stream.of(added)).toList();
   }
 
   /**
@@ -74,17 +87,20 @@ public final class Track {
                     queuedNanos < bar.untilNanos && bar.command.equals(ByteBuffer.wrap(command)));
   }
 
-  /** For {@link #isJammedSince}, when a read is queued. */
+  /** For {@link #mustGiveWay}, when a read is queued. */
   public int mark() {
     return revocations.get();
   }
 
   /**
    * Whether a read should give up its place. Otherwise a caller that keeps sending reads that run
-   * out of time would hold the partition's writes back for the sum of their times.
+   * out of time would hold the partition's writes back for the sum of their times, and other reads
+   * would always find two of them ahead.
    */
-  public boolean isJammedSince(int mark) {
-    return revocations.get() - mark >= 2;
+  public boolean mustGiveWay(byte[] command, int mark, long queuedNanos) {
+    Pause last = pause;
+    return revocations.get() - mark >= 2
+        || (last != null && queuedNanos < last.untilNanos && Glance.methodOf(command) == last.method);
   }
 
   /** Returns whether the task may go to the worker now. If not, it is kept for {@link #next}. */

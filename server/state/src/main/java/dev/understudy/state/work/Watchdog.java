@@ -34,9 +34,6 @@ final class Watchdog {
   /** Time for a revoked call to notice. */
   private static final long STRAY_NANOS = 2_000_000_000L;
 
-  /** For so many times the limit, a read that has run out of time is not run again. */
-  private static final int BARRED_LIMITS = 2;
-
   final HeapWatch heap = new HeapWatch();
 
   private final Environment env;
@@ -153,7 +150,7 @@ final class Watchdog {
         track.onRevoked();
         byte[] read = call.readCommand();
         if (read != null && each.ranNanos > limitNanos) {
-          track.bar(read, env.nanos(), BARRED_LIMITS * limitNanos);
+          track.onOverrun(read, env.nanos(), limitNanos);
         }
         queue.resume(each.running);
       }
