@@ -6,13 +6,13 @@
 
 **Cause.** A read gives way once two calls ahead of it have run out of time, and it always found two.
 
-**Fix.** When a second read of one method runs out of time, the partition refuses that method's reads, retryably, for half of `call_time`. Others then get through.
+**Fix.** When a third read of one method in a row runs out of time, the partition drops that method's waiting reads, and new ones for half of `call_time`. Others then get through.
 
 | Not chosen | Why |
 |---|---|
-| Drop every read of that method | Good calls of it would fail. |
+| Refuse them retryably, after the second | Built first. Other clients were served, but the refused reads piled up in their own client, and the same gateway's writes timed out. |
 | Give that method a shorter limit | A read of a second, which the manual allows, would fail. |
 
-**Cost.** Good reads of the same method wait those 2.5 s too, and still queue among the endless ones: nothing tells them apart before they have run.
+**Cost.** Good reads of the same method are dropped with them: nothing tells them apart before they have run. Other calls still wait up to `call_time` for each endless one that does run.
 
 **Test.** `SlowCallTest.aMethodThatKeepsRunningOutOfTimeRestsWhateverItsArguments`.

@@ -360,17 +360,20 @@ class SlowCallTest implements Host.Events {
     start(false, new CallLimits(1_000_000_000, 1 << 20, 64 << 20));
     TypedMethod sleep = service.contract().method("sleep");
     LiveState partition = partitions.get(0);
-    CompletableFuture<Status> third = new CompletableFuture<>();
-    Runnable sendThird =
-        () -> partition.read(sleep.encode("c"), (status, result) -> third.complete(status));
+    CompletableFuture<byte[]> fourth = new CompletableFuture<>();
+    Runnable sendTwoMore =
+        () -> {
+          partition.read(sleep.encode("c"), (status, result) -> {});
+          partition.read(sleep.encode("d"), (status, result) -> fourth.complete(result));
+        };
 
     env.execute(
         () -> {
-          partition.read(sleep.encode("a"), (status, result) -> env.execute(sendThird));
-          partition.read(sleep.encode("b"), (status, result) -> {});
+          partition.read(sleep.encode("a"), (status, result) -> {});
+          partition.read(sleep.encode("b"), (status, result) -> env.execute(sendTwoMore));
         });
 
-    assertEquals(Status.OVERLOADED, third.join());
+    assertDropped("keeps running out of time", fourth.thenApply(sleep::decode));
   }
 
   private static void assertDropped(String cause, CompletableFuture<Object> call) {

@@ -439,10 +439,11 @@ public final class StoreCalls {
 
     @Override
     @Nullable Effect screen(PartitionMachine machine) {
-      if (track.bars(request.bytes(), queuedNanos)) {
-        return by.dropped(request, Track.BARRED);
+      String bar = track.barOn(request.bytes(), queuedNanos);
+      if (bar != null) {
+        return by.dropped(request, bar);
       }
-      return track.mustGiveWay(request.bytes(), mark, queuedNanos) ? Runner.NO_ROOM : super.screen(machine);
+      return track.isJammedSince(mark) ? Runner.NO_ROOM : super.screen(machine);
     }
 
     @Override

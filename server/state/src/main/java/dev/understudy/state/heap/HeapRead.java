@@ -3,7 +3,6 @@ package dev.understudy.state.heap;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.service.Dropped;
 import dev.understudy.state.PartitionState.Answer;
-import dev.understudy.state.work.Track;
 import org.jspecify.annotations.Nullable;
 
 /** A read changes nothing, so it can fail alone. */
@@ -26,10 +25,11 @@ final class HeapRead extends HeapJob {
 
   @Override
   protected void body() {
-    if (calls.track.bars(command, queuedNanos)) {
-      result = Dropped.result(call() + " " + Track.BARRED);
+    String bar = calls.track.barOn(command, queuedNanos);
+    if (bar != null) {
+      result = Dropped.result(call() + " " + bar);
     } else {
-      result = calls.track.mustGiveWay(command, mark, queuedNanos) ? null : pass.read(command);
+      result = calls.track.isJammedSince(mark) ? null : pass.read(command);
     }
   }
 

@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The order of one partition's tasks, and its share of the worker. */
 public final class Track {
-  /** What became of a read that is {@link #bars barred}. */
-  public static final String BARRED = "was not run, since the same call has just run out of time";
-
   /** For so many times the limit, a read that has run out of time is not run again. */
   private static final int BARRED_LIMITS = 2;
+
+  /** After so many overruns in a row, a method's reads are not run for half of the limit. */
+  private static final int MOST_OVERRUNS = 3;
 
   /** About a millisecond of work, which is what another partition's call may find ahead. */
   private static final int SHARE_COST = 128;
@@ -34,9 +34,6 @@ public final class Track {
   /** Only the loop replaces it. */
   private volatile List<Bar> bars = List.of();
 
-  /** Likewise. */
-  private volatile @Nullable Pause pause;
-
   // The rest belongs to the loop.
   private @Nullable ArrayDeque<WorkQueue.Task> surplus;
 
@@ -48,10 +45,13 @@ public final class Track {
   private int callsOut;
   private int usualCost = 1;
 
-  private record Bar(ByteBuffer command, int method, long untilNanos) {}
-
-  /** Reads of that method that are queued before that time give up their place. */
-  private record Pause(int method, long untilNanos) {}
+  /**
+   * A read that has run out of time.
+   *
+   * @param overruns of its method in a row, each within the bar of the last
+   */
+  private record Bar(
+      ByteBuffer command, int method, int overruns, long untilNanos, long methodUntilNanos) {}
 
   /**
    * Whether a call has the partition's state on a thread of its own, so that no other may touch it.
@@ -64,43 +64,49 @@ public final class Track {
     revocations.incrementAndGet();
   }
 
-  /** A read has run out of time. */
   void onOverrun(byte[] command, long nowNanos, long limitNanos) {
     int method = Glance.methodOf(command);
     List<Bar> recent = bars.stream().filter(bar -> bar.untilNanos > nowNanos).toList();
-    if (recent.stream().anyMatch(bar -> bar.method == method)) {
-      pause = new Pause(method, nowNanos + limitNanos / 2);
-    }
-    Bar added = new Bar(ByteBuffer.wrap(command), method, nowNanos + BARRED_LIMITS * limitNanos);
+    int earlier =
+        recent.stream().filter(bar -> bar.method == method).mapToInt(Bar::overruns).max().orElse(0);
+    Bar added =
+        new Bar(
+            ByteBuffer.wrap(command),
+            method,
+            earlier + 1,
+            nowNanos + BARRED_LIMITS * limitNanos,
+            nowNanos + limitNanos / 2);
     bars = Stream.concat(recent.stream(), Stream.of(added)).toList();
   }
 
   /**
-   * Whether a read is a repeat of one that has just run out of time. A caller that keeps sending it
-   * would otherwise have the partition to itself.
+   * Why a read is not to be run, or null if it is. A caller that keeps sending reads that run out
+   * of time would otherwise have the partition to itself.
    */
-  public boolean bars(byte[] command, long queuedNanos) {
-    return !bars.isEmpty()
-        && bars.stream()
-            .anyMatch(
-                bar ->
-                    queuedNanos < bar.untilNanos && bar.command.equals(ByteBuffer.wrap(command)));
+  public @Nullable String barOn(byte[] command, long queuedNanos) {
+    for (Bar bar : bars) {
+      if (queuedNanos < bar.untilNanos && bar.command.equals(ByteBuffer.wrap(command))) {
+        return "was not run, since the same call has just run out of time";
+      } else if (bar.overruns >= MOST_OVERRUNS
+          && queuedNanos < bar.methodUntilNanos
+          && bar.method == Glance.methodOf(command)) {
+        return "was not run, since that method keeps running out of time";
+      }
+    }
+    return null;
   }
 
-  /** For {@link #mustGiveWay}, when a read is queued. */
+  /** For {@link #isJammedSince}, when a read is queued. */
   public int mark() {
     return revocations.get();
   }
 
   /**
    * Whether a read should give up its place. Otherwise a caller that keeps sending reads that run
-   * out of time would hold the partition's writes back for the sum of their times, and other reads
-   * would always find two of them ahead.
+   * out of time would hold the partition's writes back for the sum of their times.
    */
-  public boolean mustGiveWay(byte[] command, int mark, long queuedNanos) {
-    Pause last = pause;
-    return revocations.get() - mark >= 2
-        || (last != null && queuedNanos < last.untilNanos && Glance.methodOf(command) == last.method);
+  public boolean isJammedSince(int mark) {
+    return revocations.get() - mark >= 2;
   }
 
   /** Returns whether the task may go to the worker now. If not, it is kept for {@link #next}. */
