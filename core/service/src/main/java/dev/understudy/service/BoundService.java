@@ -28,7 +28,12 @@ public final class BoundService implements Service {
 
   private final JavaType earlierState;
 
-  BoundService(Class<?> implementation, Contract contract, Factory factory, JavaType state, JavaType earlierState) {
+  BoundService(
+      Class<?> implementation,
+      Contract contract,
+      Factory factory,
+      JavaType state,
+      JavaType earlierState) {
     this.earlierState = earlierState;
     earlierRunners =
         contract.methods().stream()
@@ -164,7 +169,8 @@ public final class BoundService implements Service {
       TypedMethod method;
       try {
         heading = Heading.read(command);
-        method = (repeatsEarlierRelease ? earlierRunners : runners)[description.positionOf(heading)];
+        method =
+            (repeatsEarlierRelease ? earlierRunners : runners)[description.positionOf(heading)];
       } catch (MalformedException unknown) {
         // Going on would skip a write that other replicas applied.
         throw new LinkageError(

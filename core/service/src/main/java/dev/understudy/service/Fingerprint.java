@@ -61,7 +61,10 @@ final class Fingerprint {
     return orders.stream().map(order -> Long.hashCode(order.forwards)).toList();
   }
 
-  /** How many items follow another in a place's longest list, or 0 if its lists read the same either way. */
+  /**
+   * How many items follow another in a place's longest list, or 0 if its lists read the same either
+   * way.
+   */
   long successions(int place) {
     Order order = orders.get(place);
     return order.forwards == order.backwards ? 0 : order.successions;

@@ -40,8 +40,7 @@ record Heading(int methodId, @Nullable Shape readable) {
       try {
         readable.walkKnownFields(Results.open(result));
       } catch (MalformedException | IllegalArgumentException unknown) {
-        throw new VersionGap(
-            UNREADABLE + ": " + unknown.getMessage());
+        throw new VersionGap(UNREADABLE + ": " + unknown.getMessage());
       }
     }
   }

@@ -49,7 +49,8 @@ final class JavaTypes {
     void write(Kind kind, Object value, Encoder out);
   }
 
-  private JavaTypes(ScalarWriter scalars, boolean keepsOrderOfConstants, boolean keepsDecimalsApart) {
+  private JavaTypes(
+      ScalarWriter scalars, boolean keepsOrderOfConstants, boolean keepsDecimalsApart) {
     this.keepsDecimalsApart = keepsDecimalsApart;
     this.keepsOrderOfConstants = keepsOrderOfConstants;
     this.scalars = scalars;

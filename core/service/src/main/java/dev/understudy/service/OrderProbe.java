@@ -3,6 +3,7 @@ package dev.understudy.service;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether lists in another order make another state. A saved list may be a queue, or a
@@ -49,16 +50,17 @@ final class OrderProbe {
     }
     try {
       return judge(differing, present.save());
-    } catch (IOException | RuntimeException | AssertionError | StackOverflowError unloadable) {
-      // It may need the rows of each key in order, and the keys in any.
+    } catch (IOException | RuntimeException unsaved) {
       return Likeness.MAYBE_OTHER_ORDER;
     }
   }
 
-  private Likeness judge(BitSet differing, Fingerprint state) throws IOException {
-    Reloaded real = reload(state, differing);
-    if (!real.hasOneContent()) {
-      return Likeness.MAYBE_OTHER_ORDER;
+  private Likeness judge(BitSet differing, Fingerprint state) {
+    Reloaded real = tryToReload(state, differing);
+    if (real == null) {
+      // As for a table that numbers each key's rows. The order that counts is then in the content.
+      unordered.or(differing);
+      return Likeness.SAME;
     }
     noteUnordered(differing, real);
     int mirrored = 0;
@@ -67,8 +69,8 @@ final class OrderProbe {
         return Likeness.SAME;
       }
       Fingerprint disguised = state.disguisedIn(differing, seed);
-      Reloaded madeUp = reload(disguised, differing);
-      if (madeUp.hasOneContent()
+      Reloaded madeUp = tryToReload(disguised, differing);
+      if (madeUp != null
           && successions(differing, madeUp.straight) == successions(differing, disguised)) {
         noteUnordered(differing, madeUp);
         mirrored++;
@@ -85,15 +87,17 @@ final class OrderProbe {
         : isSure ? Likeness.OTHER_ORDER : Likeness.MAYBE_OTHER_ORDER;
   }
 
-  private record Reloaded(Fingerprint straight, Fingerprint reversed) {
-    boolean hasOneContent() {
-      return straight.content() == reversed.content();
-    }
-  }
+  private record Reloaded(Fingerprint straight, Fingerprint reversed) {}
 
-  private Reloaded reload(Fingerprint state, BitSet places) throws IOException {
-    return new Reloaded(
-        reloader.reload(state.reversedIn(new BitSet())), reloader.reload(state.reversedIn(places)));
+  /** Null unless the state loads to one content either way round. */
+  private @Nullable Reloaded tryToReload(Fingerprint state, BitSet places) {
+    try {
+      Fingerprint straight = reloader.reload(state.reversedIn(new BitSet()));
+      Fingerprint reversed = reloader.reload(state.reversedIn(places));
+      return straight.content() == reversed.content() ? new Reloaded(straight, reversed) : null;
+    } catch (IOException | RuntimeException | AssertionError | StackOverflowError refused) {
+      return null;
+    }
   }
 
   private void noteUnordered(BitSet places, Reloaded both) {

@@ -84,7 +84,8 @@ public final class Services {
     return found.get(0);
   }
 
-  private static JavaType stateOf(Class<?> implementation, Function<AnnotatedType, JavaType> types) {
+  private static JavaType stateOf(
+      Class<?> implementation, Function<AnnotatedType, JavaType> types) {
     for (Class<?> type = implementation; type != null; type = type.getSuperclass()) {
       for (AnnotatedType candidate : type.getAnnotatedInterfaces()) {
         if (candidate instanceof AnnotatedParameterizedType generic

@@ -1,8 +1,8 @@
 package dev.understudy.service;
 
 import dev.understudy.api.Store;
-import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.MalformedException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;

@@ -68,6 +68,35 @@ class LoadedOrderTest {
     }
   }
 
+  /** Saves each user's texts with their positions, and loads them in the order given. */
+  static final class Numbering implements Notes, HeapState<List<Numbering.Line>> {
+    record Line(String user, int position, String text) {}
+
+    private final Map<String, List<String>> texts = new HashMap<>();
+
+    private List<String> of(String user) {
+      return texts.computeIfAbsent(user, any -> new ArrayList<>());
+    }
+
+    @Override
+    public void add(String user) {
+      of(user).add("text " + of(user).size());
+    }
+
+    @Override
+    public List<Line> save() {
+      List<Line> lines = new ArrayList<>();
+      texts.forEach(
+          (user, all) -> all.forEach(text -> lines.add(new Line(user, all.indexOf(text), text))));
+      return lines;
+    }
+
+    @Override
+    public void load(List<Line> lines) {
+      lines.forEach(line -> of(line.user).add(line.text));
+    }
+  }
+
   static final class Backwards implements Notes, HeapState<List<String>> {
     private final ArrayDeque<String> queue = new ArrayDeque<>();
 
@@ -135,8 +164,8 @@ class LoadedOrderTest {
   private static Likeness afterLoading(Class<?> code, String users) throws IOException {
     BoundService service = Services.bind(code);
     VersionedMachine first = Versions.of(service).open(BindingTest.NO_STORE);
-    for (char user : users.toCharArray()) {
-      first.write(service.contract().method("add").encode(String.valueOf(user)), 0, 0);
+    for (String user : users.split("", 0)) {
+      first.write(service.contract().method("add").encode(user), 0, 0);
     }
     ByteArrayOutputStream saved = new ByteArrayOutputStream();
     first.save(new DataOutputStream(saved));
@@ -151,9 +180,14 @@ class LoadedOrderTest {
     assertEquals(Likeness.SAME, afterLoading(Table.class, users));
   }
 
+  @ParameterizedTest
+  @ValueSource(classes = {Strict.class, Numbering.class})
+  void soIsOneWhoseRowsCannotBeLoadedBackwards(Class<?> code) throws IOException {
+    assertEquals(Likeness.SAME, afterLoading(code, "aaqqbcd"));
+  }
+
   @Test
-  void oneThatCannotBeProbedIsNotSureToDiffer() throws IOException {
-    assertNotEquals(Likeness.OTHER_ORDER, afterLoading(Strict.class, "aaqqbcd"));
+  void oneWithConstantsForKeysIsNotSureToDiffer() throws IOException {
     assertNotEquals(Likeness.OTHER_ORDER, afterLoading(ByConstant.class, "abcdef"));
   }
 

@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 
-/** The service of the released image with decimals. Its interface and state must stay as they are. */
+/**
+ * The service of the released image with decimals. Its interface and state must stay as they are.
+ */
 public interface Book {
   @Write
   Map<BigDecimal, Long> offer(@Key String key, BigDecimal price);

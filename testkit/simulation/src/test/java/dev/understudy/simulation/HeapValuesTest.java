@@ -10,6 +10,7 @@ import dev.understudy.api.Write;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import java.math.BigDecimal;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,9 +92,13 @@ public class HeapValuesTest {
   }
 
   private void replaceEveryDisk() {
+    replaceEveryDisk(PAPERS);
+  }
+
+  private void replaceEveryDisk(BoundService service) {
     for (int node = 0; node < 3; node++) {
       rig.nodes.get(node).wipe();
-      rig.start(node, PAPERS);
+      rig.start(node, service);
       rig.run(4);
       rig.awaitWhole();
     }
@@ -161,6 +166,45 @@ public class HeapValuesTest {
 
     assertEquals("{1.5=1, 1.50=1, 2.5=2, 2.50=1}", rig.call("offers", "k").toString());
     assertEquals(List.of(), rig.alarms);
+  }
+
+  public interface Prices {
+    @Write
+    int offer(@Key String key, BigDecimal price);
+  }
+
+  /** Keeps the set that it is loaded with. */
+  public static class Adopting implements Prices, HeapState<Set<BigDecimal>> {
+    private Set<BigDecimal> prices = new HashSet<>();
+
+    @Override
+    public int offer(String key, BigDecimal price) {
+      prices.add(price);
+      return prices.size();
+    }
+
+    @Override
+    public Set<BigDecimal> save() {
+      return prices;
+    }
+
+    @Override
+    public void load(Set<BigDecimal> state) {
+      prices = state;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The bytes do not say whether a hash table or a tree was saved",
+      withExceptions = AssertionError.class)
+  void aLoadedSetKeepsApartTheDecimalsThatTheSavedOneWould() {
+    BoundService adopting = Services.bind(Adopting.class);
+    rig = new HeapRig(adopting, adopting);
+    rig.call("offer", "k", new BigDecimal("1.5"));
+    replaceEveryDisk(adopting);
+
+    assertEquals(2, rig.call("offer", "k", new BigDecimal("1.50")));
   }
 
   @Test

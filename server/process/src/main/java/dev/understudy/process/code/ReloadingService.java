@@ -167,10 +167,10 @@ public final class ReloadingService implements Service {
       }
     }
 
-  @Override
-  public void repeatEarlierRelease(boolean repeats) {
-    machine.repeatEarlierRelease(repeats);
-  }
+    @Override
+    public void repeatEarlierRelease(boolean repeats) {
+      machine.repeatEarlierRelease(repeats);
+    }
 
     @Override
     public void save(DataOutput out) throws IOException {

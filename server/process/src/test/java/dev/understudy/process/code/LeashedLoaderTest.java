@@ -2,13 +2,18 @@ package dev.understudy.process.code;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.understudy.api.Key;
+import dev.understudy.api.Read;
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
+import dev.understudy.service.Contract;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -126,5 +131,25 @@ public class LeashedLoaderTest {
     assertEquals(
         "the call has been dropped",
         outcomeWhenDroppedBefore("\"a,\".repeat(1_000_000).split(\",\").length"));
+  }
+
+  interface Shelves {
+    @Read
+    List<Set<String>> all(@Key String key);
+  }
+
+  /** Runs the reader that arguments share with results. */
+  public static int decodeManySets() {
+    Encoder bytes = new Encoder(64).putByte(0).putVar(100_000);
+    bytes.putRaw(new byte[100_000], 0, 100_000);
+    return ((List<?>) Contract.of(Shelves.class).method("all").decode(bytes.toBytes())).size();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The readers of collections have no checks",
+      withExceptions = AssertionError.class)
+  void aDroppedCallEndsWhileItsArgumentsAreDecoded() throws Exception {
+    assertEquals("the call has been dropped", outcomeWhenDroppedBefore("decodeManySets()"));
   }
 }

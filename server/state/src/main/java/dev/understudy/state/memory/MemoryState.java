@@ -197,7 +197,8 @@ final class MemoryState implements LiveState {
   public void checkpoint() {
     if (appliedIndex == durable.index()) {
       engine.host.events().onDurable(partition, durable, checkpointBytes);
-    } else if (!checkpointing && (heap == null || heap.mayCheckpoint(appliedIndex, durable.index()))) {
+    } else if (!checkpointing
+        && (heap == null || heap.mayCheckpoint(appliedIndex, durable.index()))) {
       checkpointing = true;
       boolean small = calls != null && checkpointBytes + unsavedBytes < SaveQueue.LARGE_BYTES;
       unsavedBytes = 0;
