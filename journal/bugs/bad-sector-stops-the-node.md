@@ -17,7 +17,9 @@ copy has arrived, the log's base rises past them. If the error passes first, the
 acknowledged, so it could only start by giving up its vote, and that is the loss that a shared, passing error must not cause. Left to try: ask the managers first whether
 every partition is whole without this node. An unreadable table of the disk store also still stops the node when it is read.
 
-**Cost.** A stopped replica counts as a copy for the seconds until it is repaired. If every replica stops at an error that then passes, the partition waits for a restart, where a
-supervisor used to restart the nodes by itself. Only the memory store's checkpoints are tried again unasked.
+**Cost.** A stopped replica counts as a copy for the seconds until it is repaired.
+
+**A first version** left a partition stopped for good if every replica met the same passing error, where a supervisor used to restart the nodes. Checkpoints are now read
+again, and a node stops itself once a place in the log that it still needs can be read.
 
 **Tests.** `BadSectorTest`, `FailedReadsTest` and `UnreadCheckpointsTest`. `FailedReadsTest.aNodeStartsThoughItsNewestSegmentCannotBeRead` is expected to fail.

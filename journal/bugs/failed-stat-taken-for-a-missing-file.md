@@ -9,8 +9,11 @@
 **Fix.** The listing throws, and the process stops unchanged. `DurableFiles.exists` is false only for "no such file". It now decides wherever absence lets something be made anew
 or deleted: `process.txt`, the kept versions, a backup's manifests, `cluster.json` and an authority's keys. The number of stores is found likewise.
 
+The tester named two twins. A failed read of `charter` or `heard` counted as an absent file, so a node forgot its promise to a rebuild; it now stops. And a kill between the two renames
+of a store's mend left no store; the whole copy now gets the name `store-replacement` first, and a start puts it in place.
+
 Looked at and left: where a wrong "no" only gives an error, or leads to a move or a creation that refuses to overwrite.
 
 **Cost.** A dangling link in a loop's or manager's directory now stops the start.
 
-**Tests.** `FailedStatTest`, and `StoreDirectoriesTest.aLoopThatCannotBeLookedAtIsNotTakenForANewOne`.
+**Tests.** `FailedStatTest`, `BadSectorTest.aNodeDoesNotGoOnWithoutWhatItKnowsOfTheManagers`, `DamageTest.aKillBetweenTheRenamesOfAMendLosesNoRow` and `StoreDirectoriesTest.aLoopThatCannotBeLookedAtIsNotTakenForANewOne`.

@@ -6,8 +6,6 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.NodeIds;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +19,6 @@ final class Recovery {
   private final Consumer<Outcome> then;
   private final TreeMap<String, Long> files;
   private final ArrayDeque<String> unread = new ArrayDeque<>();
-  private final List<SegmentLoad.Unread> failedReads = new ArrayList<>();
   private @Nullable Identity identity;
   private byte[] buffer = new byte[0];
 
@@ -104,7 +101,7 @@ final class Recovery {
             length,
             loaded -> {
               if (loaded.unread() != null) {
-                failedReads.add(loaded.unread());
+                scan.failedReads.add(loaded.unread());
               }
               scan.onSegment(Segment.numberOf(name), buffer, loaded.length());
               readNext(scan);
@@ -134,19 +131,18 @@ final class Recovery {
     boolean damaged = scan.sawNewDamage() || (identity == null && files.containsKey(Identity.FILE));
     boolean lostUnknown =
         formatted && (scan.lostTrack || scan.lastSegment < promised || (damaged && scan.badTail));
-    for (SegmentLoad.Unread place : failedReads) {
+    for (SegmentLoad.Unread place : scan.failedReads) {
       // A failed read shows nothing about what is stored, so it must not count as a loss.
       if (identity == null || lostUnknown || !isDispensable(place, scan)) {
         halt(place.file(), place.cause());
         return;
       }
     }
-    for (SegmentLoad.Unread place : failedReads) {
+    for (SegmentLoad.Unread place : scan.failedReads) {
       env.log(
           Environment.Level.WARN,
           "cannot read '%s' at byte %d (%s); partitions that need it take a peer's state"
               .formatted(place.file(), place.offset(), place.cause().getMessage()));
-      scan.hasUnreadParts = true;
     }
     long cluster = manifest == null ? 0 : manifest.cluster();
     if (cluster == 0 && identity != null) {

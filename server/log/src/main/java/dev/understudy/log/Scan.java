@@ -56,8 +56,8 @@ final class Scan {
   /** Whether a segment's last batch had one wrong bit, which was put right in memory. */
   boolean mendedTail;
 
-  /** Whether entries may be missing only because they could not be read. */
-  boolean hasUnreadParts;
+  /** If there are any, entries may be missing only because they could not be read. */
+  final List<SegmentLoad.Unread> failedReads = new ArrayList<>();
 
   /** The records of the last intact batch, whose sync may never have succeeded. */
   private byte[] lastRecords = new byte[0];

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads one segment at start-up. What cannot be read is left as zeros. */
 final class SegmentLoad {
   private static final int READ_BYTES = 1 << 20;
-  private static final int BLOCK_BYTES = 4 << 10;
+  static final int BLOCK_BYTES = 4 << 10;
   private static final long RETRY_NANOS = 500_000_000;
 
   /** A disk may take seconds over each, so the rest of the file is then given up too. */

@@ -349,7 +349,7 @@ public final class SharedLog implements NodeLog {
                 current.shareSectionsWith(shelved);
               }
             });
-    scan.partitions.forEach((number, found) -> adopt(number, found, scan.hasUnreadParts));
+    scan.partitions.forEach((number, found) -> adopt(number, found, !scan.failedReads.isEmpty()));
     // The last batch may be only in the page cache, and if its sync had failed, a second sync would
     // succeed without writing it. So its entries are written again, with this boot's manifest.
     scan.forEachLastSection(
@@ -362,7 +362,8 @@ public final class SharedLog implements NodeLog {
             }
           }
         });
-    reportDamage(scan.sawNewDamage() && !scan.hasUnreadParts);
+    reportDamage(scan.sawNewDamage() && scan.failedReads.isEmpty());
+    scan.failedReads.forEach(place -> new Reread(this, place).schedule());
     if (proofs.behind) {
       env.log(Environment.Level.ALARM, OLD_IMAGE_ALARM);
     }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** What RocksDB leaves to its caller about its own directory. */
@@ -65,6 +66,17 @@ final class Directories {
   /** Renames a directory to the first free name beside it. It may hold a partition's last copy. */
   static void setAside(Path directory) throws IOException {
     Files.move(directory, freeNameBeside(directory));
+  }
+
+  /** Puts a mended store in the place of the damaged one, if there is a mended one. */
+  static void takeReplacement(Path directory, Path replacement) throws IOException {
+    List<String> present = names(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
+    if (present.contains(replacement.getFileName().toString())) {
+      if (present.contains(directory.getFileName().toString())) {
+        setAside(directory);
+      }
+      Files.move(replacement, directory);
+    }
   }
 
   /** Keeps a store as it is now under such a name, and also leaves it in place. */

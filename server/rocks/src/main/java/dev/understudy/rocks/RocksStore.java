@@ -118,6 +118,7 @@ public final class RocksStore implements DiskStore {
 
   private void openDatabase() {
     try {
+      Directories.takeReplacement(directory, replacement());
       Files.createDirectories(directory);
       if (Directories.hasLostManifest(directory)) {
         throw new Failure(true, new IOException("its file CURRENT names no manifest"));
@@ -201,14 +202,20 @@ public final class RocksStore implements DiskStore {
     }
     closeDatabase();
     try {
-      Directories.setAside(directory);
       if (!kept.isEmpty()) {
-        Files.move(fresh, directory);
+        // Only a whole copy has this name, so a start may finish what a crash has interrupted.
+        Files.move(fresh, replacement());
+        Directories.sync(directory.resolve(".."));
       }
+      Directories.setAside(directory);
     } catch (IOException e) {
       throw new Failure(false, e);
     }
     openDatabase();
+  }
+
+  private Path replacement() {
+    return directory.resolveSibling(directory.getFileName() + StoreDirectories.REPLACEMENT);
   }
 
   /**

@@ -16,7 +16,11 @@ import java.util.stream.Stream;
  * on. Each name gives their number, so the loss of some cannot change which partition is where.
  */
 public final class StoreDirectories {
-  private static final Pattern NAME = Pattern.compile("store(?:-[0-9]{1,2}-of-([1-9][0-9]?))?");
+  /** Ends the name of a mended store that has yet to take the damaged one's place. */
+  static final String REPLACEMENT = "-replacement";
+
+  private static final Pattern NAME =
+      Pattern.compile("store(?:-[0-9]{1,2}-of-([1-9][0-9]?))?(?:" + REPLACEMENT + ")?");
 
   private StoreDirectories() {}
 

@@ -289,4 +289,14 @@ class DamageTest {
       assertEquals(needed, Files.exists(kept.resolve(table.getFileName())));
     }
   }
+
+  @Test
+  void aKillBetweenTheRenamesOfAMendLosesNoRow() throws IOException {
+    try (EngineRig rig = filledAndCrashed()) {
+      Files.move(parent.resolve("store"), parent.resolve("store-replacement"));
+      assertEquals(List.of(parent.resolve("store")), StoreDirectories.in(parent, 4));
+      rig.start();
+      assertEquals(ENTRIES, rig.durable.index());
+    }
+  }
 }

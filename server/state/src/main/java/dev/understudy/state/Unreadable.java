@@ -9,8 +9,7 @@ import dev.understudy.state.heap.Stop;
 public record Unreadable(String what) implements Rerun {
   @Override
   public Stop stop() {
-    return new Stop.Unloadable(
-        what + ". If every replica has stopped, mend the disk and restart its node");
+    return new Stop.Unloadable(what + ". If every replica has stopped, mend one's disk");
   }
 
   /** No later entry can end this stop. */

@@ -102,4 +102,18 @@ class UnreadCheckpointsTest {
     assertEquals(100, rig.states.partition(0).appliedIndex());
     rig.assertExact(0);
   }
+
+  @Test
+  void aHeapServicesPrimaryReadsItsCheckpointAgain() {
+    StateRig rig = saved(Kind.HEAP);
+    int[] reads = {0};
+    rig.machine.drive().failReads(name -> isPack(name) && ++reads[0] > 1);
+    rig.restart();
+    assertTrue(rig.states.partition(0).isBusy());
+    world.runFor(Duration.ofMinutes(1));
+    rig.machine.drive().heal();
+    assertTrue(rig.states.partition(0).rerun().tryAgain());
+    world.runFor(Duration.ofSeconds(1));
+    rig.assertExact(0);
+  }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node cannot read it takes from a peer, and gives nothing up before that. */
 class BadSectorTest {
@@ -89,6 +90,35 @@ class BadSectorTest {
       NODES.forEach(story::start);
       assertEquals(saved, story.client.bodies());
       story.awaitWhole(3);
+    }
+  }
+
+  /** A node that stops is started again, as by a supervisor. */
+  @ParameterizedTest
+  @CsvSource({"memory, LOG", "disk, LOG", "memory, CHECKPOINT"})
+  void thePartitionThenResumesWithNoOperator(String store, Place place) {
+    try (Story story = storyFor(store, place)) {
+      List<String> saved = fillAndStop(story);
+      NODES.forEach(node -> spoil(story, node, place));
+      NODES.forEach(story::start);
+      story.run(ofSeconds(30));
+      NODES.forEach(node -> story.node(node).drive().heal());
+      story.run(Story.LIMIT);
+      assertEquals(saved, story.client.bodies());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"charter", "heard"})
+  void aNodeDoesNotGoOnWithoutWhatItKnowsOfTheManagers(String file) {
+    try (Story story = new Story(1)) {
+      story.cluster.nodes.get(0).mayHalt = true;
+      story.stop(0, Machine::kill);
+      story.node(0).drive().failReads(file::equals);
+      story.start(0);
+      story.await(() -> String.valueOf(story.node(0).haltReason()).contains(file));
+      story.node(0).drive().heal();
+      story.client.append("saved");
     }
   }
 }

@@ -49,7 +49,9 @@ final class SealedFile {
           onRead(found, reader);
           then.run();
         },
-        failure -> then.run());
+        failure ->
+            env.halt(
+                "cannot read " + name + ": " + failure.getMessage() + ". It was left as it is."));
     file.close();
   }
 

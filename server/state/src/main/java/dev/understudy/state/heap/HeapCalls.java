@@ -58,6 +58,7 @@ public final class HeapCalls implements Rerun {
   private Stage stage = new Loading();
   private long finishedIndex;
   private long changedIndex;
+  private long rereadAtNanos = Long.MAX_VALUE;
   private long wentBackAtIndex;
   private long queuedBytes;
   private int savedBytes;
@@ -120,7 +121,14 @@ public final class HeapCalls implements Rerun {
 
   /** Takes the place of {@link #begin}. */
   public void onUnloadable(String reason) {
+    rereadAtNanos = Long.MAX_VALUE;
     stop(new Stop.Unloadable(reason));
+  }
+
+  /** The same for a cause that may pass, so that it is worth another try after that long. */
+  public void onUnreadable(String reason, long pauseNanos) {
+    onUnloadable(reason);
+    rereadAtNanos = host.env().nanos() + pauseNanos;
   }
 
   private void alarm(String text) {
@@ -344,8 +352,9 @@ public final class HeapCalls implements Rerun {
   public boolean tryAgain() {
     boolean isDue =
         stop() instanceof Stop.Failed failed
-            && !slowWrites.isGivenUpForGood(partition, failed.index())
-            && retries.take(failed.index(), host.env().nanos());
+            ? !slowWrites.isGivenUpForGood(partition, failed.index())
+                && retries.take(failed.index(), host.env().nanos())
+            : stop() instanceof Stop.Unloadable && host.env().nanos() >= rereadAtNanos;
     if (isDue) {
       goBack();
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** One partition's state on the heap. It is busy while it loads. */
 final class MemoryState implements LiveState {
   private static final byte[] NOTHING = {};
-  private static final long REREAD_NANOS = 10_000_000_000L;
+  private static final long REREAD_NANOS = 5_000_000_000L;
 
   private final MemoryEngine engine;
   private final int partition;
@@ -404,11 +404,14 @@ final class MemoryState implements LiveState {
 
           @Override
           public void onUnreadable(String reason) {
-            if (heap != null) {
-              onUnloadable(reason);
+            engine.loads.release();
+            if (closed) {
+              return;
+            } else if (heap != null) {
+              heap.onUnreadable(reason, REREAD_NANOS);
+              resume();
               return;
             }
-            engine.loads.release();
             unreadable = new Unreadable(reason);
             onReady();
             engine
