@@ -40,6 +40,9 @@ class HarmfulCallTest {
             case "unreflected" -> MethodHandleProxies.asInterfaceInstance(IntConsumer.class, MethodHandles.lookup()
                 .unreflect(Runtime.class.getMethod("halt", int.class)).bindTo(Runtime.getRuntime())).accept(3);
             case "private" -> { return (int) Impl.class.getDeclaredMethod("same", int.class).invoke(this, 2); }
+            case "speechless" -> throw new AssertionError() {
+              @Override public String getMessage() { throw new IllegalStateException(); }
+            };
             case "hoard" -> { for (int i = 0; i < 300; i++) KEPT.add(new byte[100_000]); }
             default -> {}
           }
@@ -97,6 +100,12 @@ class HarmfulCallTest {
     for (int megabytes = 0; megabytes < 600; megabytes += 30) {
       act("hoard").exits(0);
     }
+  }
+
+  @Test
+  void anErrorThatCannotDescribeItselfFailsOnlyItsCall() throws Exception {
+    act("speechless").refuses(1, "threw Impl$1");
+    assertEquals("1", act("nothing").exits(0));
   }
 
   @Test

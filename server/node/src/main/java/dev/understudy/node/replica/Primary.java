@@ -343,7 +343,9 @@ final class Primary implements Role {
                     firstIndex,
                     parts.clock().wallMillis(),
                     parts.state().idWindowMillis()))));
-    if (evidence == Standing.DOUBTED) {
+    // The record of a clean stop is a proof, but an image of everything carries it too.
+    boolean restarted = replica.isMember() && !config.members().contains(replica.node.self);
+    if (evidence == Standing.DOUBTED || restarted) {
       proposer.onDoubtedOpening();
     }
     followers.forEach(Follower::align);

@@ -64,21 +64,20 @@ final class Proposer {
   }
 
   /**
-   * The term has begun on doubted logs, so a former may hold committed writes that it lacks. Terms
-   * since the floor may have begun likewise, and ended before they could say so.
+   * The term has begun on logs that may be old images, so a former or a backup may hold committed
+   * writes that it lacks. Terms since the floor may have begun likewise, and ended before they
+   * could say so.
    */
   void onDoubtedOpening() {
-    Config config = replica.config();
-    if (!config.formers().isEmpty() || !config.learners().isEmpty()) {
-      List<EntryId> openings =
-          replica.log.summary().runs().stream()
-              .skip(1)
-              .filter(run -> run.term() > config.evidence().floor().term())
-              .map(run -> new EntryId(run.term(), run.firstIndex()))
-              .toList();
-      doubtedOpenings =
-          openings.subList(Math.max(0, openings.size() - MAX_OPENINGS), openings.size());
-    }
+    long floorTerm = replica.config().evidence().floor().term();
+    List<EntryId> openings =
+        replica.log.summary().runs().stream()
+            .skip(1)
+            .filter(run -> run.term() > floorTerm)
+            .map(run -> new EntryId(run.term(), run.firstIndex()))
+            .toList();
+    doubtedOpenings =
+        openings.subList(Math.max(0, openings.size() - MAX_OPENINGS), openings.size());
   }
 
   /** Those that the managers know, and those that they are yet to be told. */

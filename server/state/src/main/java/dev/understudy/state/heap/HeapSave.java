@@ -47,7 +47,7 @@ final class HeapSave<T> extends HeapJob {
     if (!isCurrent()) {
       failed.accept(new IOException("the state has stopped"));
     } else if (failure != null) {
-      failed.accept(new IOException("the service cannot save: " + failure, failure));
+      failed.accept(new IOException("the service cannot save: " + textOf(failure), failure));
     } else {
       then.accept(Objects.requireNonNull(saved));
     }

@@ -87,7 +87,16 @@ public abstract class Invocation {
     if (failure instanceof Breach || failure instanceof VersionGap) {
       return String.valueOf(failure.getMessage());
     }
-    return failure instanceof StackOverflowError ? "overflowed its stack" : "threw " + failure;
+    return failure instanceof StackOverflowError ? "overflowed its stack" : "threw " + textOf(failure);
+  }
+
+  /** It is a service's own code that describes its error, and that may fail in turn. */
+  public static String textOf(Throwable failure) {
+    try {
+      return failure.toString();
+    } catch (Throwable speechless) {
+      return failure.getClass().getName();
+    }
   }
 
   /** The same for the log, with where it happened. */

@@ -1,0 +1,82 @@
+package dev.understudy.simulation;
+
+import static dev.understudy.simulation.RestoredManagersTest.stopCleanly;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.understudy.emulator.Drive;
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.archive.LogMessage;
+import dev.understudy.state.machine.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A backup may be replaced only if its last entry is in the history, however far back. */
+class TracedPositionTest {
+  @ParameterizedTest
+  @CsvSource({"true, true", "false, true", "true, false", "false, false"})
+  void anEntryBeforeTheLogIsHeldUnlessEverythingWentBackToImages(boolean cold, boolean restored) {
+    try (Story story = Story.withSmallLog(1, "disk", "4KB")) {
+      List<Host> hosts =
+          Stream.concat(story.cluster.managers.stream(), story.cluster.nodes.stream()).toList();
+      story.client.append("before");
+      stop(story, hosts, cold);
+      List<Drive.Snapshot> images =
+          hosts.stream().map(host -> host.loops.get(0).drive().snapshot()).toList();
+      hosts.forEach(Host::release);
+      append(story, 30);
+      Position saved = new Position(25, story.config().term());
+      stop(story, hosts, cold);
+      story.leaveTheModel();
+      for (int i = 0; i < hosts.size() && restored; i++) {
+        hosts.get(i).loops.get(0).rollback(images.get(i));
+      }
+
+      hosts.forEach(Host::release);
+      append(story, 400);
+      story.run(ofSeconds(5));
+
+      assertEquals(!restored, holds(story, saved));
+    }
+  }
+
+  private static void stop(Story story, List<Host> hosts, boolean cleanly) {
+    if (cleanly) {
+      stopCleanly(story, story.cluster.managers);
+      stopCleanly(story, story.cluster.nodes);
+    } else {
+      hosts.forEach(host -> host.hold(Machine::powerLoss));
+    }
+  }
+
+  private static void append(Story story, int writes) {
+    IntStream.range(0, writes).forEach(write -> story.client.append("x".repeat(200)));
+  }
+
+  private static boolean holds(Story story, Position position) {
+    List<LogMessage> answers = new ArrayList<>();
+    Channel.Handler<LogMessage> handler =
+        new Channel.Handler<>() {
+          @Override
+          public void onMessage(Channel<LogMessage> from, LogMessage answer) {
+            answers.add(answer);
+          }
+
+          @Override
+          public void onClosed(Channel<LogMessage> closed, Channel.Ending ending, String reason) {}
+        };
+    new Switchboard(story.client.env, 0, Member.NOBODY)
+        .connect(story.node(story.primary()).address(), Hello.Purpose.LOGS, LogMessage.CODEC, handler)
+        .send(new LogMessage.Trace(1, 0, position));
+    story.await(() -> !answers.isEmpty());
+    return ((LogMessage.Traced) answers.get(0)).holds();
+  }
+}
