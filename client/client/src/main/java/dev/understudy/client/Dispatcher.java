@@ -182,13 +182,14 @@ final class Dispatcher implements NodeConnection.Listener {
     NodeConnection link = oldest.link;
     // A link that is leaving would send nothing again, and close before the answer came.
     if (link != null
+        && oldest.id != null
         && !link.isLeaving()
         && now - oldest.sentNanos >= links.pace.beyondUsual(RESEND_AFTER_NANOS)
         && link.isDrained()
         && !link.mayBeBehindLargeMessages(oldest, lane.relayed, now)) {
       env.reached("client resends an unanswered call");
       lane.relayChoice++;
-      lane.recall(false);
+      lane.recallWrites();
     }
   }
 

@@ -227,6 +227,16 @@ final class Lane {
     }
   }
 
+  /** Takes back only the writes. A node knows those again by their ids, but runs every read. */
+  void recallWrites() {
+    turn = null;
+    for (Call call = oldest; call != null && writesInFlight > 0; call = call.newer) {
+      if (call.link != null && call.id != null) {
+        hold(call);
+      }
+    }
+  }
+
   private void detach(Call call, NodeConnection link) {
     call.link = null;
     link.openCalls--;

@@ -352,6 +352,24 @@ class ClientTest {
     assertEquals(List.of(Outcome.OK), outcomes);
   }
 
+  /** A node knows a repeated write by its id, but would run each copy of a read. */
+  @Test
+  void aReadThatTakesLongIsSentOnlyOnce() {
+    Client client = cluster.connect(ClientSettings.DEFAULTS);
+    int[] reads = {0};
+    primary.script =
+        request -> {
+          reads[0] += request instanceof CallMessage.ReadRequest ? 1 : 0;
+          return null;
+        };
+    client.write("k", COMMAND, record);
+    client.read("k", COMMAND, record);
+
+    world.runFor(ofSeconds(20));
+
+    assertEquals(1, reads[0]);
+  }
+
   private void keepWriting(Client client, int key, int[] answers) {
     client.write(
         "key" + key,
@@ -375,8 +393,8 @@ class ClientTest {
       client.write("k", COMMAND, record);
       expect(ofMillis(5), Outcome.OK);
     }
-    primary.script = request -> Status.OK;
-    expect(ofSeconds(4), Outcome.OK);
+    primary.answerHeld();
+    expect(ofMillis(5), Outcome.OK);
   }
 
   @Test

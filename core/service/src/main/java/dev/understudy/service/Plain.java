@@ -30,10 +30,15 @@ final class Plain {
   /** Only values with parts are written as JSON, so a string needs no quotes. */
   static @Nullable Object fromText(Shape shape, String text) {
     return switch (shape.required().kind()) {
-      case STRING, BYTES, ENUM -> text;
+      case STRING -> text;
+      case ENUM -> shape.required().hasPart(text) ? text : nullOr(shape, text);
       case RECORD, LIST, SET, MAP -> Json.parse(text);
-      default -> shape.isOptional() && text.equals("null") ? null : text;
+      default -> nullOr(shape, text);
     };
+  }
+
+  private static @Nullable String nullOr(Shape shape, String text) {
+    return shape.isOptional() && text.equals("null") ? null : text;
   }
 
   static void write(Shape shape, @Nullable Object value, Encoder out) {

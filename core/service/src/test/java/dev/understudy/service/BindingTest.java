@@ -190,6 +190,20 @@ class BindingTest {
     assertThrows(IllegalArgumentException.class, () -> add.encodeText(List.of("\uD83D", "1")));
   }
 
+  public interface Gaps {
+    @Write
+    void put(@Key String key, Optional<byte[]> picture, Optional<Thread.State> state, int count);
+  }
+
+  @Test
+  void nullLeavesOutOptionalBytesAndConstants() {
+    TypedMethod put = Contract.of(Gaps.class).method("put");
+
+    assertArrayEquals(
+        put.encode("k", Optional.empty(), Optional.empty(), 1),
+        put.signature().encodeText(List.of("k", "null", "null", "1")));
+  }
+
   @Test
   void badTextNamesTheArgument() {
     Signature add = service.description().method("add");
