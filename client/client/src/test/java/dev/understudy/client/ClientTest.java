@@ -387,14 +387,14 @@ class ClientTest {
   @Test
   void aSlowCallIsAnsweredAfterManyLaterOnes() {
     Client client = warmClient();
-    primary.script = request -> request instanceof CallMessage.ReadRequest ? null : Status.OK;
-    client.read("k", COMMAND, record);
+    int slow = primary.requests + 1;
+    primary.script = request -> primary.requests == slow ? null : Status.OK;
+    client.write("k", COMMAND, record);
     for (int i = 0; i < 100; i++) {
       client.write("k", COMMAND, record);
       expect(ofMillis(5), Outcome.OK);
     }
-    primary.answerHeld();
-    expect(ofMillis(5), Outcome.OK);
+    expect(ofSeconds(4), Outcome.OK);
   }
 
   @Test

@@ -47,7 +47,8 @@ public record Config(
    * @param floor every member has synced the log through it, so every later term contains it
    * @param vouchers formers that may have acknowledged writes above the floor. A takeover that no
    *     sure member answers must hear them all, but their answers alone never suffice.
-   * @param doubtedOpenings the first entries of the latest terms that began on doubted logs, or on that of a primary which had restarted
+   * @param doubtedOpenings the first entries of the latest terms that began on doubted logs, or on
+   *     that of a primary which had restarted
    * @param gaps where managers that had lost their memory went on from an earlier configuration
    * @param writtenOff voters without whose logs a term may have begun on doubted ones
    */

@@ -2,6 +2,7 @@ package dev.understudy.settings;
 
 import java.io.File;
 import java.net.MalformedURLException;
+import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -40,7 +41,8 @@ public final class OtherBuild extends URLClassLoader {
           "the class path names " + entry + ", which does not exist");
     }
     try {
-      return entry.toUri().toURL();
+      // In the URL of a jar's file, "!/" is where the jar's own path ends.
+      return URI.create(entry.toUri().toString().replace("!", "%21")).toURL();
     } catch (MalformedURLException bad) {
       throw new IllegalArgumentException(entry + " is not a usable path", bad);
     }

@@ -13,6 +13,8 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Calendar;
 import java.util.Date;
+import java.util.GregorianCalendar;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -49,6 +51,7 @@ public class RealClockTest {
       Supplier<Date> dates = Date::new;
       Function<ZoneId, Year> years = Year::now;
       Supplier<Calendar> calendars = Calendar::getInstance;
+      Function<Locale, Calendar> gregorians = GregorianCalendar::new;
       return switch (source) {
         case "supplier" -> supplier.get().toEpochDay();
         case "new" -> dates.get().getTime() / DAY_MILLIS;
@@ -65,6 +68,8 @@ public class RealClockTest {
         case "zoned" -> Year.now(ZoneOffset.UTC).getValue();
         case "date" -> new Date().getTime() / DAY_MILLIS;
         case "calendar" -> Calendar.getInstance().get(Calendar.YEAR);
+        case "gregorian" -> new GregorianCalendar().get(Calendar.YEAR);
+        case "gregorians" -> gregorians.apply(Locale.ROOT).get(Calendar.YEAR);
         default -> Math.min(0, System.currentTimeMillis());
       };
     }
@@ -94,7 +99,9 @@ public class RealClockTest {
         "supplier",
         "new",
         "function",
-        "calendars"
+        "calendars",
+        "gregorian",
+        "gregorians"
       })
   void replicasDiffer(String source) {
     assertEquals("divergence", run(source).firstRule());

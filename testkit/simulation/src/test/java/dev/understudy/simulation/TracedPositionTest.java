@@ -74,7 +74,8 @@ class TracedPositionTest {
           public void onClosed(Channel<LogMessage> closed, Channel.Ending ending, String reason) {}
         };
     new Switchboard(story.client.env, 0, Member.NOBODY)
-        .connect(story.node(story.primary()).address(), Hello.Purpose.LOGS, LogMessage.CODEC, handler)
+        .connect(
+            story.node(story.primary()).address(), Hello.Purpose.LOGS, LogMessage.CODEC, handler)
         .send(new LogMessage.Trace(1, 0, position));
     story.await(() -> !answers.isEmpty());
     return ((LogMessage.Traced) answers.get(0)).holds();

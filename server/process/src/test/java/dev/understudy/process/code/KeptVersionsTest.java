@@ -45,6 +45,17 @@ class KeptVersionsTest {
   }
 
   @Test
+  void aJarIsReadFromAFolderWhoseNameEndsInAnExclamationMark(@TempDir Path root)
+      throws IOException {
+    Path jar = jarNaming("", root);
+
+    try (LeashedLoader kept = KeptVersions.copyOf(root.resolve("data!/n0"), "Bank", List.of(jar));
+        InputStream manifest = kept.findResource("META-INF/MANIFEST.MF").openStream()) {
+      assertNotNull(new Manifest(manifest).getMainAttributes().getValue("Manifest-Version"));
+    }
+  }
+
+  @Test
   void aNameThatIsNoUriIsPassedOverAsJavaDoes(@TempDir Path root) throws IOException {
     Path jar = jarNaming("lib\\x.jar", root);
 

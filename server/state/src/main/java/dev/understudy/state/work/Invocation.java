@@ -87,7 +87,9 @@ public abstract class Invocation {
     if (failure instanceof Breach || failure instanceof VersionGap) {
       return String.valueOf(failure.getMessage());
     }
-    return failure instanceof StackOverflowError ? "overflowed its stack" : "threw " + textOf(failure);
+    return failure instanceof StackOverflowError
+        ? "overflowed its stack"
+        : "threw " + textOf(failure);
   }
 
   /** It is a service's own code that describes its error, and that may fail in turn. */

@@ -18,6 +18,7 @@ final class ClockCalls extends ClassVisitor {
   private static final String SHIFTED = Type.getInternalName(ShiftedTime.class);
   private static final String CLOCK = "Ljava/time/Clock;";
   private static final String ZONE = "(Ljava/time/ZoneId;)";
+  private static final String GREGORIAN = "java/util/GregorianCalendar";
   private static final String CALENDAR = "Ljava/util/Calendar;";
 
   /** Each with the start of its descriptor. */
@@ -42,6 +43,9 @@ final class ClockCalls extends ClassVisitor {
   private String className = "";
   private boolean isInterface;
 
+  /** Its call of that constructor leaves nothing on the stack. */
+  private boolean extendsGregorian;
+
   ClockCalls(ClassVisitor next) {
     super(Opcodes.ASM9, next);
   }
@@ -56,6 +60,7 @@ final class ClockCalls extends ClassVisitor {
       String[] interfaces) {
     className = name;
     isInterface = (access & Opcodes.ACC_INTERFACE) != 0;
+    extendsGregorian = GREGORIAN.equals(superName);
     used.add(superName);
     used.addAll(Set.of(interfaces));
     super.visit(version, access, name, signature, superName, interfaces);
@@ -81,7 +86,8 @@ final class ClockCalls extends ClassVisitor {
   private static boolean needsBridge(Handle method) {
     return isDated(method.getOwner(), method.getName(), method.getDesc())
         || isNewDate(method.getOwner(), method.getName(), method.getDesc())
-        || isNewCalendar(method.getOwner(), method.getName());
+        || isNewCalendar(method.getOwner(), method.getName())
+        || isNewGregorian(method.getOwner(), method.getName(), method.getDesc());
   }
 
   private static boolean isDated(String owner, String name, String descriptor) {
@@ -96,6 +102,11 @@ final class ClockCalls extends ClassVisitor {
     return owner.equals("java/util/Calendar") && name.equals("getInstance");
   }
 
+  /** Its other constructors take the date as numbers. */
+  private static boolean isNewGregorian(String owner, String name, String descriptor) {
+    return owner.equals(GREGORIAN) && name.equals("<init>") && !descriptor.startsWith("(I");
+  }
+
   private Handle bridgeTo(Handle method) {
     if (!bridged.contains(method)) {
       bridged.add(method);
@@ -105,7 +116,7 @@ final class ClockCalls extends ClassVisitor {
         Opcodes.H_INVOKESTATIC,
         className,
         "shifted$" + bridged.indexOf(method),
-        isNew ? "()L" + method.getOwner() + ";" : method.getDesc(),
+        isNew ? method.getDesc().replace(")V", ")L" + method.getOwner() + ";") : method.getDesc(),
         isInterface);
   }
 
@@ -164,6 +175,10 @@ final class ClockCalls extends ClassVisitor {
         super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
         if (isNewCalendar(owner, name)) {
           callShifted("shift", "(" + CALENDAR + ")" + CALENDAR);
+        } else if (isNewGregorian(owner, name, descriptor) && !extendsGregorian) {
+          super.visitInsn(Opcodes.DUP);
+          callShifted("shift", "(" + CALENDAR + ")" + CALENDAR);
+          super.visitInsn(Opcodes.POP);
         }
       }
     }

@@ -1,7 +1,9 @@
 package dev.understudy.workload.history;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -27,7 +29,12 @@ import org.jspecify.annotations.Nullable;
 /** A history in JSON Lines: one line for each request. */
 public final class HistoryFile {
   private static final ObjectMapper JSON =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              // The keys of a service's maps are names here, and may be as long as a call.
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxNameLength(Integer.MAX_VALUE).build())
+                  .build())
           .enable(
               DeserializationFeature.USE_LONG_FOR_INTS,
               DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
