@@ -10,6 +10,6 @@
 
 **Cost.** The measure includes old garbage, so a node that is close to its limit for another reason also alarms, at most once a minute for each worker. The alarm names no call: finding the one that keeps memory would need a walk of the heap.
 
-**Not covered.** Static fields and a heap service's state only raise the alarm.
+**Not covered.** Static fields and a heap service's state only raise the alarm. [Loading the classes anew](initialiser-runs-out-of-room.md) would free static fields, and was not built: any full heap would set it off, and it breaks a healthy service that has a native library.
 
 **Tests.** `SlowCallTest.aHeapThatFillsCostsTheInstancesTheirFieldsAndTheStoreNothing`. `HarmfulCallTest.aCacheInAStaticFieldDoesNotFillTheHeap` is expected to fail.
