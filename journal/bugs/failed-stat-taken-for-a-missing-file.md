@@ -17,3 +17,5 @@ Looked at and left: where a wrong "no" only gives an error, or leads to a move o
 **Cost.** A dangling link in a loop's or manager's directory now stops the start.
 
 **Tests.** `FailedStatTest`, `BadSectorTest.aNodeDoesNotGoOnWithoutWhatItKnowsOfTheManagers`, `DamageTest.aKillBetweenTheRenamesOfAMendLosesNoRow` and `StoreDirectoriesTest.aLoopThatCannotBeLookedAtIsNotTakenForANewOne`.
+
+**Its first form** stopped every heap node at its second start: the list of kept versions looked inside `first.txt`, and "not a directory" had become an error. A tester's script for another bug showed it. The names are now checked first (`ReloadingServiceTest.aHeapServiceIsHostedAgainOnceItsNodeHasBeenAdmitted`).

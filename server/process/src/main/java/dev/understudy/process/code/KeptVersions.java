@@ -135,9 +135,9 @@ public final class KeptVersions {
     List<Long> kept = new ArrayList<>(List.of(head));
     try (Stream<Path> homes = Files.list(directory)) {
       homes
-          .filter(home -> DurableFiles.exists(home.resolve(CLASS)))
           .map(home -> home.getFileName().toString())
           .filter(name -> name.matches("\\p{XDigit}{16}"))
+          .filter(name -> DurableFiles.exists(directory.resolve(name).resolve(CLASS)))
           .sorted()
           .map(HexFormat::fromHexDigitsToLong)
           .filter(version -> version != head)

@@ -9,6 +9,7 @@ import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.TypedMethod;
+import dev.understudy.service.Versions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,6 +98,13 @@ public class ReloadingServiceTest {
     assertThrows(NoClassDefFoundError.class, () -> count(service.open(UNUSED), "k"));
 
     assertEquals(3, count(service.open(UNUSED), "k"));
+  }
+
+  @Test
+  void aHeapServiceIsHostedAgainOnceItsNodeHasBeenAdmitted() throws IOException {
+    ((Versions) host("OnHeap")).onAdmitted();
+
+    assertEquals(3, count(host("OnHeap").open(UNUSED), "k"));
   }
 
   @Test
