@@ -9,6 +9,6 @@ commands were a tester's lead: a command takes its room when its length is annou
 has been arriving for over a second gives way to others when their room is short.
 
 **Still open.** Writes that have started together can bring more than fits, as a result's size is known only afterwards. Their own connection then gets `UNKNOWN`. Reserving 4 MiB for each would allow
-64 open writes in a whole gateway.
+64 open writes in a whole gateway. Fetching a dropped result again under its id was considered and not built: a partition forgets the results that a client has confirmed, and large ones first.
 
 **Test.** `SharedRoomTest`, where `writesThatStartTogetherAllKeepTheirUnexpectedlyLargeResults` is expected to fail.

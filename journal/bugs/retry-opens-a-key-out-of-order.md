@@ -7,8 +7,10 @@
 **Fix.** It remembers the ids of all that failed or were refused on the key, and takes only those, in order, once no earlier command on the key is open.
 Anything else keeps the key closed until the connection is replaced: a command without an id, another command among the retries, a retry that fails, or more than 8,192 ids.
 
+The same tester found that `UNKNOWN` for a command of a version that the gateway has not heard of closed no key. Its key cannot be read, so it now closes all.
+
 **Not chosen.** Recognising a command without an id by its bytes. An equal command may be a new write.
 
 **Cost.** A client that pipelines commands without ids behind a failed write now waits for a new connection, about 2 s.
 
-**Tests.** `FailedCommandTest.aRetryDoesNotOpenTheKeyForWhatIsBehindOtherFailures` and the two after it.
+**Tests.** `FailedCommandTest.aRetryDoesNotOpenTheKeyForWhatIsBehindOtherFailures` and the two after it; `NewVersionTest.nothingTakesEffectBehindACommandThatMayBeNewAndMayHaveRun`.

@@ -10,7 +10,8 @@ grow when an id is applied, not when it is forgotten, because a confirmed id's t
 
 A heap service judges its writes again in every replay, so an old log must keep its old verdicts. The new rules start with a mark in a term's first entry.
 
-**Still open, and why.** If the clocks go back into a span, a fresh id and a forgotten one carry the same time, and only keeping every id could tell them apart. Such a write stays "expired", and the
+**Still open, and why.** If the clocks go back into a span, a fresh id and a forgotten one carry the same time, and only keeping every id could tell them apart:
+a table of bounded size is the same after two histories of which only one has some id, and must then refuse that id after both. Such a write stays "expired", and the
 error says why and for how long. A client that meets this dates its own later ids beyond the horizon. Those cannot be evicted before their time, so a node that is short of heap stops taking them.
 
 **Not built.** Dating an expired id again in the gateway: a retry of a forgotten write would run twice once the clock reached its time again.

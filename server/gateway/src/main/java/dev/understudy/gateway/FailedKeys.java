@@ -73,6 +73,7 @@ final class FailedKeys {
   private final Map<String, Owed> byKey = new HashMap<>();
   private int owedIds;
   private long chars;
+  private boolean allClosed;
   private boolean watching;
   private boolean troubled;
 
@@ -86,7 +87,20 @@ final class FailedKeys {
     onRefused(call, position);
     if (chars > MOST_CHARS) {
       pipeline.drain();
-    } else if (!watching) {
+    } else {
+      watch();
+    }
+  }
+
+  /** A command has failed whose key cannot be told, so it may be any. */
+  void onFailureOfAnyKey() {
+    troubled = true;
+    allClosed = true;
+    watch();
+  }
+
+  private void watch() {
+    if (!watching) {
       watching = true;
       drainOnceCalm(MOST_CHECKS);
     }
@@ -94,8 +108,10 @@ final class FailedKeys {
 
   /** The call did not run, because it is behind a failure. */
   void onRefused(Catalog.Invocation call, long position) {
-    chars += byKey.containsKey(call.key()) ? 0 : call.key().length() + OVERHEAD_CHARS;
-    byKey.computeIfAbsent(call.key(), absent -> new Owed()).add(position, call.id());
+    if (!allClosed) {
+      chars += byKey.containsKey(call.key()) ? 0 : call.key().length() + OVERHEAD_CHARS;
+      byKey.computeIfAbsent(call.key(), absent -> new Owed()).add(position, call.id());
+    }
   }
 
   /** Reading has stopped, so commands may be piling up in the client. */
@@ -110,8 +126,8 @@ final class FailedKeys {
    */
   boolean admit(Catalog.Invocation call, boolean keyIsBusy) {
     Owed owed = byKey.get(call.key());
-    if (owed == null) {
-      return true;
+    if (owed == null || allClosed) {
+      return !allClosed;
     }
     boolean retry = owed.take(call.id(), keyIsBusy);
     if (retry && owed.byPosition.isEmpty()) {
@@ -127,7 +143,7 @@ final class FailedKeys {
         () -> {
           boolean calm = !troubled && pipeline.answered() >= startedBefore;
           troubled = false;
-          if (byKey.isEmpty()) {
+          if (byKey.isEmpty() && !allClosed) {
             watching = false;
           } else if (calm || checksLeft == 1) {
             pipeline.drain();

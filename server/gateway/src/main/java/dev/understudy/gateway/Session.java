@@ -233,10 +233,12 @@ final class Session extends ChannelInboundHandlerAdapter
         retryAfterNews(command);
         return;
       }
-      exchange.reply =
-          mayBeNew && !newsCame && Catalog.mayHaveId(command)
-              ? Replies.Failure.notRun(true, bad.getMessage() + ", and " + NO_NEWS)
-              : Replies.Failure.usage(bad.getMessage());
+      if (mayBeNew && !newsCame && Catalog.mayHaveId(command)) {
+        exchange.reply = Replies.Failure.notRun(true, bad.getMessage() + ", and " + NO_NEWS);
+        failedKeys.onFailureOfAnyKey();
+      } else {
+        exchange.reply = Replies.Failure.usage(bad.getMessage());
+      }
     }
     exchanges.add(exchange);
     pipelinedBytes += command.bytes();

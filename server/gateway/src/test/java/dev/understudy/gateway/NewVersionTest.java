@@ -6,6 +6,7 @@ import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Write;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +65,17 @@ class NewVersionTest extends GatewayFixture {
     assertStarts("-UNKNOWN", client.ask("DOCS.TAG d ID " + RespClient.newId()));
     assertStarts("-ERR", client.ask("DOCS.TAG d"));
     echo();
-    assertEquals("[d, x]", client.ask("DOCS.PUT d x"));
+    assertEquals("[d, x]", connect().ask("DOCS.PUT d x"));
+  }
+
+  @Test
+  void nothingTakesEffectBehindACommandThatMayBeNewAndMayHaveRun() throws Exception {
+    RespClient client = connect();
+    cluster.managerAnswers = false;
+    echo();
+    client.send("DOCS.TAG d ID " + RespClient.newId(), "DOCS.PUT d x");
+    assertStarts("-UNKNOWN", client.read());
+    assertStarts("-REFUSED", client.read());
+    assertEquals(List.of(), client.readAll());
   }
 }
