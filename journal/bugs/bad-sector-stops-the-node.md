@@ -22,4 +22,6 @@ every partition is whole without this node. An unreadable table of the disk stor
 **A first version** left a partition stopped for good if every replica met the same passing error, where a supervisor used to restart the nodes. Checkpoints are now read
 again, and a node stops itself once a place in the log that it still needs can be read.
 
+A tester also ran `resume` on such a partition. That logged a heap service's note in a store's log, so `resume` now does nothing where it cannot help.
+
 **Tests.** `BadSectorTest`, `FailedReadsTest` and `UnreadCheckpointsTest`. `FailedReadsTest.aNodeStartsThoughItsNewestSegmentCannotBeRead` is expected to fail.

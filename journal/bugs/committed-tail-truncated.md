@@ -12,4 +12,4 @@ stores commit points. They ride on the first batch after 250 ms, and only a log 
 
 **What cannot be closed.** A backup learns of a commit after the client does. So the writes of about the last
 0.7 s before its own crash still look uncommitted. Keeping every tail instead would raise an alarm, and
-keep a replica out, after each ordinary power loss of a primary. Only [a node that was written off](old-image-beside-a-write-off.md) keeps its tail.
+keep a replica out, after each ordinary power loss of a primary. Only [a node that was written off](old-image-beside-a-write-off.md) saves its tail aside.

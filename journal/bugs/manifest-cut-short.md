@@ -8,6 +8,9 @@ this was a partition's last copy and the log no longer reached back. A store wit
 **Fix.** The store is first opened read-only, which deletes nothing. If it has unlisted tables, all its files are linked into `store-damaged-N`. Only the log can tell
 a crash from a cut, so the node then says whether every state reaches its log. If so the links go, and otherwise they stay, with an alarm.
 
+A tester then killed a node while it copied onto a new disk, and got the alarm: such a node is a learner and also a lost former, and only plain learners were excused
+(`NodeStatesTest.aNewDiskThatAwaitsItsCopyLacksNothing`).
+
 **Not taken.** A file with the number of the last flush. It would set aside a whole store that the log could have brought up to date.
 
 **Not covered.** `recover` cannot use the kept tables: that takes RocksDB's own repair tool, which we have not tried. A store that is opened again while its node runs,

@@ -67,17 +67,6 @@ public record Config(
     public boolean isWrittenOff(int node) {
       return writtenOff.stream().anyMatch(each -> each.node == node);
     }
-
-    /**
-     * Whether that node's log goes on where one of those terms began without it. Any entry from
-     * there on may have been acknowledged, since a commit is stored only some time after it.
-     */
-    public boolean wasPassedOver(int node, EntryId end, List<EntryId> openings) {
-      return writtenOff.stream()
-          .filter(each -> each.node == node)
-          .flatMap(each -> openings.stream().filter(each::precedes))
-          .anyMatch(opening -> opening.index() <= end.index() && opening.term() > end.term());
-    }
   }
 
   /**
@@ -197,14 +186,16 @@ public record Config(
   }
 
   /**
-   * Whether the log of a node that was written off has entries that this history may have lost.
-   *
-   * @param doubtedOpenings this configuration's, or those that its primary has yet to report
+   * Whether a written-off node's log goes on where a term began on doubted logs without it. Any
+   * entry from there on may have been acknowledged, since a commit is stored only some time later.
    */
-  public boolean mayHaveLostTailOf(int node, LogSummary log, List<EntryId> doubtedOpenings) {
+  public boolean mayHaveLostTailOf(int node, LogSummary log) {
     return log.lastTerm() >= forcedAt
-        && evidence.wasPassedOver(
-            node, new EntryId(log.lastTerm(), log.lastIndex()), doubtedOpenings);
+        && evidence.writtenOff().stream()
+            .filter(each -> each.node() == node)
+            .flatMap(each -> evidence.doubtedOpenings().stream().filter(each::precedes))
+            .anyMatch(
+                opening -> opening.index() <= log.lastIndex() && opening.term() > log.lastTerm());
   }
 
   /** Whether a log on that node, which ends in that term, is of a forgotten history (rule 7). */

@@ -5,6 +5,7 @@ import dev.understudy.log.NodeLog;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.CopyProgress;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.wire.Switchboard;
@@ -145,9 +146,12 @@ public final class NodeStates implements NodeState {
     }
     Config config = StoredConfig.fromBytes(own.note()).config();
     int self = log.self().node();
-    return config.filling().contains(self)
-        || (config.former(self) == null
-            && config.learners().stream().anyMatch(learner -> learner.node() == self));
+    Member former = config.former(self);
+    boolean learns = config.learners().stream().anyMatch(learner -> learner.node() == self);
+    boolean hadState =
+        config.member(self) != null
+            || (former != null && former.sameDisk(log.self()) && !(former.isLost() && learns));
+    return config.filling().contains(self) || !hadState;
   }
 
   private void reconcile(TreeMap<Integer, Position> found) {

@@ -9,7 +9,8 @@ import dev.understudy.state.heap.Stop;
 public record Unreadable(String what) implements Rerun {
   @Override
   public Stop stop() {
-    return new Stop.Unloadable(what + ". If every replica has stopped, mend one's disk");
+    return new Stop.Unloadable(
+        what + ". If every replica has stopped, `resume` does not help: mend one's disk");
   }
 
   /** No later entry can end this stop. */

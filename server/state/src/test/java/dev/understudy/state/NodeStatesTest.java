@@ -8,6 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.StateRig.Kind;
 import dev.understudy.state.StateRig.Outcome;
@@ -324,6 +328,38 @@ class NodeStatesTest {
     if (cutShort) {
       replaceStates(rig, earlier);
     }
+    assertEquals(List.of(cutShort), verdictsAtStart(rig));
+  }
+
+  @Test
+  void aNewDiskThatAwaitsItsCopyLacksNothing() {
+    StateRig rig = new StateRig(world, Kind.DISK);
+    Member self = rig.log.self();
+    Member primary = new Member(self.node() + 1, 1, 1);
+    Config refilling =
+        new Config(
+            0,
+            2,
+            1,
+            primary,
+            List.of(primary),
+            List.of(new Config.Learner(self.node(), self.disk(), primary.node())),
+            List.of(new Member(self.node(), self.disk() + 1, Member.LOST)),
+            List.of(),
+            List.of(),
+            Config.Evidence.NONE,
+            false,
+            NodeIds.NONE,
+            Config.Solo.FORBIDDEN,
+            0);
+    rig.log.partition(0).reset(100, 1);
+    rig.log.partition(0).setNote(new StoredConfig(refilling).toBytes());
+    world.runFor(Duration.ofSeconds(1));
+    rig.machine.kill();
+    assertEquals(List.of(false), verdictsAtStart(rig));
+  }
+
+  private List<Object> verdictsAtStart(StateRig rig) {
     List<Object> told = new ArrayList<>();
     DiskStore real = rig.stores.get();
     InvocationHandler listening =
@@ -339,6 +375,6 @@ class NodeStatesTest {
                 Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {DiskStore.class}, listening);
     rig.start();
-    assertEquals(List.of(cutShort), told);
+    return told;
   }
 }

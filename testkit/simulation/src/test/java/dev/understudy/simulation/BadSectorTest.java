@@ -8,10 +8,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
+import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.state.memory.Pack;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -119,6 +121,23 @@ class BadSectorTest {
       story.await(() -> String.valueOf(story.node(0).haltReason()).contains(file));
       story.node(0).drive().heal();
       story.client.append("saved");
+    }
+  }
+
+  @Test
+  void resumeDoesNoHarmWhereItCannotHelp() {
+    try (Story story = storyFor("disk", Place.LOG)) {
+      List<String> saved = fillAndStop(story);
+      NODES.forEach(node -> spoil(story, node, Place.LOG));
+      NODES.forEach(story::start);
+      story.run(ofSeconds(10));
+      new StoryOperator(story)
+          .ask(new OperatorMessage.Resume(0, true), OperatorMessage.Reply.class);
+      story.run(ofSeconds(2));
+      assertEquals(0, story.count(logged(Level.ALARM, "is resumed by an operator")));
+      NODES.forEach(node -> story.node(node).drive().heal());
+      story.run(Story.LIMIT);
+      assertEquals(saved, story.client.bodies());
     }
   }
 }

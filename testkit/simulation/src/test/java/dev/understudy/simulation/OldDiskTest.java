@@ -19,6 +19,7 @@ import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.simulation.trace.Step;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -358,7 +359,7 @@ class OldDiskTest {
   void aWrittenOffNodeKeepsAlsoTheLostWriteOfItsLastMoment() {
     Story story = afterAWriteOffBesideAnOldImage(Duration.ZERO);
     try {
-      assertEquals(1, story.count(logged(Level.ALARM, "has committed writes")));
+      assertHasKeptTheLastWrite(story);
     } finally {
       story.world.close();
     }
@@ -380,32 +381,80 @@ class OldDiskTest {
     return intact;
   }
 
+  private static void assertHasKeptTheLastWrite(Story story) {
+    assertEquals(1, story.count(logged(Level.ALARM, "may have been acknowledged")));
+    assertEquals(
+        1,
+        story.nodes().stream()
+            .map(Machine::drive)
+            .flatMap(
+                drive ->
+                    drive.list().keySet().stream()
+                        .filter(name -> name.startsWith("kept-entries-0-"))
+                        .map(drive::read))
+            .filter(bytes -> new String(bytes, StandardCharsets.ISO_8859_1).contains("after it"))
+            .count());
+  }
+
+  /** On two machines, the managers cannot have been told how the term began. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theLastMomentsWriteIsKeptThroughRestarts(boolean ofThePrimary) {
-    try (Story story = new Story(1, "fleet.replicas", 2)) {
+  @CsvSource({"2, false", "2, true", "3, false", "3, true"})
+  void theLastMomentsWriteIsKeptAndItsNodeGoesOn(int nodes, boolean ofThePrimary) {
+    try (Story story =
+        new Story(1, "fleet.replicas", 2, "fleet.racks", nodes, "fleet.nodes", nodes)) {
       int intact = writeOffAtTheLastMoment(story, ofThePrimary);
+      story.run(ofSeconds(5));
+      story.start(intact);
+      story.run(ofSeconds(5));
       story.awaitWhole(2);
-      story.start(intact);
-      assertKeepsLostWrites(story, intact);
+      story.client.append("since the write-off");
       story.stop(intact, Machine::powerLoss);
-      story.start(intact);
-      story.run(ofSeconds(10));
-      assertEquals(0, story.count(event(Step.CopyDeleted.class).on(story.node(intact))));
+      assertHasKeptTheLastWrite(story);
     }
   }
 
-  /** Without a second machine, the managers cannot have been told how the term began. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theLastMomentsWriteIsKeptByANodeThatIsAskedToStandIn(boolean ofThePrimary) {
+  @Test
+  void nodesThatAreWrittenOffAfterABlackoutRejoinWithTailsThatNobodyWasPromised() {
+    try (Story story = new Story(1)) {
+      story.client.append("saved");
+      int first = story.backups().get(0);
+      List<Integer> others = List.of(story.primary(), story.backups().get(1));
+      story.stop(first, Machine::powerLoss);
+      story.client.sendAppend("never acknowledged");
+      story.run(ofMillis(30));
+      others.forEach(node -> story.stop(node, Machine::powerLoss));
+      story.start(first);
+      story.run(ofSeconds(5));
+      others.forEach(new StoryOperator(story)::writeOff);
+      story.client.append("alone");
+      others.forEach(story::start);
+      story.awaitWhole(3);
+    }
+  }
+
+  /** Gives the member that was written off with a write that it knows to be committed. */
+  private static int writeOffLater(Story story) {
+    int intact = story.primary();
+    int old = story.backups().get(0);
+    story.client.append("in the image");
+    Drive.Snapshot image = story.image(old);
+    writeUnseenByManagers(story);
+    story.run(ofSeconds(1));
+    story.stop(intact, Machine::powerLoss);
+    rollBackAndStart(story, List.of(old), List.of(image));
+    story.run(ofSeconds(10));
+    story.leaveTheModel();
+    new StoryOperator(story).writeOff(intact);
+    story.run(ofSeconds(5));
+    return intact;
+  }
+
+  @Test
+  void aPartitionOnOneMachineGoesBackToo() {
     try (Story story = new Story(1, "fleet.replicas", 2, "fleet.racks", 2, "fleet.nodes", 2)) {
-      int intact = writeOffAtTheLastMoment(story, ofThePrimary);
-      story.run(ofSeconds(5));
-      story.start(intact);
-      story.run(ofSeconds(5));
-      story.client.append("since the write-off");
-      assertKeepsLostWrites(story, intact);
+      story.start(writeOffLater(story));
+      story.run(ofSeconds(10));
+      assertEquals(SAVED, story.client.bodies());
     }
   }
 
@@ -425,14 +474,15 @@ class OldDiskTest {
       story.start(primary);
       story.awaitWhole(3);
       assertEquals(0, story.count(logged(Level.ALARM, "has committed writes")));
+      assertEquals(0, story.count(logged(Level.ALARM, "may have been acknowledged")));
     }
   }
 
   @Test
-  void anOperatorCanGoOnFromTheLastMomentsWrite() {
+  void anOperatorCanChooseTheWrittenOffHistory() {
     try (Story story = new Story(1, "fleet.replicas", 2, "fleet.nodes", 4)) {
-      int intact = writeOffAtTheLastMoment(story, true);
-      story.awaitWhole(2);
+      int intact = writeOffLater(story);
+      story.client.append("since the write-off");
       story.start(intact);
       story.run(ofSeconds(10));
       story.config().members().forEach(member -> story.stop(member.node(), Machine::kill));
@@ -440,7 +490,6 @@ class OldDiskTest {
       StoryOperator operator = new StoryOperator(story);
       Recovery offer = operator.ask(new Recover(0, 0), Recovery.class);
       assertEquals(intact, offer.source());
-      story.leaveTheModel();
       operator.ask(new Recover(0, offer.version()), Recovery.class);
       assertEquals(SAVED, story.client.bodies());
     }

@@ -248,7 +248,6 @@ public sealed interface ReportMessage {
    * Where a node's log of a partition ends, and whether it has the state to go with it.
    *
    * @param writtenTerm see {@link dev.understudy.protocol.LogSummary#lastWrittenTerm}
-   * @param committedIndex through which that log is known to be committed
    * @param stored the configuration that it keeps with the log
    */
   record Holding(
@@ -257,7 +256,6 @@ public sealed interface ReportMessage {
       long lastTerm,
       long lastIndex,
       long writtenTerm,
-      long committedIndex,
       @Nullable Config stored)
       implements ReportMessage {}
 

@@ -6,6 +6,7 @@ import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage.Holding;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,8 @@ final class Inspection {
   final Map<Member, Holding> holdings = new LinkedHashMap<>();
 
   private final Map<Member, Holding> answers = new LinkedHashMap<>();
+
+  private final List<Member> diverged = new ArrayList<>();
 
   Inspection(Config config) {
     this.config = config;
@@ -47,15 +50,18 @@ final class Inspection {
         && config.hasForgotten(life.node(), Math.max(held.lastTerm(), held.writtenTerm()));
   }
 
-  /** It was written off, and a term began on doubted logs that lacked what it saw committed. */
-  boolean isPassedOver(Member life) {
-    Holding held = of(life);
-    EntryId committed =
-        new EntryId(held.lastTerm(), Math.min(held.committedIndex(), held.lastIndex()));
-    return held.lastTerm() >= config.forcedAt()
-        && config
-            .evidence()
-            .wasPassedOver(life.node(), committed, config.evidence().doubtedOpenings());
+  /** That life has reported committed writes that the history lacks. */
+  void noteDiverged(Member life) {
+    diverged.add(life);
+  }
+
+  /** The longest written-off log of the term in which one has such writes. */
+  Optional<Member> passedOver() {
+    Predicate<Member> writtenOff = life -> config.evidence().isWrittenOff(life.node());
+    return latest(writtenOff.and(diverged::contains))
+        .map(life -> of(life).lastTerm())
+        .filter(term -> term >= config.forcedAt())
+        .flatMap(term -> latest(writtenOff.and(life -> of(life).lastTerm() == term)));
   }
 
   /** Whether every node that is named or was written off has answered. */
@@ -130,7 +136,7 @@ final class Inspection {
   Holding best() {
     return source()
         .map(holdings::get)
-        .orElse(new Holding(config.partition(), false, 0, 0, 0, 0, null));
+        .orElse(new Holding(config.partition(), false, 0, 0, 0, null));
   }
 
   /** What a recovery would give up, in sentences. */

@@ -67,6 +67,10 @@ final class Inspector {
       Inspection inspection = inspections.get(holding.partition());
       if (inspection != null && node.health().isAlive()) {
         inspection.add(node.life(), holding);
+        ReportMessage.Report report = node.report();
+        if (report != null && report.diverged().contains(holding.partition())) {
+          inspection.noteDiverged(node.life());
+        }
       }
     }
   }

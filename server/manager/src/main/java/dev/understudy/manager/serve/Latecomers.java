@@ -101,7 +101,7 @@ final class Latecomers {
     int partition = found.config.partition();
     Optional<Member> source =
         found
-            .latest(found::isPassedOver)
+            .passedOver()
             .filter(life -> found.writtenTerm() <= found.of(life).lastTerm())
             .filter(life -> found.hasHeardAll() && !found.config.members().isEmpty())
             .filter(life -> found.config.forcedAt() == state.config(partition).forcedAt());

@@ -141,7 +141,8 @@ final class Attester {
 
   /** An operator accepts that answers may change. */
   void resume() {
-    if (impasse != null && primary.isServing()) {
+    // Nothing else can be got past, and a store's replicas could not apply the note.
+    if (impasse != null && primary.isServing() && replica.state.rerun() instanceof HeapCalls) {
       resumptionIndex = primary.writes.log(impasse.resumption());
       replica.node.alarm(
           replica.partition, "is resumed by an operator after: " + impasse.describe());

@@ -83,7 +83,10 @@ final class Backup implements Role {
       return;
     }
     replica.node.onDiverged(replica.partition, false);
-    if (align.how() == PeerMessage.Alignment.RESET) {
+    if (!replica.mayDropTailFor(align)) {
+      replica.stopFollowing();
+      return;
+    } else if (align.how() == PeerMessage.Alignment.RESET) {
       if (!replica.resetTo(align.index(), align.term())) {
         replica.stopFollowing();
         return;

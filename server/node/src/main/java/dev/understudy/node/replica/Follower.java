@@ -275,9 +275,7 @@ final class Follower {
         theirs.commitIndex() > Math.max(common, 0) && theirs.commitIndex() >= log.baseIndex();
     if ((conflicts && config.forcedAt() <= theirs.log().lastTerm())
         || config.hasForgotten(member.node(), theirs.log().lastTerm())
-        || config.hasLostWritesOf(theirs.log(), theirs.commitIndex())
-        || config.mayHaveLostTailOf(
-            member.node(), theirs.log(), primary.proposer.doubtedOpenings())) {
+        || config.hasLostWritesOf(theirs.log(), theirs.commitIndex())) {
       stage = Stage.UNUSABLE;
       sendAlign(Alignment.CONFLICT, log.baseIndex());
     } else if (!conflicts

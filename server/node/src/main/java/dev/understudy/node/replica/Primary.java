@@ -52,7 +52,7 @@ final class Primary implements Role {
   final Grace grace;
   final ReadRight readRight;
   private final Reads reads;
-  final Proposer proposer;
+  private final Proposer proposer;
   private final NodeParts parts;
   private final long previousTerm;
   private @Nullable Takeover takeover;

@@ -9,7 +9,6 @@ import dev.understudy.protocol.Proposal.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,13 +77,6 @@ final class Proposer {
             .toList();
     doubtedOpenings =
         openings.subList(Math.max(0, openings.size() - MAX_OPENINGS), openings.size());
-  }
-
-  /** Those that the managers know, and those that they are yet to be told. */
-  List<EntryId> doubtedOpenings() {
-    return Stream.concat(
-            replica.config().evidence().doubtedOpenings().stream(), doubtedOpenings.stream())
-        .toList();
   }
 
   /** Whether the managers know all that this term has to tell them of its start. */

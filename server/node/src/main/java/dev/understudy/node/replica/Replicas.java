@@ -58,6 +58,7 @@ public final class Replicas implements Links.Listener {
   final Appends appends;
   final CatchUps catchUps;
   final Stops stops = new Stops(this);
+  final KeptTails keptTails = new KeptTails(this);
 
   /** The version of a heap service's code that the managers have enabled, if it has versions. */
   Note.@Nullable Use use;
@@ -188,7 +189,7 @@ public final class Replicas implements Links.Listener {
   private void depart(Config config, @Nullable Replica replica) {
     int partition = config.partition();
     Position end = parts.state().partition(partition).recoverableEnd();
-    if (end == null || end.index() == 0) {
+    if ((end == null || end.index() == 0) && !mayHoldLostTail(config)) {
       delete(config);
       return;
     }
@@ -201,8 +202,23 @@ public final class Replicas implements Links.Listener {
     if (diverged.contains(partition) || isNewerThan(config)) {
       delete(config);
     } else {
-      parts.managers().askToDelete(partition, () -> delete(config));
+      askToDelete(config);
     }
+  }
+
+  private void askToDelete(Config config) {
+    int partition = config.partition();
+    long committedIndex = parts.log().partition(partition).committedIndex();
+    boolean ready = !mayHoldLostTail(config) || keptTails.mayDrop(partition, committedIndex);
+    parts
+        .managers()
+        .askToDelete(partition, ready ? () -> delete(config) : () -> askToDelete(config));
+  }
+
+  boolean mayHoldLostTail(Config config) {
+    return config.evidence().isWrittenOff(self.node())
+        && config.mayHaveLostTailOf(
+            self.node(), parts.log().partition(config.partition()).summary());
   }
 
   private void retire(Config last) {
@@ -274,9 +290,7 @@ public final class Replicas implements Links.Listener {
       return;
     }
     PartitionLog log = parts.log().partition(config.partition());
-    if (config.hasLostWritesOf(log.summary(), Math.max(commitIndex, log.committedIndex()))
-        || config.mayHaveLostTailOf(
-            self.node(), log.summary(), config.evidence().doubtedOpenings())) {
+    if (config.hasLostWritesOf(log.summary(), Math.max(commitIndex, log.committedIndex()))) {
       onDiverged(config.partition(), true);
     } else if (config.forcedAt() > log.summary().lastTerm()) {
       onDiverged(config.partition(), false);

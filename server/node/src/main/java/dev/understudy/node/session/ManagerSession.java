@@ -332,7 +332,7 @@ public final class ManagerSession implements Managers {
   private ReportMessage.Holding holding(int partition) {
     boolean held = Collections.binarySearch(log.partitions(), partition) >= 0;
     if (!held) {
-      return new ReportMessage.Holding(partition, false, 0, 0, 0, 0, null);
+      return new ReportMessage.Holding(partition, false, 0, 0, 0, null);
     }
     Position end = state.partition(partition).recoverableEnd();
     byte[] note = log.partition(partition).note();
@@ -342,8 +342,6 @@ public final class ManagerSession implements Managers {
         end == null ? 0 : end.term(),
         end == null ? 0 : end.index(),
         log.partition(partition).summary().lastWrittenTerm(),
-        Math.max(
-            log.partition(partition).committedIndex(), state.partition(partition).appliedIndex()),
         note.length == 0 ? null : StoredConfig.fromBytes(note).config());
   }
 
