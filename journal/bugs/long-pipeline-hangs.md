@@ -4,9 +4,12 @@
 
 **Cause.** A synchronous library writes its whole pipeline before it reads. The gateway stopped reading once the socket took no more replies.
 
-**Fix.** `ReadAhead`. While a client takes no replies, the gateway goes on reading its commands, without starting them, into half of its room for commands. If that is full and the client takes no reply for 20 s, the connection closes with a line in the log.
+**Fix.** `ReadAhead`. While a client takes no replies, the gateway goes on reading its commands, without starting them, into half of its room for commands. If that is full and the client takes no byte for 2 minutes, the rest is dropped, and the connection ends once the client has read the replies of what ran.
 Holding the commands costs less than running them and holding their results, whose size is unknown.
 
-**Cost.** Clients that read late can fill half of that room.
+**What failed first.** A second tester broke the first version twice. It reset a client that read slowly but steadily, losing the replies of 14,000 writes, because it judged by Netty's writability and waited only 20 s. And a connection that had found no room never asked again.
+It now judges by when the kernel last sent data, ends without losing a reply, and looks for room every 0.1 s.
+
+**Cost.** Clients that read late can fill half of that room, and other long pipelines then wait for them.
 
 **Test.** `LongPipelineTest`.

@@ -8,6 +8,8 @@
 
 **Fix.** A displaced member is no longer reinstated when it registers, but when the partition is reviewed, by one rule: with no member left, it takes a sure one, or all of them. A write-off or damage ends the wait for a disk, and `status` names only those that are still away.
 
+**What that missed.** The next tester lost writes again, with the intact volume on the node that started blank first. Its note had been dropped, since the other two could still have committed without it. It cannot be a member again, but the note now stays until a primary's proposal, and its disk is awaited and then heard as a voucher.
+
 **Cost.** After a power loss and a late mount, a partition waits for each of its last members' volumes, or for `write-off` or `recover`.
 
-**Test.** `LateMountTest.aRebootedVolumeThatReturnsFirstWaitsForTheOthers`.
+**Test.** `LateMountTest.aRebootedVolumeThatReturnsFirstWaitsForTheOthers` and `theVolumeThatWasMissedFirstIsHeardToo`.

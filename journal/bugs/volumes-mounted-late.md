@@ -4,9 +4,9 @@
 
 **Cause.** A start with another disk makes a member lost, and the return of its own disk counted as one more replacement.
 
-**Fix.** The managers keep the last record and mark of a replaced disk, and note the members that were lost only that way. The note ends with the first configuration that allows a commit.
+**Fix.** The managers keep the last record and mark of a replaced disk, and note the members that were lost only that way. Its right to a place ends with the first configuration that allows a commit.
 A noted member whose disk returns is judged as at any restart, and gets its place back in a new term. `status` and the dry run of `recover` say to mount the volume.
 
-**Left.** The member that was replaced first is not noted if the other two could still commit. It catches up as a learner.
+The member that was replaced first is no member again if the other two could still commit. It is [heard](reinstated-image-leads.md), and catches up as a learner.
 
 **Test.** `LateMountTest`.

@@ -42,8 +42,14 @@ public final class Gateway implements AutoCloseable {
    * What a gateway takes from its clients.
    *
    * @param bytes for all open commands, and as much again for results that wait to be sent
+   * @param deafness for how long a client may take no byte while it has more to send than fits
    */
-  public record Limits(int connections, long bytes, Resending resending) {
+  public record Limits(int connections, long bytes, Resending resending, Duration deafness) {
+    /** A slow reader's kernel takes bytes only in steps, which may be most of a minute apart. */
+    public Limits(int connections, long bytes, Resending resending) {
+      this(connections, bytes, resending, Duration.ofMinutes(2));
+    }
+
     public static Limits of(int connections, Resending resending) {
       return new Limits(
           connections, Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8), resending);
@@ -155,12 +161,7 @@ public final class Gateway implements AutoCloseable {
                 new RedisDecoder(true),
                 assembler,
                 new Session(
-                    channel,
-                    assembler,
-                    loop.cluster(),
-                    loop.catalog(),
-                    loop.budget(),
-                    limits.resending()));
+                    channel, assembler, loop.cluster(), loop.catalog(), loop.budget(), limits));
       }
       loop.cluster()
           .environment()

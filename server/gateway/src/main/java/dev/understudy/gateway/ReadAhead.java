@@ -1,54 +1,71 @@
 package dev.understudy.gateway;
 
 import dev.understudy.env.Environment;
-import java.util.function.LongSupplier;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.time.Duration;
 
 /**
  * Reads on for a client that takes no replies. A synchronous library writes its whole pipeline
  * first, and would otherwise wait for the gateway while the gateway waits for it.
  */
 final class ReadAhead {
-  private static final long PATIENCE_NANOS = 20_000_000_000L;
+  private static final long LOOK_AGAIN_NANOS = 100_000_000L;
 
   /** A connection that holds less is not what has filled the room. */
   private static final long MODEST_BYTES = 1 << 20;
 
   private final Environment env;
+  private final EpollSocketChannel channel;
   private final Budget.Pool commands;
-  private final LongSupplier answered;
-  private final Runnable onDeadlock;
-  private boolean stuck;
-  private boolean watching;
+  private final Duration deafness;
+  private final Reader reader;
+  private long movedNanos;
+  private boolean looking;
 
-  ReadAhead(Environment env, Budget.Pool commands, LongSupplier answered, Runnable onDeadlock) {
+  /** The connection that it reads for. */
+  interface Reader {
+    /** Should ask {@link #goesOn} again, since others may have made room. */
+    void lookAgain();
+
+    void onDeadlock();
+  }
+
+  ReadAhead(
+      Environment env,
+      EpollSocketChannel channel,
+      Budget.Pool commands,
+      Duration deafness,
+      Reader reader) {
     this.env = env;
+    this.channel = channel;
     this.commands = commands;
-    this.answered = answered;
-    this.onDeadlock = onDeadlock;
+    this.deafness = deafness;
+    this.reader = reader;
   }
 
-  /** Whether to read although no command can start, with so many bytes of them waiting. */
-  boolean goesOn(boolean takesReplies, long waitingBytes) {
-    boolean room = commands.isUnderHalf();
-    stuck = !takesReplies && !room && waitingBytes >= MODEST_BYTES;
-    watch();
-    return !takesReplies && room;
+  /** Whether to read although no reply can be sent, with so many bytes of commands waiting. */
+  boolean goesOn(long waitingBytes) {
+    if (commands.isUnderHalf()) {
+      movedNanos = env.nanos();
+      return true;
+    }
+    if (!looking) {
+      looking = true;
+      env.schedule(LOOK_AGAIN_NANOS, () -> look(waitingBytes));
+    }
+    return false;
   }
 
-  private void watch() {
-    if (stuck && !watching) {
-      watching = true;
-      long before = answered.getAsLong();
-      env.schedule(
-          PATIENCE_NANOS,
-          () -> {
-            watching = false;
-            if (stuck && answered.getAsLong() == before) {
-              onDeadlock.run();
-            } else {
-              watch();
-            }
-          });
+  /** A slow reader leaves the socket unwritable for long, but the kernel sees it take bytes. */
+  private void look(long waitingBytes) {
+    looking = false;
+    if (waitingBytes >= MODEST_BYTES
+        && channel.isActive()
+        && env.nanos() - movedNanos >= deafness.toNanos()
+        && channel.tcpInfo().lastDataSent() >= deafness.toMillis()) {
+      reader.onDeadlock();
+    } else {
+      reader.lookAgain();
     }
   }
 }

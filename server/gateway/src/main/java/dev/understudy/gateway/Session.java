@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class Session extends ChannelInboundHandlerAdapter
-    implements SendBudget.Client, FailedKeys.Pipeline, Budget.ResultHolder {
+    implements SendBudget.Client, FailedKeys.Pipeline, Budget.ResultHolder, ReadAhead.Reader {
   /** Enough that the commands which gather during a failover all start at its end. */
   static final int MAX_PIPELINED_COMMANDS = 8192;
 
@@ -151,16 +151,16 @@ final class Session extends ChannelInboundHandlerAdapter
       Connection cluster,
       Catalog catalog,
       Budget budget,
-      Resending resending) {
+      Gateway.Limits limits) {
     this.channel = channel;
     this.assembler = assembler;
     this.cluster = cluster;
     this.catalog = catalog;
     this.budget = budget;
-    housekeeping = new Housekeeping(cluster, catalog, resending);
+    housekeeping = new Housekeeping(cluster, catalog, limits.resending());
     failedKeys = new FailedKeys(cluster.environment(), this);
     readAhead =
-        new ReadAhead(cluster.environment(), budget.commands, this::answered, this::onDeadlock);
+        new ReadAhead(cluster.environment(), channel, budget.commands, limits.deafness(), this);
   }
 
   @Override
@@ -195,13 +195,22 @@ final class Session extends ChannelInboundHandlerAdapter
     if (!hasRoom()) {
       failedKeys.onBacklog();
     }
-    boolean ahead = readAhead.goesOn(takesReplies(), unstartedBytes);
+    boolean ahead = farewell == null && !takesReplies() && readAhead.goesOn(unstartedBytes);
     channel.config().setAutoRead(hasRoom() || ahead || farewell != null);
   }
 
-  private void onDeadlock() {
+  @Override
+  public void lookAgain() {
+    flushSoon();
+  }
+
+  /** The client can then finish writing, and read a reply to every command that has run. */
+  @Override
+  public void onDeadlock() {
+    String reason = "the client reads no replies, and has sent more than the gateway can hold";
+    cluster.environment().log(Environment.Level.WARN, "ends a connection: " + reason);
+    end(Replies.Failure.notRun(true, reason));
     drain();
-    reject("it reads no replies, and has sent more commands than the gateway can hold");
   }
 
   private boolean hasRoom() {

@@ -1,15 +1,20 @@
 package dev.understudy.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** A synchronous library writes its whole pipeline before it reads any reply. */
 class LongPipelineTest extends GatewayFixture {
   private static final String TEXT = "x".repeat(10_000);
+  private static final String REPLY = "[d, " + TEXT + "]";
   private static final long ROOM_BYTES = 128 << 20;
 
   LongPipelineTest() throws IOException {
@@ -21,27 +26,57 @@ class LongPipelineTest extends GatewayFixture {
   void oneThatFitsInTheGatewayIsAnswered() throws IOException {
     echo();
     try (RespClient client = new RespClient(cluster.startGateway(ROOM_BYTES))) {
-      for (int i = 0; i < 5000; i++) {
-        client.send("DOCS.PUT d " + TEXT);
-      }
+      write(client, 5000);
 
-      assertEquals(5000, Collections.frequency(client.read(5000), "[d, " + TEXT + "]"));
+      assertEquals(5000, Collections.frequency(client.read(5000), REPLY));
+    }
+  }
+
+  /** Each alone fits, and the last must go on when the others have made room. */
+  @Test
+  void severalAtOnceAreAnsweredInTurn() throws Exception {
+    echo();
+    Gateway roomy = cluster.startGateway(ROOM_BYTES);
+    try (RespClient first = new RespClient(roomy);
+        RespClient second = new RespClient(roomy)) {
+      write(first, 5000);
+      CompletableFuture<Void> written = CompletableFuture.runAsync(() -> write(second, 5000));
+      Thread.sleep(2000);
+
+      assertEquals(5000, Collections.frequency(first.read(5000), REPLY));
+      written.get();
+      assertEquals(5000, Collections.frequency(second.read(5000), REPLY));
     }
   }
 
   @Test
-  void aLongerOneIsClosedAndLeavesOthersTheirRoom() throws IOException {
-    echo();
-    RespClient client = connect();
+  void aLongerOneEndsWithAReplyToEveryCommandThatRan() throws IOException {
+    AtomicInteger ran = new AtomicInteger();
+    cluster.script =
+        call -> {
+          ran.incrementAndGet();
+          call.returns(call.arguments.toString());
+        };
+    Gateway.Limits limits =
+        new Gateway.Limits(9, BUDGET_BYTES, Resending.NEEDS_IDS, Duration.ofSeconds(2));
+    try (RespClient client = new RespClient(cluster.startGateway(limits))) {
+      write(client, 10_000);
 
-    assertThrows(
-        IOException.class,
-        () -> {
-          for (int i = 0; i < 100_000; i++) {
-            client.send("DOCS.PUT d " + TEXT);
-          }
-        });
+      List<String> replies = client.readAll();
 
-    assertEquals("[e, x]", connect().ask("DOCS.PUT e x"));
+      assertStarts("-UNKNOWN the client reads no replies", replies.get(replies.size() - 1));
+      assertEquals(ran.get(), Collections.frequency(replies, REPLY));
+      assertEquals(ran.get() + 1, replies.size());
+    }
+  }
+
+  private static void write(RespClient client, int commands) {
+    try {
+      for (int i = 0; i < commands; i++) {
+        client.send("DOCS.PUT d " + TEXT);
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 }

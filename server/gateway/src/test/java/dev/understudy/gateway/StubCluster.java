@@ -135,12 +135,12 @@ final class StubCluster implements AutoCloseable {
   }
 
   Gateway startGateway(long budgetBytes) {
+    return startGateway(new Gateway.Limits(100, budgetBytes, Resending.NEEDS_IDS));
+  }
+
+  Gateway startGateway(Gateway.Limits limits) {
     gateways.add(
-        new Gateway(
-            List.of(connect()),
-            new Address("127.0.0.1", 0),
-            Security.LOOPBACK,
-            new Gateway.Limits(100, budgetBytes, Resending.NEEDS_IDS)));
+        new Gateway(List.of(connect()), new Address("127.0.0.1", 0), Security.LOOPBACK, limits));
     return gateways.get(gateways.size() - 1);
   }
 

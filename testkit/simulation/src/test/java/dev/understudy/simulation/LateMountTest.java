@@ -88,6 +88,43 @@ class LateMountTest {
     }
   }
 
+  /** The others could still have committed without it, so it cannot be a member again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theVolumeThatWasMissedFirstIsHeardToo(boolean acrossARebuild) {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      int intact = story.backups().get(0);
+      List<Integer> old = List.of(story.primary(), story.backups().get(1));
+      story.run(ofSeconds(1));
+      story.cluster.managers.forEach(manager -> manager.hold(Machine::kill));
+      List<Drive.Snapshot> images = images(story);
+      story.client.append("after the images");
+      story.cluster.nodes.forEach(node -> node.hold(Machine::powerLoss));
+      Drive.Snapshot volume = story.image(intact);
+      story.leaveTheModel();
+      story.cluster.managers.forEach(Host::release);
+      for (int node : List.of(intact, old.get(0), old.get(1))) {
+        story.wipe(node);
+        story.start(node);
+        story.start(node);
+        story.run(ofMillis(1500));
+      }
+      if (acrossARebuild) {
+        rebootWithoutOneManager(story);
+        story.awaitEvent(decided(Event.Kind.LAID_OUT));
+      }
+
+      old.forEach(node -> story.rollBack(node, images.get(node)));
+      old.forEach(story::start);
+      story.assertWaits(ofSeconds(20));
+      story.rollBack(intact, volume);
+      story.start(intact);
+
+      assertEquals(List.of("before", "after the images"), story.client.bodies());
+    }
+  }
+
   /** One manager stays away at the reboot, so the others rebuild unasked. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -227,13 +227,18 @@ final class Draft {
     }
   }
 
-  /** Gives a displaced member its place again, in a new term. */
+  /** Gives a displaced member its place again in a new term, or its vote if it was outrun. */
   void reinstate(Member member) {
     displaced.remove(member);
     forget(member.node());
     removeLearner(member.node());
-    members.add(member);
-    members.sort(Comparator.comparingInt(Member::node));
+    if (member.isLost()) {
+      formers.add(member.asDoubted());
+      vouchers.add(member.node());
+    } else {
+      members.add(member);
+      members.sort(Comparator.comparingInt(Member::node));
+    }
     vacate();
   }
 
@@ -348,8 +353,11 @@ final class Draft {
   }
 
   Notes notes() {
-    boolean outrun = displaced.isEmpty() || config().allowsCommits();
-    return new Notes(partition, outgoing, outrun ? List.of() : List.copyOf(displaced));
+    boolean outrun = !displaced.isEmpty() && config().allowsCommits();
+    return new Notes(
+        partition,
+        outgoing,
+        outrun ? displaced.stream().map(Member::asLost).toList() : List.copyOf(displaced));
   }
 
   Config config() {

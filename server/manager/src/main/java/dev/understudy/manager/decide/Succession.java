@@ -52,9 +52,10 @@ final class Succession {
   private void reinstateReturned(Draft draft) {
     List<Member> displaced = draft.displaced();
     List<Member> back = Facts.those(displaced, each -> facts.view(each).life().sameDisk(each));
-    if (!draft.members().isEmpty()
-        || back.size() == displaced.size()
-        || Facts.any(back, facts::isSure)) {
+    List<Member> last = Facts.those(back, each -> !each.isLost());
+    if (!draft.members().isEmpty() || Facts.any(last, facts::isSure)) {
+      last.forEach(draft::reinstate);
+    } else if (!last.isEmpty() && back.size() == displaced.size()) {
       back.forEach(draft::reinstate);
     }
   }

@@ -223,7 +223,7 @@ final class Census {
             .filter(config -> !rebuilt.isLatest(config, displacedIn(config)))
             .flatMap(
                 config -> Stream.concat(config.members().stream(), displacedIn(config).stream()))
-            .anyMatch(member -> !images.contains(member.node()));
+            .anyMatch(member -> !member.isLost() && !images.contains(member.node()));
   }
 
   int answered() {

@@ -152,7 +152,7 @@ final class Recoveries {
     List<Integer> nodes = Wait.withoutTheirDisks(partition, state);
     return nodes.isEmpty()
         ? ""
-        : " Every write is on the disk that %s had before; if it was only not mounted, restart with it instead."
+        : " Later writes may be on the disk that %s had before; if it was only not mounted, restart with it instead."
             .formatted(Wait.names(nodes, " or "));
   }
 

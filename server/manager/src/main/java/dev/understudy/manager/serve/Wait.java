@@ -69,9 +69,13 @@ record Wait(Cause cause, List<Integer> absent) {
         : new Wait(Cause.STATE_ABSENT, holders);
   }
 
-  /** The displaced members that still have another disk. */
+  /** The displaced members that still have another disk, if their return would help. */
   static List<Integer> withoutTheirDisks(int partition, ClusterState state) {
-    return state.notes(partition).displaced().stream()
+    List<Member> displaced = state.notes(partition).displaced();
+    if (displaced.stream().allMatch(Member::isLost)) {
+      return List.of();
+    }
+    return displaced.stream()
         .filter(each -> !state.entry(each.node()).record().life().sameDisk(each))
         .map(Member::node)
         .toList();

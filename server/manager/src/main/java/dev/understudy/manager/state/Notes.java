@@ -8,8 +8,8 @@ import java.util.List;
  * What the managers remember of a partition beyond its configuration.
  *
  * @param outgoing the member that a learner is to replace, or {@link NodeIds#NONE}
- * @param displaced the members that were lost only by starting with another disk, and without which
- *     nothing can have been committed since
+ * @param displaced the members that were lost only by starting with another disk, since the last
+ *     proposal. One that the others may have committed without has {@link Member#LOST} as its boot.
  */
 public record Notes(int partition, int outgoing, List<Member> displaced) {
   public Notes(int partition, int outgoing) {

@@ -62,9 +62,12 @@ public final class RebuiltState {
         && last.members().stream().allMatch(each -> answers(last, each.node(), each.disk()))
         && (last.members().isEmpty()
             || last.learners().stream().allMatch(each -> answers(last, each.node(), each.disk())))
-        && displaced.stream()
-            .filter(each -> disks.getOrDefault(each.node(), NO_DISK).id == each.disk())
-            .allMatch(each -> answers(last, each.node(), each.disk()));
+        && displaced.stream().allMatch(each -> each.isLost() || !isBackHarmed(last, each));
+  }
+
+  private boolean isBackHarmed(Config last, Member displaced) {
+    return disks.getOrDefault(displaced.node(), NO_DISK).id == displaced.disk()
+        && !answers(last, displaced.node(), displaced.disk());
   }
 
   private boolean answers(Config last, int node, long disk) {
@@ -82,7 +85,11 @@ public final class RebuiltState {
     boolean latest = isLatest(last, displaced);
     batch.configs.add(after(last, latest, forgotten));
     if (latest && !displaced.isEmpty()) {
-      List<Member> doubted = displaced.stream().map(Member::asDoubted).toList();
+      List<Member> doubted =
+          displaced.stream()
+              .filter(each -> !isBackHarmed(last, each))
+              .map(each -> each.isLost() ? each : each.asDoubted())
+              .toList();
       batch.notes.add(new Notes(last.partition(), NodeIds.NONE, doubted));
     }
   }
