@@ -3,10 +3,12 @@
 **Found by** seeds 940003239 (one copy beside a second machine) and 940017959 (P4) of `d25bd863`. Links lose 2% of their packets and add 20 ms, under writes of up to 2 MB or 250 requests a second.
 
 **Cause.** Heartbeats waited for seconds behind entries, so live nodes complained of each other again and again. Complaints through 3 s counted as a lasting cut, and the partition went on alone.
-Each complaint also made the last two nodes swap roles, and every new term added retried writes to the queue.
+Each complaint also made the last two nodes swap roles, and every new term added retried writes to the queue. Or it cost the only stand-in its place for 2 s.
 
-**Fix.** Only a [survey](../surveys.md) makes a live machine absent. Where there is no third machine, the two swap only once a survey has missed.
+**Fix.** Only a [survey](../surveys.md) makes a live machine absent. Where there is no third machine, the two swap only once a survey has missed, and a cut keeps a stand-in out only after three.
 In eight runs of two such nodes after an outage of 10 s, the longest wait fell from 23 s to 16 s, the outage included.
+
+Dropping no stand-in for a cut was not enough: the primary dropped it as overdue, and the cut's penalty then kept it out.
 
 **What remains** is load beyond what the link carries. In seed 950006263 of `014d4fa8`, which has the same workload as the first, a stand-in received 2.9 MB in 8.3 s. That is 350 KB/s, where the clients offer about 750.
 Such writes now wait, and stay on two machines. `OpenScenariosTest.largeWritesOnLossyLinksAreSavedInTime` is expected to fail.
@@ -15,4 +17,4 @@ Seed 61321814 of 6434e623 is of this kind too. Its links lose 2%, one partition 
 
 **Cost.** A primary that is cut from the only other machine, and from its clients, is replaced 2 s later.
 
-**Tests.** `GoingAloneTest.aFullLinkThatLosesPacketsIsNoCut`, `CutNodesTest.aShortCutBetweenTheLastTwoMovesNoRole`, and `OpenScenariosTest.aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks`.
+**Tests.** `GoingAloneTest.aFullLinkThatLosesPacketsIsNoCut`, `CutNodesTest.aShortCutBetweenTheLastTwoMovesNoRole`, the two tests after it, and `OpenScenariosTest.aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks`.

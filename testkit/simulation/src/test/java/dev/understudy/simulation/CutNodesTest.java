@@ -90,6 +90,38 @@ class CutNodesTest {
     }
   }
 
+  @Test
+  void norDoesItCostTheOnlyStandInItsPlace() {
+    try (Story story = new Story(1, "fleet.replicas", 2)) {
+      story.client.append("before");
+      int backup = story.backups().get(0);
+      int spare = 3 - story.primary() - backup;
+      Runnable heal = cut(story, story.primary(), spare);
+      story.stop(backup, Machine::kill);
+      story.awaitEvent(Seen.decided(Event.Kind.CUT));
+      story.run(ofMillis(100));
+      assertEquals(1, story.config().learners().size());
+      heal.run();
+      assertEquals(2L, story.client.append("after"));
+    }
+  }
+
+  /** The primary itself asks to drop it, before the surveys have given it up. */
+  @Test
+  void norDoesItKeepOutTheOnlyOneThatCouldBe() {
+    try (Story story = new Story(1, "fleet.replicas", 2)) {
+      story.client.append("before");
+      int backup = story.backups().get(0);
+      int spare = 3 - story.primary() - backup;
+      cut(story, story.primary(), spare);
+      story.stop(backup, Machine::kill);
+      story.await(() -> !story.config().learners().isEmpty());
+      story.await(() -> story.config().learners().isEmpty());
+      story.run(ofMillis(500));
+      assertEquals(1, story.config().learners().size());
+    }
+  }
+
   /** Each is outvoted by the other two in its turn, and is back a moment later. */
   @ParameterizedTest
   @CsvSource({"29, 1, 3222", "362, 4, 19019", "1, 4, 0", "2, 4, 3000", "3, 4, 19000"})

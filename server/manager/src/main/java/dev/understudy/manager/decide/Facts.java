@@ -104,11 +104,15 @@ final class Facts {
     following.strike(Backoff.key(draft.partition, node));
   }
 
+  /** The same as {@link #mayFollowAtNanos}, but for any cut. */
+  long mayFollowDespiteCutAtNanos(Draft draft, int node) {
+    return following.untilNanos(Backoff.key(draft.partition, node));
+  }
+
   /** When the node may next follow this partition's primary. */
   long mayFollowAtNanos(Draft draft, int node) {
     return Math.max(
-        following.untilNanos(Backoff.key(draft.partition, node)),
-        cuts.untilNanos(draft.primary().node(), node));
+        mayFollowDespiteCutAtNanos(draft, node), cuts.untilNanos(draft.primary().node(), node));
   }
 
   /** When the node was last seen to fail this partition's primary, or 0. */
@@ -149,6 +153,14 @@ final class Facts {
 
   boolean isOutOfReach(Draft draft, NodeView view) {
     return surveyed(draft, view) == Surveys.Result.OUT_OF_REACH;
+  }
+
+  /** Whether any machine is alive besides that node's and the primary's. */
+  boolean hasThirdMachine(Draft draft, NodeView other) {
+    List<Integer> ends =
+        List.of(NodeIds.machine(other.node()), NodeIds.machine(draft.primary().node()));
+    return fleet.views().stream()
+        .anyMatch(view -> view.health().isAlive() && !ends.contains(NodeIds.machine(view.node())));
   }
 
   /** The best of some candidates, of which there must be one. */

@@ -113,7 +113,12 @@ final class StandIns {
         && view.health().isAlive()
         && !fleet.isMute(view)
         && !leavesFirst(view, draft)
-        && !facts.isCutFromPrimary(draft, learner.node());
+        && (!facts.isCutFromPrimary(draft, learner.node()) || isOnlyHope(view, draft));
+  }
+
+  /** Its link may be merely full, and dropping it would let no other machine try. */
+  private boolean isOnlyHope(NodeView view, Draft draft) {
+    return isCandidate(view, draft) && !facts.hasThirdMachine(draft, view);
   }
 
   private static boolean isElsewhere(int node, Draft draft) {
@@ -206,7 +211,11 @@ final class StandIns {
         view ->
             isCandidate(view, draft)
                 && !draft.isHolder(view.node())
-                && facts.hasPassed(facts.mayFollowAtNanos(draft, view.node()), draft);
+                && facts.hasPassed(
+                    isOnlyHope(view, draft)
+                        ? facts.mayFollowDespiteCutAtNanos(draft, view.node())
+                        : facts.mayFollowAtNanos(draft, view.node()),
+                    draft);
     Predicate<NodeView> sound =
         possible.and(
             view ->

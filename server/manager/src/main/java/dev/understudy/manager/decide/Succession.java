@@ -181,7 +181,7 @@ final class Succession {
             each -> !isGone(each, draft) && facts.isCutFromPrimary(draft, each.node()));
     return !cutOff.isEmpty()
         && (cutOff.size() > 1
-            || (isWithoutStandIn(draft) && mayDoBetter(cutOff.get(0), draft))
+            || (isWithoutStandIn(draft) && mayDoBetter(facts.view(cutOff.get(0)), draft))
             || facts.cuts.count(primary) > 2 * facts.cuts.count(cutOff.get(0).node()));
   }
 
@@ -193,13 +193,8 @@ final class Succession {
    * The other end may reach a third machine, or the clients. If the two need each other and their
    * link is only full, a new term would add to what it must carry.
    */
-  private boolean mayDoBetter(Member other, Draft draft) {
-    List<Integer> ends =
-        List.of(NodeIds.machine(other.node()), NodeIds.machine(draft.primary().node()));
-    return facts.isMissed(draft, facts.view(other))
-        || facts.fleet.views().stream()
-            .anyMatch(
-                view -> view.health().isAlive() && !ends.contains(NodeIds.machine(view.node())));
+  private boolean mayDoBetter(NodeView other, Draft draft) {
+    return facts.isMissed(draft, other) || facts.hasThirdMachine(draft, other);
   }
 
   /**
