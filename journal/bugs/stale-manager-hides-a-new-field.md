@@ -11,4 +11,8 @@ the gateway and `call` then give `UNKNOWN` for a result with parts that they do 
 
 **Cost.** Without a leader, a new client asks every manager before it starts, which takes 0.4 s for each silent one. A gateway or `call` of 6434e623 is not told, and behaves as before.
 
-**Test.** `StaleManagerTest`.
+**Still open.** A later tester lost most managers in the middle of an upgrade. Until there was a leader again, every result with a new field got `UNKNOWN`: 23 reads of 60, where 6434e623 left the field out.
+A mistyped command with an id then gets `UNKNOWN` too. The lone manager cannot tell dead peers from a cut behind which the upgrade has ended, so believing it would bring the wrong answer back.
+The remedy is to ask the node that answered for its own schema, which takes a new message and was not built.
+
+**Tests.** `StaleManagerTest`; `NewVersionTest.anUpgradedNodesResultsAreGivenWhileTheManagersHaveNoLeader` is expected to fail.

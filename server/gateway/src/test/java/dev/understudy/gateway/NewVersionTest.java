@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NewVersionTest extends GatewayFixture {
   static final class Later {
@@ -45,6 +46,16 @@ class NewVersionTest extends GatewayFixture {
   void aFieldOfAVersionThatIsNotYetEnabledFailsNoCall() throws Exception {
     cluster.script = NewVersionTest::returnLaterPage;
     assertEquals("[title, t]", connect().ask("DOCS.GET d"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a manager without a leader cannot tell whether the upgrade has ended",
+      withExceptions = AssertionError.class)
+  void anUpgradedNodesResultsAreGivenWhileTheManagersHaveNoLeader() throws Exception {
+    cluster.script = NewVersionTest::returnLaterPage;
+    cluster.managerHasLeader = false;
+    assertStarts("[title, t", connect().ask("DOCS.GET d"));
   }
 
   @Test

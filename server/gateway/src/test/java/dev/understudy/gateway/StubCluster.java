@@ -46,6 +46,7 @@ final class StubCluster implements AutoCloseable {
 
   volatile Consumer<Call> script = calls::add;
   volatile boolean managerAnswers = true;
+  volatile boolean managerHasLeader = true;
   volatile long clockStepMillis;
 
   private final Address address;
@@ -163,7 +164,8 @@ final class StubCluster implements AutoCloseable {
       } else if (message instanceof RouteMessage.Lookup) {
         channel.send(new RouteMessage.Found(List.of()));
       } else if (managerAnswers) {
-        channel.send(new RouteMessage.Overview(1, env.wallMillis(), schema.encode()));
+        var overview = new RouteMessage.Overview(1, env.wallMillis(), schema.encode());
+        channel.send(managerHasLeader ? overview : new RouteMessage.Stale(overview));
       }
     }
 
