@@ -16,4 +16,6 @@
 
 **Cost.** Static fields begin anew, and the old classes stay while their threads run. So the pause between reloads doubles.
 
-**Test.** `ReloadingServiceTest`.
+**Still open.** A heap partition whose reads alone need the class keeps dropping them, as a run on real processes showed. Moving its state inside a read would race with later writes if that read were dropped.
+
+**Test.** `ReloadingServiceTest`, in which that case is expected to fail.

@@ -1,5 +1,6 @@
 package dev.understudy.process.code;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** A node's service outlives a static initialiser that fails for a passing reason. */
@@ -105,6 +107,18 @@ public class ReloadingServiceTest {
     ((Versions) host("OnHeap")).onAdmitted();
 
     assertEquals(3, count(host("OnHeap").open(UNUSED), "k"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A read that fails does not have a heap state loaded anew",
+      withExceptions = AssertionError.class)
+  void aHeapServicesLaterReadsGetTheNewClasses() throws IOException {
+    StateMachine partition = host("OnHeap").open(UNUSED);
+    TROUBLE.set(ReloadingServiceTest::findTheHeapFull);
+    assertThrows(OutOfMemoryError.class, () -> count(partition, "k"));
+
+    assertDoesNotThrow(() -> count(partition, "k"));
   }
 
   @Test
