@@ -24,6 +24,7 @@ They do not go back for a mere tail: after an ordinary blackout that would trade
 copies kept. `writesSinceAWriteOffDoNotCostTheEarlierOnes` is expected to fail.
 
 **Cost.** After a blackout and a write-off, a returning node may raise that alarm for entries that were never acknowledged. No command reads the file or puts its entries back.
+Each file takes two syncs before the node can stand in. With syncs of 0.8 s, explored seed 772404 then misses P4.
 
 **Tests.** In `OldDiskTest`: `anOldImageBesideAWrittenOffNodeLosesNothingOnceThatReturns`, `aPartitionOnOneMachineGoesBackToo`, `aWrittenOffNodeKeepsAlsoTheLostWriteOfItsLastMoment`,
 `theLastMomentsWriteIsKeptAndItsNodeGoesOn`, `nodesThatAreWrittenOffAfterABlackoutRejoinWithTailsThatNobodyWasPromised` and `anOperatorCanChooseTheWrittenOffHistory`.
