@@ -122,6 +122,21 @@ class CutNodesTest {
     }
   }
 
+  /** A firewall may let only the other end dial, which it does once it is named. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aMachineThatCannotBeGreetedIsStillTriedNowAndThen(int minCopies) {
+    try (Story story = new Story(1, "fleet.replicas", 2, "settings.min_copies", minCopies)) {
+      int backup = story.backups().get(0);
+      cut(story, story.primary(), 3 - story.primary() - backup);
+      story.stop(backup, Machine::kill);
+      story.client.sendAppend("alone, or not at all");
+      story.run(ofSeconds(30));
+      story.await(() -> story.config().learners().isEmpty());
+      story.await(() -> !story.config().learners().isEmpty());
+    }
+  }
+
   /** Each is outvoted by the other two in its turn, and is back a moment later. */
   @ParameterizedTest
   @CsvSource({"29, 1, 3222", "362, 4, 19019", "1, 4, 0", "2, 4, 3000", "3, 4, 19000"})

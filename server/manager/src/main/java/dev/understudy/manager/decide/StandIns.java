@@ -24,6 +24,8 @@ final class StandIns {
   /** The most that any penalty keeps a node from a partition which has no better one. */
   private static final long RETRY_NANOS = 2_000_000_000L;
 
+  private static final int ROUNDS_PER_TRY = 5;
+
   private final Facts facts;
   private final Suspicions suspicions;
   private final InheritedWaits waits;
@@ -136,6 +138,10 @@ final class StandIns {
     if (chosen == null || hasFailed(chosen.node(), draft)) {
       chosen = retry(draft, chosen);
     }
+    // Such a try would take the offer to go on alone away from a write that waits for it.
+    if (chosen == null && (draft.solo == Config.Solo.TAKEN || facts.state.plan().minCopies() > 1)) {
+      chosen = retryOutOfReach(draft);
+    }
     if (chosen == null) {
       facts.agenda.reached("manager: no node can stand in");
     } else {
@@ -192,6 +198,25 @@ final class StandIns {
     if (chosen != null) {
       facts.letFollow(draft, chosen.node());
     }
+    return chosen;
+  }
+
+  /** A firewall may let only the other end dial, which it does once it is named. */
+  private @Nullable NodeView retryOutOfReach(Draft draft) {
+    int rounds = facts.surveys.rounds(draft.primary().node());
+    if (rounds % ROUNDS_PER_TRY != 0) {
+      return null;
+    }
+    List<NodeView> unreached =
+        fleet.views().stream()
+            .filter(view -> view.health() == Health.UP && !draft.isHolder(view.node()))
+            .filter(view -> facts.isOutOfReach(draft, view))
+            .toList();
+    if (unreached.isEmpty()) {
+      return null;
+    }
+    NodeView chosen = unreached.get(rounds / ROUNDS_PER_TRY % unreached.size());
+    facts.letFollow(draft, chosen.node());
     return chosen;
   }
 

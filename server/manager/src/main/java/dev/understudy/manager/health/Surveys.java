@@ -152,6 +152,12 @@ public final class Surveys {
         : Result.MISSED;
   }
 
+  /** How many answers the primary has given since it began to lack a machine. */
+  public int rounds(int primary) {
+    Outlook outlook = byPrimary.get(primary);
+    return outlook == null ? 0 : outlook.rounds;
+  }
+
   /** A try says nothing of a machine that has restarted since, or was silent to all. */
   private @Nullable Try lastTry(Outlook outlook, NodeView view) {
     Try last = outlook.byMachine.get(NodeIds.machine(view.node()));
