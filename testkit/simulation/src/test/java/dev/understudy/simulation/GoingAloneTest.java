@@ -10,6 +10,8 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.operations.OperatorMessage.Recover;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.report.ReportMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -138,6 +140,29 @@ class GoingAloneTest {
           .filter(node -> node.rack() != story.node(last).rack())
           .forEach(node -> node.degradeNetwork(0.4, ofMillis(20)));
       assertEquals(2L, story.client.append("x".repeat(500_000)));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "reads wait for a floor, and only a write makes it go on alone",
+      withExceptions = AssertionError.class)
+  void aRecoveredPartitionOnTheLastMachineCanBeRead() {
+    try (Story story = new Story(1)) {
+      List<Integer> members = List.of(story.primary(), story.backups().get(1));
+      int source = story.backups().get(0);
+      story.client.append("kept");
+      // A write whose outcome is open would make the read wait for a commit, and so go on alone.
+      story.run(ofSeconds(3));
+      story.stop(source, Machine::powerLoss);
+      story.client.append("lost");
+      members.forEach(member -> story.stop(member, Machine::powerLoss));
+      story.start(source);
+      story.run(ofSeconds(10));
+      StoryOperator operator = new StoryOperator(story);
+      Recovery offer = operator.ask(new Recover(0, 0), Recovery.class);
+      operator.ask(new Recover(0, offer.version()), Recovery.class);
+      assertEquals(List.of("kept"), story.client.bodies());
     }
   }
 
