@@ -16,7 +16,7 @@ stayed on one copy for good, or with `min_copies = 2` never served. No disk had 
 We first meant to judge by B's stored configuration alone. That takes the tail of any primary that dies first in a rolling power loss for a lost write.
 
 **Going back.** If B has committed entries that the history lacks, and no write has been saved since, the managers stop the partition and restart it from B's copy, as they do
-for a history that a rebuild missed. Every node that is named or was written off must have answered, since the restart gives their copies up.
+for a history that a rebuild missed. Every node that is named or was written off must have answered from its own disk (`aWrittenOffNodeOnAnotherDiskHasNotReturned`), since the restart gives their copies up.
 It goes by the node's report of a conflict. At first it went by the recorded openings, and a tester showed that a primary with no second machine never records them.
 They do not go back for a mere tail: after an ordinary blackout that would trade intact copies for one, and gain nothing.
 

@@ -74,7 +74,11 @@ public record Config(
    *
    * @param floorTerm the term of the floor at that time
    */
-  public record WrittenOff(int node, long floorTerm) {
+  public record WrittenOff(int node, long disk, long floorTerm) {
+    public boolean isOf(Member life) {
+      return life.node() == node && life.disk() == disk;
+    }
+
     /** Whether that term can have begun without this node's answer. */
     public boolean precedes(EntryId opening) {
       return floorTerm < opening.term();

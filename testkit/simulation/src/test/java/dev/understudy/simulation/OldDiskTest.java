@@ -508,4 +508,27 @@ class OldDiskTest {
       assertTrue(story.client.bodies().contains("after it"));
     }
   }
+
+  /** Its own disk may hold more than the one that has returned. */
+  @Test
+  void aWrittenOffNodeOnAnotherDiskHasNotReturned() {
+    try (Story story = new Story(1)) {
+      int old = story.backups().get(0);
+      List<Integer> others = List.of(story.primary(), story.backups().get(1));
+      story.client.append("in the image");
+      Drive.Snapshot image = story.image(old);
+      writeUnseenByManagers(story);
+      story.run(ofSeconds(1));
+      others.forEach(node -> story.stop(node, Machine::powerLoss));
+      rollBackAndStart(story, List.of(old), List.of(image));
+      story.run(ofSeconds(10));
+      story.leaveTheModel();
+      others.forEach(new StoryOperator(story)::writeOff);
+      story.run(ofSeconds(5));
+      story.node(others.get(1)).wipe();
+      others.forEach(story::start);
+      story.run(ofSeconds(20));
+      assertEquals(0, story.config().forcedAt());
+    }
+  }
 }

@@ -184,7 +184,7 @@ final class Draft {
     if (!writtenOff.isEmpty()) {
       writtenOff =
           writtenOff.stream()
-              .filter(each -> !isMember(each.node()))
+              .filter(each -> members.stream().noneMatch(each::isOf))
               .filter(each -> doubtedOpenings.stream().anyMatch(each::precedes))
               .toList();
     }
@@ -244,11 +244,12 @@ final class Draft {
 
   /** Loses a node whose disk may yet return, with writes that nobody else has any more. */
   void writeOff(int node) {
-    if (isMember(node) || vouchers.contains(node)) {
+    Member voter = Member.on(node, isMember(node) ? members : vouchers());
+    if (voter != null) {
       writtenOff =
           Stream.concat(
                   writtenOff.stream().skip(Math.max(0, writtenOff.size() + 1 - MAX_FORMERS)),
-                  Stream.of(new Config.WrittenOff(node, floor.term())))
+                  Stream.of(new Config.WrittenOff(node, voter.disk(), floor.term())))
               .toList();
     }
     lose(node);

@@ -68,8 +68,7 @@ final class Inspection {
   boolean hasHeardAll() {
     return absent().isEmpty()
         && config.evidence().writtenOff().stream()
-            .allMatch(
-                each -> answers.keySet().stream().anyMatch(life -> life.node() == each.node()));
+            .allMatch(each -> answerer(each.node(), each.disk()).isPresent());
   }
 
   /**

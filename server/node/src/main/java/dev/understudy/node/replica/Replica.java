@@ -365,7 +365,7 @@ final class Replica {
       return !node.mayHoldLostTail(config) || node.keptTails.mayDrop(partition, keptIndex());
     }
     // The primary may need this node in order to report that its term began on doubted logs.
-    return !config.evidence().isWrittenOff(node.self.node())
+    return config.evidence().writtenOff().stream().noneMatch(each -> each.isOf(node.self))
         || node.keptTails.mayDrop(partition, align.index());
   }
 
