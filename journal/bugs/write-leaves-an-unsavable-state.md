@@ -15,6 +15,8 @@
 | Skip the write when a later sample fails | Its caller has the answer by then. |
 | **Save within a budget (`SaveBudget`)** | Chosen. The log records the skip, so replicas need not agree on which writes were checked. |
 
+**What failed first.** The budget counted only bytes. A tester's service deflated a 4 MB bitmap to a few KB in `save`, and fell from 500 writes a second to 80. A slow save now pauses the checks for ten times its length.
+
 **Cost.** Up to 4 MB of saving a second on each loop, and twice that while only some writes are checked.
 
 **Still open.** In a state of over 1 MiB, or beyond the budget, the write is acknowledged, with the alarm. Only running `save` shows whether it throws, and that takes as long as the state is large. The log is kept meanwhile, so nothing is lost unless every disk is.

@@ -90,6 +90,8 @@ class BackupHistoryTest {
     try (Run archiving = archive()) {
       source.run("call", "mark", "ann").exits(0);
       beforeUpgrade = Instant.now();
+      // An entry that the archive gets only after the upgrade counts as the new version's.
+      awaitArchived(archiving);
       source.down();
       source.up("--service=Impl", "--classpath", second).run("call", "gild", "ann").exits(0);
       awaitArchived(archiving);

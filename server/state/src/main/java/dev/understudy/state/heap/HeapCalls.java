@@ -81,7 +81,12 @@ public final class HeapCalls implements Rerun {
   public record Owner(Runnable reload, Runnable checkpoint, Runnable onReady) {}
 
   /** A loop's partitions share these. */
-  public record Budgets(SaveBudget afterWrites, SaveBudget beforeReads) {}
+  public record Budgets(SaveBudget afterWrites, SaveBudget beforeReads) {
+    void onSaved(long queuedNanos, long nanos) {
+      afterWrites.onSaved(nanos - queuedNanos, nanos);
+      beforeReads.onSaved(nanos - queuedNanos, nanos);
+    }
+  }
 
   public HeapCalls(
       CallHost shared, SlowWrites slowWrites, Budgets budgets, int partition, Owner owner) {
@@ -371,6 +376,7 @@ public final class HeapCalls implements Rerun {
     private final boolean isGivenUp;
     private final int chargedBytes;
     private Pass.@Nullable Outcome outcome;
+    private final long queuedNanos = host.env().nanos();
     private int savedBytesAfter;
 
     Apply(Pass pass, Entry entry, @Nullable Answer answer, boolean isPrimary) {
@@ -493,6 +499,9 @@ public final class HeapCalls implements Rerun {
       }
       finishedIndex = index;
       savedBytes = savedBytesAfter;
+      if (chargedBytes > 0 || ran.sample() != null) {
+        budgets.onSaved(queuedNanos, host.env().nanos());
+      }
       if (skipReason == null) {
         slowWrites.forget(partition, index, index);
       }

@@ -26,4 +26,15 @@ class SaveBudgetTest {
     assertEquals(0, savesAt(0, 1_100_000));
     assertEquals(3906, savesAt(0, 0));
   }
+
+  @Test
+  void slowSavesGoOneAtATimeAndTakeATenthOfIt() {
+    budget.onSaved(SECOND / 10, 0);
+
+    assertEquals(0, savesAt(SECOND / 2, 10_000));
+    assertEquals(1, savesAt(SECOND, 10_000));
+
+    budget.onSaved(SECOND / 1000, SECOND);
+    assertEquals(400, savesAt(2 * SECOND, 10_000));
+  }
 }
