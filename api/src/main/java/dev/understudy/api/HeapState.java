@@ -7,7 +7,11 @@ package dev.understudy.api;
  * @param <S> any type that a method could return
  */
 public interface HeapState<S> {
-  /** All of the state. It is encoded before the next call, so it need not be a copy. */
+  /**
+   * All of the state. It is encoded before the next call, so it need not be a copy.
+   *
+   * <p>Replicas call it at different moments, so a call must not change what a later one returns.
+   */
   S save();
 
   /**

@@ -261,4 +261,25 @@ public class HeapValuesTest {
     int length = 1_100_000;
     rig.call("cut", "large", "a".repeat(length), length);
   }
+
+  /** It counts its saves, on which no answer depends. */
+  public static class Tidy extends OwnServiceTest.HeapCounters {
+    @Override
+    public Map<String, Long> save() {
+      counts.merge("saves", 1L, Long::sum);
+      return counts;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "only the primary saves after a write", withExceptions = AssertionError.class)
+  void aSaveThatTidiesItsFieldsStopsNoReplica() {
+    BoundService tidy = Services.bind(Tidy.class);
+    try (HeapRig rig = new HeapRig(tidy, tidy)) {
+      rig.call("add", "k", 1);
+      rig.run(5);
+
+      assertEquals(List.of(), rig.alarms);
+    }
+  }
 }
