@@ -275,11 +275,10 @@ public class HeapValuesTest {
   @ExpectedToFail(value = "only the primary saves after a write", withExceptions = AssertionError.class)
   void aSaveThatTidiesItsFieldsStopsNoReplica() {
     BoundService tidy = Services.bind(Tidy.class);
-    try (HeapRig rig = new HeapRig(tidy, tidy)) {
-      rig.call("add", "k", 1);
-      rig.run(5);
+    rig = new HeapRig(tidy, tidy);
+    rig.call("add", "k", 1);
+    rig.run(5);
 
-      assertEquals(List.of(), rig.alarms);
-    }
+    assertEquals(List.of(), rig.alarms);
   }
 }
