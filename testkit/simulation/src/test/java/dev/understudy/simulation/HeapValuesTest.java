@@ -272,7 +272,9 @@ public class HeapValuesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "only the primary saves after a write", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "only the primary saves after a write",
+      withExceptions = AssertionError.class)
   void aSaveThatTidiesItsFieldsStopsNoReplica() {
     BoundService tidy = Services.bind(Tidy.class);
     rig = new HeapRig(tidy, tidy);

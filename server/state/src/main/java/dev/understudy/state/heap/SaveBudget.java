@@ -36,7 +36,9 @@ public final class SaveBudget {
   int take(int stateBytes, long nanos) {
     int charge = Math.max(stateBytes, SMALLEST_CHARGE_BYTES);
     long until = Math.max(paidUntilNanos, nanos - SAVED_UP_NANOS) + charge * NANOS_PER_BYTE;
-    if (stateBytes > LARGEST_STATE_BYTES || until > nanos || nanos - pausedSinceNanos < pauseNanos) {
+    if (stateBytes > LARGEST_STATE_BYTES
+        || until > nanos
+        || nanos - pausedSinceNanos < pauseNanos) {
       return 0;
     }
     pausedSinceNanos = nanos;
