@@ -11,3 +11,20 @@
 **Cost.** Up to 16 more loads, only when an order differs and looks like a queue's. A wrong order that only several short lists would show is now a doubt: the partition prefers another replica, or goes on with an alarm. One in a list that cannot be loaded backwards goes unseen, as it did in 6434e623.
 
 **Test.** `LoadedOrderTest`.
+
+## It came back, so the guess lost its power
+
+**Found by** a tester of the fixes. A key that is derived from the row (a minute, a day) or is a constant survived the disguise. Two such keys in one bucket stopped all three replicas at a clean restart, until `resume`.
+
+**Cause.** A guess could make a `Stop.Differs`, which only an operator ends. No probe can be proof: a table with a constant `hashCode` that is filled with `computeIfAbsent` loads and saves exactly as a queue that loads backwards.
+
+**Fix.** An order now makes a doubt at most. No replica stops for it while the term lasts. At the term's end it gives way to one without a doubt, and if there is none the partition goes on by itself. The probe's "sure" only adds an alarm at once. To make false alarms rarer, the probe also loads shuffled rows, which a table groups by key, and disguises a number's higher bytes too.
+
+| Option | Verdict |
+|---|---|
+| Only a better probe | The next kind of key would stop a partition again. |
+| Stop at once, but as a doubt | A right service's backups would be copied again and again. |
+
+**Cost.** A `load` that really reverses a queue is served in the wrong order, with alarms, once no right replica is left, or when a primary goes back to its checkpoint within its term. The order of a `LinkedHashMap` of lists that is saved as flat rows is no longer compared; the results of writes still are. A table with one row for each of a few keys in one bucket can still raise a false alarm, and cost a copy at a failover. Up to 16 more loads in a probe.
+
+**Tests.** `HeapOrderTest.aHashTableThatPassesForAQueueIsServedWithoutAnOperator` and `LoadedOrderTest.soIsOneWhoseKeysAreDerivedFromItsRows`. `copiesThatLoadAQueueBackwardsDoNotServe` demanded the very stop that the first of these forbids, so two tests replace it: such a copy gives way to a right replica, and without one there is an alarm.

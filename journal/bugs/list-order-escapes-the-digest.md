@@ -6,7 +6,7 @@
 so replicas that had all loaded it wrongly agreed with each other.
 
 **Fix.** A sample also states a digest of the order for each list in the state's type (`Fingerprint`). Where only those differ, the replica asks the service
-whether it keeps that order (`OrderProbe`), and stops if it does. Each loaded state is saved again and compared in the same way.
+whether it keeps that order (`OrderProbe`), and is in doubt if it does ([it stopped, at first](hash-table-taken-for-a-queue.md)). Each loaded state is saved again and compared in the same way.
 
 | Option | Verdict |
 |---|---|

@@ -15,7 +15,13 @@ final class Disguise {
     int bits = random.nextInt(16);
     switch (kind) {
       // The lowest bit of a number's first byte is its sign.
-      case SHORT, INT, LONG -> bytes[start] ^= (byte) (bits << 1);
+      case SHORT, INT, LONG -> {
+        bytes[start] ^= (byte) (bits << 1);
+        // A key may be a quotient, such as a day. The last byte stays, and with it the magnitude.
+        for (int at = start + 1; at < end - 1; at++) {
+          bytes[at] ^= (byte) random.nextInt(128);
+        }
+      }
       case BYTE, CHAR -> bytes[start] ^= (byte) bits;
       case FLOAT, DOUBLE -> bytes[start + 1] ^= (byte) bits;
       case STRING, BYTES -> bytes[end - 1] ^= (byte) (end - start > 1 ? bits : 0);

@@ -4,7 +4,11 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,32 +137,45 @@ final class Fingerprint {
   /** The saved state, with the lists in some places backwards. */
   byte[] reversedIn(BitSet places) {
     byte[] copy = saved.clone();
-    rewrite(root, places, false, null, stateIn(copy));
+    rewrite(root, places, false, Collections::reverse, null, stateIn(copy));
     return copy;
+  }
+
+  /** The state with those lists in an order that is made up from a seed. */
+  Fingerprint shuffledIn(BitSet places, long seed) {
+    byte[] copy = saved.clone();
+    Random random = new Random(mix(seed));
+    rewrite(root, places, false, items -> Collections.shuffle(items, random), null, stateIn(copy));
+    return new Fingerprint(root.shape, copy);
   }
 
   /** The state with other values in the items of those lists, made up from a seed. */
   Fingerprint disguisedIn(BitSet places, long seed) {
     byte[] copy = saved.clone();
-    rewrite(root, places, false, new Disguise(seed), stateIn(copy));
+    rewrite(root, places, false, items -> {}, new Disguise(seed), stateIn(copy));
     return new Fingerprint(root.shape, copy);
   }
 
-  /** Reverses those lists in place, or else disguises what is inside them. */
+  /** Rearranges those lists in place, and may disguise what is inside them. */
   private static void rewrite(
-      Place place, BitSet places, boolean isInside, @Nullable Disguise disguise, Decoder in) {
+      Place place,
+      BitSet places,
+      boolean isInside,
+      Consumer<List<Integer>> arrange,
+      @Nullable Disguise disguise,
+      Decoder in) {
     switch (place.shape.kind()) {
       case RECORD -> {
         int end = Tuples.readEnd(in);
         for (Place field : place.parts) {
           if (Tuples.has(field.shape, in, end)) {
-            rewrite(field, places, isInside, disguise, in);
+            rewrite(field, places, isInside, arrange, disguise, in);
           }
         }
       }
       case OPTIONAL -> {
         if (in.getBoolean()) {
-          rewrite(place.parts.get(0), places, isInside, disguise, in);
+          rewrite(place.parts.get(0), places, isInside, arrange, disguise, in);
         }
       }
       case LIST, SET, MAP -> {
@@ -166,11 +183,12 @@ final class Fingerprint {
         int count = in.getCount();
         List<Integer> bounds = new ArrayList<>(List.of(in.position()));
         for (int left = count; left > 0; left--) {
-          place.parts.forEach(part -> rewrite(part, places, isInside || isChosen, disguise, in));
+          place.parts.forEach(
+              part -> rewrite(part, places, isInside || isChosen, arrange, disguise, in));
           bounds.add(in.position());
         }
-        if (isChosen && disguise == null) {
-          reverseBetween(bounds, in.array());
+        if (isChosen) {
+          arrangeBetween(bounds, arrange, in.array());
         }
       }
       default -> {
@@ -183,9 +201,12 @@ final class Fingerprint {
     }
   }
 
-  private static void reverseBetween(List<Integer> bounds, byte[] bytes) {
+  private static void arrangeBetween(
+      List<Integer> bounds, Consumer<List<Integer>> arrange, byte[] bytes) {
+    List<Integer> order = new ArrayList<>(IntStream.range(1, bounds.size()).boxed().toList());
+    arrange.accept(order);
     Encoder items = new Encoder(64);
-    for (int i = bounds.size() - 1; i > 0; i--) {
+    for (int i : order) {
       items.putRaw(bytes, bounds.get(i - 1), bounds.get(i) - bounds.get(i - 1));
     }
     System.arraycopy(items.array(), 0, bytes, bounds.get(0), items.length());

@@ -8,6 +8,8 @@ public enum Likeness {
   /** A list has another order, and no probe shows whether the service keeps it. */
   MAYBE_OTHER_ORDER,
 
+  /** Every probe took it for a queue. A hash table can pass them all, so this is no proof. */
   OTHER_ORDER,
+
   OTHER_CONTENT
 }

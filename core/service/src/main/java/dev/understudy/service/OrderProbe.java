@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * Finds out whether lists in another order make another state. A saved list may be a queue, or a
  * hash table's entries, whose order is chance. So two spare instances load the state, one of them
  * with those lists backwards, and save it again: a queue then comes out backwards, and a hash table
- * does not. One whose keys all share a bucket does, so that is tried again with made-up items.
+ * does not. One whose keys all share a bucket does, so that is tried again with made-up items, and
+ * with shuffled ones, which it groups by key. No probe is proof, so the answer is only a guess.
  */
 final class OrderProbe {
   /** Constants cannot be made up, and share a bucket by chance, which four seldom do. */
@@ -68,6 +69,7 @@ final class OrderProbe {
       if (successions(differing, real.straight) == 0) {
         return Likeness.SAME;
       }
+      noteRegrouped(differing, state.shuffledIn(differing, seed));
       Fingerprint disguised = state.disguisedIn(differing, seed);
       Reloaded madeUp = tryToReload(disguised, differing);
       if (madeUp != null
@@ -104,6 +106,16 @@ final class OrderProbe {
     places.stream()
         .filter(place -> !both.reversed.mirrors(both.straight, place))
         .forEach(unordered::set);
+  }
+
+  /** A queue gives any order back as it is, or backwards. */
+  private void noteRegrouped(BitSet places, Fingerprint shuffled) {
+    Reloaded both = tryToReload(shuffled, places);
+    if (both != null) {
+      places.stream()
+          .filter(place -> !both.straight.follows(shuffled, place))
+          .forEach(unordered::set);
+    }
   }
 
   /** In the longest list of those places whose order may be kept. */

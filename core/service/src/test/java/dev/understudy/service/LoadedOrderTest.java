@@ -55,6 +55,30 @@ class LoadedOrderTest {
     }
   }
 
+  /** Made-up items keep their keys, which are the first letters. */
+  static final class ByInitial implements Notes, HeapState<List<String>> {
+    private final Map<Character, List<String>> names = new HashMap<>();
+
+    private void put(String name) {
+      names.computeIfAbsent(name.charAt(0), any -> new ArrayList<>()).add(name);
+    }
+
+    @Override
+    public void add(String user) {
+      put(user + save().size() + "x");
+    }
+
+    @Override
+    public List<String> save() {
+      return names.values().stream().flatMap(List::stream).toList();
+    }
+
+    @Override
+    public void load(List<String> saved) {
+      saved.forEach(this::put);
+    }
+  }
+
   /** It needs each user's rows in order, and the users in any. */
   static final class Strict extends Table {
     @Override
@@ -184,6 +208,12 @@ class LoadedOrderTest {
   @ValueSource(classes = {Strict.class, Numbering.class})
   void soIsOneWhoseRowsCannotBeLoadedBackwards(Class<?> code) throws IOException {
     assertEquals(Likeness.SAME, afterLoading(code, "aaqqbcd"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"aaq", "aaqq", "aaaaqqqq"})
+  void soIsOneWhoseKeysAreDerivedFromItsRows(String users) throws IOException {
+    assertEquals(Likeness.SAME, afterLoading(ByInitial.class, users));
   }
 
   @Test

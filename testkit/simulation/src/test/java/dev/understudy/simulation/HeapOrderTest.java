@@ -1,6 +1,7 @@
 package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.HeapState;
@@ -11,8 +12,10 @@ import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +91,43 @@ public class HeapOrderTest {
     }
   }
 
+  /** A right service that no probe can tell from a queue that loads backwards. */
+  public static class OneBucket implements Jobs, HeapState<List<Integer>> {
+    private record Job(int number) {
+      @Override
+      public boolean equals(Object other) {
+        return other instanceof Job job && job.number == number;
+      }
+
+      @Override
+      public int hashCode() {
+        return 0;
+      }
+    }
+
+    private final Map<Job, Integer> jobs = new HashMap<>();
+
+    @Override
+    public void push(String key, int job) {
+      jobs.computeIfAbsent(new Job(job), Job::number);
+    }
+
+    @Override
+    public String all(String key) {
+      return jobs.values().stream().sorted().toList().toString();
+    }
+
+    @Override
+    public List<Integer> save() {
+      return new ArrayList<>(jobs.values());
+    }
+
+    @Override
+    public void load(List<Integer> state) {
+      state.forEach(job -> push("", job));
+    }
+  }
+
   private static final BoundService QUEUE = Services.bind(Queue.class);
 
   private HeapRig rig;
@@ -147,24 +187,70 @@ public class HeapOrderTest {
   }
 
   @Test
-  void copiesThatLoadAQueueBackwardsDoNotServe() {
+  void aQueueInAnotherOrderRaisesAnAlarmThoughThePrimaryStays() {
+    rig = new HeapRig(QUEUE, QUEUE);
+    int odd = (rig.primary() + 1) % 3;
+    rig.restart(odd, Services.bind(Jumping.class));
+
+    push(5);
+
+    assertAlarm("node:" + odd);
+    assertAlarm("another order than on the primary");
+  }
+
+  /** Returns the primary. */
+  private int copyToBackups(int count, BoundService service) {
+    int primary = rig.primary();
+    for (int offset = 1; offset <= count; offset++) {
+      int node = (primary + offset) % 3;
+      rig.nodes.get(node).wipe();
+      rig.start(node, service);
+      rig.run(5);
+    }
+    return primary;
+  }
+
+  @Test
+  void aHashTableThatPassesForAQueueIsServedWithoutAnOperator() {
+    BoundService table = Services.bind(OneBucket.class);
+    rig = new HeapRig(QUEUE, table);
+    Object seen = push(5);
+    int primary = copyToBackups(2, table);
+    assertFalse(rig.alarms.toString().contains("has stopped"), rig.alarms.toString());
+
+    rig.nodes.get(primary).kill();
+    assertEquals(seen, rig.call("all", "k"));
+
+    rig.restartAll(table);
+    assertEquals(seen, rig.call("all", "k"));
+    assertEquals("[1, 2, 3, 4, 5, 6]", push(6));
+  }
+
+  @Test
+  void aCopyThatLoadsAQueueBackwardsGivesWayToAnotherReplica() {
     BoundService backwards = Services.bind(LoadingBackwards.class);
     rig = new HeapRig(QUEUE, backwards);
     Object seen = push(5);
-    int primary = rig.primary();
-    for (int node : List.of((primary + 1) % 3, (primary + 2) % 3)) {
-      rig.nodes.get(node).wipe();
-      rig.start(node, backwards);
-      rig.run(5);
-    }
-    assertAlarm("load");
+    int primary = copyToBackups(1, backwards);
+    assertAlarm("load gave a list");
 
     rig.nodes.get(primary).kill();
 
-    assertTrue(rig.call("all", "k").toString().contains("has stopped"));
-    rig.start(primary, backwards);
-    rig.run(15);
     assertEquals(seen, rig.call("all", "k"));
+  }
+
+  @Test
+  void ifOnlySuchCopiesAreLeftThePartitionGoesOnWithAnAlarm() {
+    BoundService backwards = Services.bind(LoadingBackwards.class);
+    rig = new HeapRig(QUEUE, backwards);
+    push(5);
+    int primary = copyToBackups(2, backwards);
+    assertAlarm("load gave a list");
+
+    rig.nodes.get(primary).kill();
+    rig.call("all", "k");
+
+    assertAlarm("goes on, though no replica is known to agree");
   }
 
   @Test

@@ -113,9 +113,8 @@ public final class HeapCalls implements Rerun {
     if (resumptions.forgetSkipsThrough(index)) {
       stop(
           new Stop.Differs("its checkpoint at entry " + index + " holds a write that was skipped"));
-    } else if (pass.likenessToLoaded() == Likeness.OTHER_ORDER
-        && resumptions.heedsChecksAt(index)) {
-      stop(new Stop.Differs(Ledger.reorderedByLoad(index)));
+    } else if (pass.likenessToLoaded() == Likeness.OTHER_ORDER) {
+      alarm(Ledger.orderAlarm(Ledger.reorderedByLoad(index)));
     } else if (pass.likenessToLoaded() == Likeness.OTHER_CONTENT) {
       // No stop, since a load may tidy up on purpose.
       alarm(

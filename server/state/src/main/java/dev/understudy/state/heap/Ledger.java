@@ -36,6 +36,9 @@ final class Ledger {
   /** The methods that differed before that sample, as one that reads the system clock does. */
   private final List<String> erraticReads = new ArrayList<>(0);
 
+  private boolean hasFoundReordering;
+  private @Nullable String untoldReordering;
+
   /** Names a write without holding on to its command. */
   record Call(String method, long client, long sequence, long issuedMillis) {
     static Call of(String method, Write write) {
@@ -188,7 +191,7 @@ final class Ledger {
             .filter(each -> each.kind == Kind.READ && !erraticReads.contains(each.method))
             .forEach(read -> erraticReads.add(read.method));
         doubts.clear();
-        difference = settleOrders(line, check, state);
+        settleOrders(line, check, state);
       } else if (!agrees && line.kind == Kind.READ) {
         doubt(line);
       } else if (!agrees) {
@@ -205,14 +208,32 @@ final class Ledger {
     return next != null && next.kind == Kind.READ && next.index == sample.index + 1;
   }
 
-  private @Nullable String settleOrders(Line sample, Note.Check check, VersionedMachine state) {
+  /**
+   * Whether an order matters is a guess, so it makes a doubt and never a difference: a partition
+   * gets past a doubt by itself.
+   */
+  private void settleOrders(Line sample, Note.Check check, VersionedMachine state) {
     Line reordered = new Line(sample.index, 0, Kind.ORDER, sample.span, "");
     Likeness likeness =
         state.compareOrders(ordersAt(sample.index, orders), ordersAt(sample.index, check.orders()));
-    if (likeness == Likeness.MAYBE_OTHER_ORDER) {
+    if (likeness != Likeness.SAME) {
       doubt(reordered);
     }
-    return likeness == Likeness.OTHER_ORDER ? reordered.difference() : null;
+    if (likeness == Likeness.OTHER_ORDER && !hasFoundReordering) {
+      hasFoundReordering = true;
+      untoldReordering = reordered.difference();
+    }
+  }
+
+  /** The alarm for the first sample whose order seems to differ, once. */
+  @Nullable String takeOrderAlarm() {
+    String found = untoldReordering;
+    untoldReordering = null;
+    return found == null ? null : orderAlarm(found);
+  }
+
+  static String orderAlarm(String difference) {
+    return "may differ here, unless the list is a hash table's: " + difference;
   }
 
   private static List<Integer> ordersAt(long index, List<Note.Orders> all) {

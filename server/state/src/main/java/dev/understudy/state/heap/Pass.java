@@ -69,7 +69,8 @@ final class Pass {
     this.service = service;
     instance = (VersionedMachine) machine.instance();
     ledger = new Ledger(instance.memo());
-    if (likenessToLoaded() == Likeness.MAYBE_OTHER_ORDER) {
+    if (likenessToLoaded() == Likeness.MAYBE_OTHER_ORDER
+        || likenessToLoaded() == Likeness.OTHER_ORDER) {
       ledger.doubtLoad(machine.position().index());
     }
   }
@@ -136,7 +137,7 @@ final class Pass {
     }
     boolean switched =
         note instanceof Note.Use use && skipReason == null && use(use, entry.index());
-    return new Outcome(status, result, 0, null, switched, null, null);
+    return new Outcome(status, result, 0, null, switched, ledger.takeOrderAlarm(), null);
   }
 
   private Outcome stopAt(Stop stop) {
@@ -167,6 +168,9 @@ final class Pass {
                 .formatted(ledger.writesSinceSample(), unsaved);
       }
       isUnsavable = true;
+    }
+    if (alarm == null) {
+      alarm = ledger.takeOrderAlarm();
     }
     ledger.onSample(index, sample.digest(), sample.orders());
     return new Outcome(Status.OK, new byte[0], sample.digest(), sample, false, alarm, null);

@@ -39,7 +39,8 @@ public sealed interface Stop {
 
   /**
    * A read gave another result than on a primary whose term has ended, so no sample can tell
-   * whether the states differ or the read depends on something else, such as the clock.
+   * whether the states differ or the read depends on something else, such as the clock. Or a saved
+   * list had another order, which may be a hash table's.
    */
   record Doubted(String describe) implements Stop {
     @Override
