@@ -8,7 +8,7 @@
 Holding the commands costs less than running them and holding their results, whose size is unknown.
 
 **What failed first.** A second tester broke the first version twice. It reset a client that read slowly but steadily, losing the replies of 14,000 writes, because it judged by Netty's writability and waited only 20 s. And a connection that had found no room never asked again.
-It now judges by when the kernel last sent data, ends without losing a reply, and looks for room every 0.1 s.
+It now judges by when the kernel last sent data, ends without losing a reply, and looks for room every 0.1 s. That tester's eight pipelines then still split the room between them so that six could not end, so only one connection at a time reads ahead.
 
 **Cost.** Clients that read late can fill half of that room, and other long pipelines then wait for them.
 

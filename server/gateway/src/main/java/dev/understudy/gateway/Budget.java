@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The memory that one thread's connections together may hold. */
 final class Budget {
@@ -25,6 +26,9 @@ final class Budget {
 
   /** The connections that are in the middle of a command, those that began first in front. */
   final Set<CommandAssembler> halfSent = new LinkedHashSet<>();
+
+  /** The one connection that may read on though its client takes no replies. */
+  @Nullable ReadAhead readingAhead;
 
   private final Map<Integer, Integer> recentResultBytes = new HashMap<>();
 

@@ -11,15 +11,18 @@ import java.time.Duration;
 final class ReadAhead {
   private static final long LOOK_AGAIN_NANOS = 100_000_000L;
 
+  private static final long IDLE_TURN_NANOS = 1_000_000_000L;
+
   /** A connection that holds less is not what has filled the room. */
   private static final long MODEST_BYTES = 1 << 20;
 
   private final Environment env;
   private final EpollSocketChannel channel;
-  private final Budget.Pool commands;
+  private final Budget budget;
   private final Duration deafness;
   private final Reader reader;
   private long movedNanos;
+  private long askedNanos;
   private boolean looking;
 
   /** The connection that it reads for. */
@@ -33,19 +36,19 @@ final class ReadAhead {
   ReadAhead(
       Environment env,
       EpollSocketChannel channel,
-      Budget.Pool commands,
+      Budget budget,
       Duration deafness,
       Reader reader) {
     this.env = env;
     this.channel = channel;
-    this.commands = commands;
+    this.budget = budget;
     this.deafness = deafness;
     this.reader = reader;
   }
 
   /** Whether to read although no reply can be sent, with so many bytes of commands waiting. */
   boolean goesOn(long waitingBytes) {
-    if (commands.isUnderHalf()) {
+    if (takeTurn() && budget.commands.isUnderHalf()) {
       movedNanos = env.nanos();
       return true;
     }
@@ -54,6 +57,23 @@ final class ReadAhead {
       env.schedule(LOOK_AGAIN_NANOS, () -> look(waitingBytes));
     }
     return false;
+  }
+
+  /** The client takes replies, so another may have the turn. */
+  void stop() {
+    if (budget.readingAhead == this) {
+      budget.readingAhead = null;
+    }
+  }
+
+  /** Pipelines that shared the room might each get only a part in, and none could end. */
+  private boolean takeTurn() {
+    askedNanos = env.nanos();
+    ReadAhead holder = budget.readingAhead;
+    if (holder == null || askedNanos - holder.askedNanos > IDLE_TURN_NANOS) {
+      budget.readingAhead = this;
+    }
+    return budget.readingAhead == this;
   }
 
   /** A slow reader leaves the socket unwritable for long, but the kernel sees it take bytes. */

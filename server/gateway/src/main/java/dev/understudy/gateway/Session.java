@@ -159,8 +159,7 @@ final class Session extends ChannelInboundHandlerAdapter
     this.budget = budget;
     housekeeping = new Housekeeping(cluster, catalog, limits.resending());
     failedKeys = new FailedKeys(cluster.environment(), this);
-    readAhead =
-        new ReadAhead(cluster.environment(), channel, budget.commands, limits.deafness(), this);
+    readAhead = new ReadAhead(cluster.environment(), channel, budget, limits.deafness(), this);
   }
 
   @Override
@@ -194,6 +193,9 @@ final class Session extends ChannelInboundHandlerAdapter
     }
     if (!hasRoom()) {
       failedKeys.onBacklog();
+    }
+    if (takesReplies()) {
+      readAhead.stop();
     }
     boolean ahead = farewell == null && !takesReplies() && readAhead.goesOn(unstartedBytes);
     channel.config().setAutoRead(hasRoom() || ahead || farewell != null);

@@ -7,7 +7,11 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +50,27 @@ class LongPipelineTest extends GatewayFixture {
       assertEquals(5000, Collections.frequency(first.read(5000), REPLY));
       written.get();
       assertEquals(5000, Collections.frequency(second.read(5000), REPLY));
+    }
+  }
+
+  @Test
+  void severalThatBeginTogetherDoNotSplitTheRoom() throws Exception {
+    echo();
+    Gateway roomy = cluster.startGateway(ROOM_BYTES);
+    Callable<Integer> pipeline =
+        () -> {
+          try (RespClient client = new RespClient(roomy)) {
+            write(client, 4000);
+            return Collections.frequency(client.read(4000), REPLY);
+          }
+        };
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try {
+      for (Future<Integer> answered : threads.invokeAll(Collections.nCopies(4, pipeline))) {
+        assertEquals(4000, answered.get());
+      }
+    } finally {
+      threads.shutdownNow();
     }
   }
 
