@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order in a saved list counts if the service keeps it, and not if it is a hash table's. */
 public class HeapOrderTest {
@@ -237,6 +238,35 @@ public class HeapOrderTest {
     rig.nodes.get(primary).kill();
 
     assertEquals(seen, rig.call("all", "k"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "it may be a right hash table", withExceptions = AssertionError.class)
+  void copiesThatLoadAQueueBackwardsDoNotServe() {
+    BoundService backwards = Services.bind(LoadingBackwards.class);
+    rig = new HeapRig(QUEUE, backwards);
+    Object seen = push(5);
+    int primary = copyToBackups(2, backwards);
+    assertAlarm("load");
+
+    rig.nodes.get(primary).kill();
+
+    assertTrue(rig.call("all", "k").toString().contains("has stopped"));
+    rig.start(primary, backwards);
+    rig.run(15);
+    assertEquals(seen, rig.call("all", "k"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "it may be a wrong queue", withExceptions = AssertionError.class)
+  void aHashTableThatPassesForAQueueRaisesNoAlarm() {
+    BoundService table = Services.bind(OneBucket.class);
+    rig = new HeapRig(QUEUE, table);
+    push(5);
+
+    copyToBackups(2, table);
+
+    assertEquals(List.of(), rig.alarms);
   }
 
   @Test
