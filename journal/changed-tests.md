@@ -239,3 +239,38 @@ A model that wrote none of these changes read them.
 | `ReplicaTest`, `SlowCallTest`, `DecisionsTest`, `OldDamageTest`, `LeasesTest`, `BallotTest`, `FormatTest`, `ReadAheadTest`, `RequestIdsTest`, `ReleasedClusterTest`, `DashboardTest` | **As strict**, by their removed lines: helpers, arguments and a skip message. |
 
 Judged by reading; nothing was run. Not read: the changes to the emulator and the load driver, `HintedOrder`, `TrueOrder`, `Gaps`, the model's code, test rigs other than `Story`, the two new guards, the stories that leave the model, and tests that only gained lines.
+
+## Since 730ab505
+
+A model that wrote none of these changes read them. Afterwards the late entry of an archive became a known issue, with no test yet.
+
+| Change | Verdict |
+|---|---|
+| `HeapOrderTest.copiesThatLoadAQueueBackwardsDoNotServe` passed, and is now expected to fail | **Looser, not justified.** The test was not wrong, and neither replacement is as strict: a reversed queue is now served, with an alarm, where the partition stopped. The trade is deliberate and is in the known issues, since a right hash table can look the same and was stopped too. But it exchanges a wait for a wrong answer, which stays an open bug. |
+| `BackupHistoryTest.anArchiveNeedsTheServiceThatWroteWhatIsRestored` awaits the archive before the upgrade | **Looser, not justified.** It failed once, and its timing was changed instead of the product. By its new comment, an entry that is archived late counts as the new version's. The guide still says that a time before an upgrade can be restored onto the earlier version, and no known issue or marked test shows the exception. |
+| `RecoverTest.aNodeThatReturnsWithTheLastCopyKeepsItForRecover` writes before it reads | **Looser, not justified,** though small. It passed with a read alone, and two of its five machines are left, so "a single machine goes on only once a write has waited" does not apply. It now reads first again. |
+| `RecoverTest.aNodeThatWasOnlyPausedKeepsTheLastCopyToo` | **Stricter.** It must pass, and also recovers and reads. The write that its lone machine needs is a known issue with a marked test. |
+| `Alarms`, `AlarmsTest` | **Stricter.** "Unavailable" needs a partition without members, and "no copy in reach" a cause in that partition; any harmed disk excused both. A partition without members now suffices with no harmed disk, but `Retention` objects if an intact member was given up. |
+| `Rescuer` runs `recover` under restored managers again | **Stricter.** It takes back the exclusion that the last reading found unjustified. |
+| `Retention.forgottenKeepers`, with `Harms` and `Checkers` | **Looser and justified.** Restored managers cannot name a keeper that they never knew. It holds only if a partition's first change after the restore is a recovery, and deleting such a copy still fails. It also excuses a keeper that the images did know. |
+| `recovery-from-a-learner-that-was-let-go.toml` runs 5 s, not 4 | **As strict,** with the new case in `DecisionsTest`. The workload did change, but only so that the fault at 4.9 s falls within it. By its author's account the seed no longer reaches a `recover`, so only that case guards the bug. |
+| `HeapValuesTest`'s state that cannot be saved is large, and waits 120 s first | **Looser and justified.** A small state now drops the write, which a test demands. The wait, which the author's account omits, lets the next sample fall due: the alarm is shown within 6 s only at best, and at this size may take about 110 s. |
+| `HeapReplicasTest`, reads from a dead primary | **Stricter.** A small state must stop and later answer 99. A large one keeps the old assertions, and has a marked twin. |
+| `OldDiskTest.aNodeThatReturnsAfterItsWriteOffKeepsTheWritesThatWereLost` writes once more | **As strict.** Without that write the partition now goes back to the lost writes, which another story demands. |
+| `OldDiskTest.aWrittenOffNodeKeepsAlsoTheLostWriteOfItsLastMoment` | **As strict.** It must pass, with another alarm, and the write must be in a file. That it is not served remains a known issue. |
+| `RebuildTroublesTest.statusNamesTheCommandWhenARebuildWasBrokenOff` has a node away | **As strict.** With all nodes up the rebuild now ends unasked, and a new story demands that, with the data. |
+| `ClientTest.aSlowCallIsAnsweredAfterManyLaterOnes` holds a write, not a read | **Looser and justified.** Slow reads are no longer repeated, on purpose, and a new test demands that. A read that a node never answers is no longer shown to recover. |
+| `UnreadCheckpointsTest.contentsThatCannotBeReadAreNotSetAside` | **As strict.** The replica stops instead of the process. Nothing may be damaged and every row must return, now in three cases. |
+| `FailedCommandTest`'s second write has an id; `NewVersionTest`'s last write has a new connection | **As strict.** Both demanded a bug, and new tests demand a refusal in the old cases. |
+| `HelloTest`'s certificates | **Looser and justified.** The shared certificate still speaks for both roles, so that released keys work. The roles are now listed exactly, and named keys have their own tests. |
+| `ReloadingServiceTest` replaces a marked test of `LeashedLoaderTest` | **As strict.** The old one demanded what no JVM does. The case that is left, a heap service's reads, is marked. |
+| `LongPipelineTest`, new and then rewritten | **Stricter** on replies: every command that ran must get one. It no longer asks another connection for a reply after the overlong pipeline. |
+| `OpenScenariosTest`, `SlowHardwareTest`, `GoingAloneTest`, `HungDiskTest` | **Stricter.** Five marks are gone, and the added seeds and sizes include the old ones. The renamed scenario on lossy links has the same body, and its mended half has a passing story. |
+| `MeaningTest`, `RealClockTest`, `HarmfulCallTest` | **Stricter,** or as strict: real class files, more cases, and two marked cases that must now pass. |
+| `NodeStatesTest`, `DamageTest`, `FailedReadsTest`, `FewerLoopsTest`, `TlsTest` | **Stricter.** Marks are gone, and the bodies are the same. |
+| Planted bugs | **As strict.** Three follow changed lines, one also undoes a second safeguard, and one is new. They were not run. |
+| The emulator, `Cluster`, `ClockCalls`, `HistoryFile` | **Stricter,** or as strict: bad sectors, an identity for each process, more clocks and longer names. The draw of scenarios is unchanged. |
+| `HostTroubleTest`, `KeptVersionsTest`, `NetworkTest`, `BorrowedTurnTest`, `RegistrationTest`, `HeapRig`, `StubCluster` | **As strict,** by their removed lines: helpers, arguments and renamed methods. |
+| The known issues and the marked tests | **They match but for two rows.** Every marked test has a row, some rows have several, and every test that a row names has a mark for it. Two rows say that they have none: the new one on a path that drops large packets, which is a bug in the product and is owed one, and the undecided key. |
+
+Judged by reading up to `18380c56`, and nothing was run; not read: most new test files, most tests that only gained lines, and the product's changes beyond a few excerpts.

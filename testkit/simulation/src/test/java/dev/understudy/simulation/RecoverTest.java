@@ -307,16 +307,21 @@ class RecoverTest {
       story.stop(away, Machine::kill);
       loseAllMembersWhileAway(story, away);
       story.start(away);
-      assertRecoversFrom(story, away);
+      recoverFrom(story, away);
+      assertEquals(List.of("kept"), story.client.bodies());
     }
   }
 
-  private static void assertRecoversFrom(Story story, int away) {
+  private static void recoverFrom(Story story, int away) {
     story.run(Duration.ofSeconds(5));
     assertEquals(0, story.count(Seen.event(Step.CopyDeleted.class)));
 
     StoryOperator operator = new StoryOperator(story);
     assertTrue(operator.ask(dryRun(story, operator, away), Recovery.class).done());
+  }
+
+  private static void assertRecoversFrom(Story story, int away) {
+    recoverFrom(story, away);
     // A single machine goes on only once a write has waited.
     story.client.append("recovered");
     assertEquals(List.of("kept", "recovered"), story.client.bodies());
