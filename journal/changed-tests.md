@@ -224,7 +224,7 @@ A model that wrote none of these changes read them.
 | `Harms` spares the last node that knows the cluster | **Looser and justified.** Nothing can be rebuilt once every disk that knew the cluster is gone. |
 | The draw of scenarios | **Looser and justified** for single seeds: a quarter of the disasters, and the few seeds with slow links, now stand for other scenarios, without planned restarts or bursts respectively. Wider overall, with restored managers, blackouts and backups. |
 | `ReplayRulesTest` exempts `CallingThread` | **Looser and justified.** The one class returns the thread's identity, which is only compared. It is exempt from every forbidden type, not only threads. |
-| `VerdictsTest` awaits another alarm | **As strict** on the data, since such managers now rebuild. The alarm "adopted a version" is still in the product, and no test awaits that text any more. |
+| `VerdictsTest` awaits another alarm | **As strict** on the data, since such managers now rebuild. `RestoredManagersTest.managersResumedFromImages...` awaits the alarm "adopted a version". |
 | `Alarms` replaces `Mishaps.hasCause` | **Stricter:** a disk's alarm needs a cause on that machine. One rule is looser and justified: "a copy of another history" is excused after a `recover`, which makes one. |
 | P4 counts a machine that is cut off as absent | **Stricter.** Service is owed where it was excused. |
 | `ExplorationTest` and drawn scenarios allow unread keys; drawn ones also unfired faults | **As strict**, since neither was checked before. Undecided keys now fail everywhere, which is stricter. |

@@ -55,6 +55,5 @@ stalled disk answers the survey and never stores the epoch, the absent manager r
 works. Two coordinators of one ordered rebuild stranded a cluster in the same way. The epoch is now a promise that its coordinator
 can release. The same 600 seeds pass.
 
-**Adoption of forgotten configurations stays.** It looked needless, but a cluster with one manager, or with all of them restored and
-rebooted, confirms itself by the rule and has still forgotten. Rebuilding unasked there would interrupt running nodes on the word of
-one of them.
+**Adoption of forgotten configurations stays,** for managers that are resumed from images of their memory. Their proofs return with their disks, so they are sure and have still forgotten.
+Managers that were restored and rebooted [rebuild themselves](bugs/restored-managers-lose-writes.md) instead.

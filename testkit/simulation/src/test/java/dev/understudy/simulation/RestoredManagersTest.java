@@ -264,6 +264,37 @@ class RestoredManagersTest {
     }
   }
 
+  /** Their proofs come back with their disks, so they are sure, and only a node knows better. */
+  @Test
+  void managersResumedFromImagesOfTheirMemoryAdoptWhatTheNodesHold() {
+    try (Story story = new Story(1)) {
+      story.cluster.managers.forEach(manager -> manager.hold(Machine::kill));
+      List<Drive.Snapshot> images = images(story);
+      List<byte[]> proofs =
+          story.managers().stream().map(each -> each.start().bootMemory().atStart()).toList();
+      story.managers().forEach(Machine::kill);
+      story.cluster.managers.forEach(Host::release);
+      story.run(ofSeconds(2));
+      int stale = story.primary();
+      story.stop(stale, Machine::powerLoss);
+      story.client.append("after the image");
+      story.leaveTheModel();
+      for (int id = 0; id < images.size(); id++) {
+        Drive.Snapshot image = images.get(id);
+        byte[] proof = proofs.get(id);
+        story.cluster.managers.get(id).hold(machine -> machine.restore(image));
+        story.managers().get(id).start().bootMemory().store(proof, proof.length);
+      }
+      story.managers().forEach(Machine::kill);
+      story.cluster.managers.forEach(Host::release);
+      story.awaitEvent(logged(Level.ALARM, "adopted a version of partition 0"));
+      story.start(stale);
+      story.awaitWhole(3);
+      story.stop(story.primary(), Machine::powerLoss);
+      assertEquals(List.of("after the image"), story.client.bodies());
+    }
+  }
+
   @Test
   void noVersionIsIssuedAgainAfterEverythingWasRestored() {
     try (Story story = new Story(1)) {

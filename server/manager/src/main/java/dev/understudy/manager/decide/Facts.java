@@ -8,6 +8,7 @@ import dev.understudy.manager.health.Surveys;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Standing;
@@ -59,6 +60,13 @@ final class Facts {
 
   boolean isAlive(Member life) {
     return view(life).health().isAlive();
+  }
+
+  /** Members that die together look alive, so one must be heard, which would report the others. */
+  boolean isWhole(Config config) {
+    return config.completeMembers() >= replicas()
+        && config.members().stream().allMatch(this::isAlive)
+        && any(config.members(), each -> fleet.isHeard(view(each)));
   }
 
   /** Whether it is a member with the state, in its named boot, and alive. */

@@ -9,9 +9,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Judges the copies that nodes hold of partitions that do not name them. Members that die together
- * look alive, so such a copy may go only once one has been heard afresh, which would have reported
- * the others. It is named again if the partition is no longer whole.
+ * Judges the copies that nodes hold of partitions that do not name them. Such a copy may go only
+ * once a member has been heard afresh. It is named again if the partition is no longer whole.
  */
 final class Leftovers {
   /** Time for the members to answer, and to miss a dead peer. */
@@ -59,13 +58,11 @@ final class Leftovers {
       if (config.nodes().contains(asker.node()) || holds.isHeld(partition)) {
         continue;
       }
-      List<NodeView> members = config.members().stream().map(facts::view).toList();
-      if (config.completeMembers() < facts.replicas()
-          || !members.stream().allMatch(each -> each.health().isAlive())
-          || members.stream().noneMatch(facts.fleet::isHeard)) {
+      if (!facts.isWhole(config)) {
         facts.agenda.reached("manager: a copy that was let go is named again");
         round.draft(partition).keepCopyOf(asker.life());
-      } else if (members.stream().anyMatch(each -> facts.fleet.wasHeardSince(each, sinceNanos))) {
+      } else if (Facts.any(
+          config.members(), each -> facts.fleet.wasHeardSince(facts.view(each), sinceNanos))) {
         expendable.add(partition);
       }
     }

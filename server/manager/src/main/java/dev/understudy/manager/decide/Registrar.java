@@ -8,7 +8,6 @@ import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.KnownDisk;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.work.Agenda;
-import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
@@ -191,21 +190,13 @@ final class Registrar {
     return form.held().stream()
         .filter(state::hasPartition)
         .filter(each -> !state.config(each).nodes().contains(link.life().node()))
-        .filter(each -> !isWhole(state.config(each)))
+        .filter(each -> !facts.isWhole(state.config(each)))
         .toList();
   }
 
-  private boolean isWhole(Config config) {
-    return config.completeMembers() >= facts.replicas()
-        && config.members().stream()
-            .allMatch(each -> facts.isAlive(each) && fleet.isInTouch(facts.view(each)));
-  }
-
-  /** The last boot that registered with that life's disk, and its mark. */
   private @Nullable KnownDisk lastOnDisk(@Nullable NodeView view, Member life) {
-    return view != null && view.life().sameDisk(life)
-        ? new KnownDisk(view.record(), view.markPosition())
-        : state.replacedDisk(life);
+    return state.lastOnDisk(
+        life, view == null ? null : new KnownDisk(view.record(), view.markPosition()));
   }
 
   /** A proof counts only if it is of the last boot that was registered (rule 2). */

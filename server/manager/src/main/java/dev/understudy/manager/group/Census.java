@@ -198,9 +198,8 @@ final class Census {
 
   private @Nullable KnownDisk lastOnDisk(Member life) {
     NodeEntry entry = remembered.find(life.node());
-    return entry != null && entry.record().life().sameDisk(life)
-        ? new KnownDisk(entry.record(), entry.markPosition())
-        : remembered.replacedDisk(life);
+    return remembered.lastOnDisk(
+        life, entry == null ? null : new KnownDisk(entry.record(), entry.markPosition()));
   }
 
   /**

@@ -68,53 +68,57 @@ final class Latecomers {
   private void judge(Inspection found) {
     int partition = found.config.partition();
     Optional<Config> forgotten = forgottenConfig(found);
-    if (forgotten.isEmpty()) {
+    if (found.config.members().isEmpty()
+        || found.config.forcedAt() != state.config(partition).forcedAt()) {
+      planner.setSuspended(partition, false);
+    } else if (forgotten.isPresent()) {
+      judgeForgotten(found, forgotten.get());
+    } else {
       judgeWrittenOff(found);
-      return;
-    } else if (found.config.members().isEmpty()
-        || found.config.forcedAt() != state.config(partition).forcedAt()
-        || isPartlyGivenUp(forgotten.get(), found.config)
-        || found.writtenTerm() >= forgotten.get().term()) {
+    }
+  }
+
+  private void judgeForgotten(Inspection found, Config forgotten) {
+    int partition = found.config.partition();
+    if (isPartlyGivenUp(forgotten, found.config) || found.writtenTerm() >= forgotten.term()) {
       planner.setSuspended(partition, false);
       return;
     }
-    due.add(partition);
-    inspector.alsoAsk(partition, forgotten.get().nodes());
+    inspector.alsoAsk(partition, forgotten.nodes());
     if (found.config.members().stream().anyMatch(member -> answered(found, member))) {
       planner.setSuspended(partition, true);
     }
-    if (haveAllStopped(found) && isLatest(forgotten.get(), found)) {
-      found
-          .latest(life -> found.isForgotten(life) && forgotten.get().isComplete(life.node()))
-          .ifPresent(
-              source -> {
-                agenda.reached("manager: a forgotten history is taken up");
-                planner.force(
-                    found.restartFrom(
-                        source, found.config.version(), "the return of its latest copies"));
-              });
+    Optional<Member> source =
+        found
+            .latest(life -> found.isForgotten(life) && forgotten.isComplete(life.node()))
+            .filter(life -> isLatest(forgotten, found));
+    if (takeUpOnceStopped(found, source)) {
+      agenda.reached("manager: a forgotten history is taken up");
     }
   }
 
   /** Every other copy is given up for that one, so none may be unheard. */
   private void judgeWrittenOff(Inspection found) {
-    int partition = found.config.partition();
     Optional<Member> source =
         found
             .passedOver()
             .filter(life -> found.writtenTerm() <= found.of(life).lastTerm())
-            .filter(life -> found.hasHeardAll() && !found.config.members().isEmpty())
-            .filter(life -> found.config.forcedAt() == state.config(partition).forcedAt());
-    planner.setSuspended(partition, source.isPresent());
-    if (source.isPresent()) {
-      due.add(partition);
-      if (haveAllStopped(found)) {
-        agenda.reached("manager: a written-off history is taken up");
-        planner.force(
-            found.restartFrom(
-                source.get(), found.config.version(), "the return of its latest copy"));
-      }
+            .filter(life -> found.hasHeardAll());
+    planner.setSuspended(found.config.partition(), source.isPresent());
+    if (source.isPresent() && takeUpOnceStopped(found, source)) {
+      agenda.reached("manager: a written-off history is taken up");
     }
+  }
+
+  /** Returns whether it could. Either way the partition is inspected again. */
+  private boolean takeUpOnceStopped(Inspection found, Optional<Member> source) {
+    due.add(found.config.partition());
+    if (source.isEmpty() || !haveAllStopped(found)) {
+      return false;
+    }
+    planner.force(
+        found.restartFrom(source.get(), found.config.version(), "the return of its latest copy"));
+    return true;
   }
 
   private static Optional<Config> forgottenConfig(Inspection found) {

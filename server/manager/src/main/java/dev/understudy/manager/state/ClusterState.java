@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The committed state and its indexes. Followers keep all of it, so they can lead at once. */
@@ -188,9 +189,10 @@ public final class ClusterState {
     }
   }
 
-  /** What was known of that life's disk when another last took its place. */
-  public @Nullable KnownDisk replacedDisk(Member life) {
-    return replacedDisks.getOrDefault(life.node(), List.of()).stream()
+  /** The last boot that registered with that life's disk, given the node's latest on any disk. */
+  public @Nullable KnownDisk lastOnDisk(Member life, @Nullable KnownDisk latest) {
+    return Stream.concat(
+            Stream.ofNullable(latest), replacedDisks.getOrDefault(life.node(), List.of()).stream())
         .filter(each -> each.record().life().sameDisk(life))
         .findFirst()
         .orElse(null);
