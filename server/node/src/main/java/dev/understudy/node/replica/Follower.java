@@ -232,7 +232,10 @@ final class Follower {
 
   /** Asks the replica to follow, if it is not attached and the right disk can be reached. */
   void open() {
-    if (stage == Stage.DETACHED && link.isUp() && link.remote().sameDisk(member)) {
+    if (stage == Stage.DETACHED
+        && link.isUp()
+        && link.remote().sameDisk(member)
+        && !primary.proposesAnotherThan(link.remote())) {
       stage = Stage.OPENING;
       ticket = replica.node.nextTicket();
       link.send(new PeerMessage.Open(replica.news(), ticket, primary.needsEvidence()));

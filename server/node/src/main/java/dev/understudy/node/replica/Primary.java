@@ -200,6 +200,12 @@ final class Primary implements Role {
     }
   }
 
+  /** The life that is proposed would become sure, though this one had acknowledged in its place. */
+  boolean proposesAnotherThan(Member life) {
+    Member proposed = proposer.proposedOn(life.node());
+    return proposed != null && !proposed.equals(life);
+  }
+
   boolean canTakeWrites() {
     return !replica.node.saturated && !followers.anySaturated();
   }

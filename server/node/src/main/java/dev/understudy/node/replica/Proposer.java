@@ -84,6 +84,13 @@ final class Proposer {
     return doubtedOpenings.isEmpty();
   }
 
+  /** The life on that node that the outstanding proposal would make a member. */
+  @Nullable Member proposedOn(int node) {
+    return outstanding != null && outstanding.kind() == Kind.MEMBERS
+        ? Member.on(node, outstanding.subjects())
+        : null;
+  }
+
   /** Asks for the end of the term, whatever else has been asked. */
   void insist(Kind kind, List<Member> subjects) {
     if (outstanding == null || outstanding.kind() != kind) {

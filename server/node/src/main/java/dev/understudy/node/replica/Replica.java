@@ -107,7 +107,10 @@ final class Replica {
   void configure(Config next) {
     Config previous = config;
     config = next;
-    peersOf(next).forEach(peer -> node.links.to(peer).retain());
+    for (int peer : peersOf(next)) {
+      node.links.to(peer).retain();
+      tellIfReplaced(node.links.to(peer));
+    }
     peersOf(previous).forEach(peer -> node.links.to(peer).release());
     node.parts.managers().withdraw(partition);
     if (next.term() != previous.term()) {
@@ -119,6 +122,13 @@ final class Replica {
       endRoles();
     }
     onConfigured(next.term() != previous.term());
+  }
+
+  /** Only the peer can tell whether it has been replaced, or has just restarted. */
+  void tellIfReplaced(Link link) {
+    if (link.isUp() && Lives.namesAnother(config, link.remote())) {
+      link.send(news());
+    }
   }
 
   /** Ends all work, before the data is deleted. */

@@ -17,6 +17,7 @@ import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Invariant;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Versions;
@@ -369,10 +370,21 @@ public final class Replicas implements Links.Listener {
   }
 
   private void onRelayed(Configure news) {
-    if (isNews(news.config())) {
+    Config config = news.config();
+    if (!isNews(config)) {
+      return;
+    } else if (Lives.namesALaterOne(
+        config, configOf(config.partition()), self, parts.log().earlierBoots())) {
+      parts
+          .env()
+          .halt(
+              "another process has registered as "
+                  + NodeIds.processName(self.node())
+                  + ", and has taken its place");
+    } else {
       news.addresses().forEach(parts.managers()::learnAddress);
-      parts.managers().learnVersion(news.config().version());
-      adopt(news.config());
+      parts.managers().learnVersion(config.version());
+      adopt(config);
     }
   }
 
@@ -381,6 +393,7 @@ public final class Replicas implements Links.Listener {
     for (Replica replica : byPartition.values()) {
       Primary primary = replica.primary();
       Follower follower = primary == null ? null : primary.followers.on(link);
+      replica.tellIfReplaced(link);
       if (follower != null) {
         follower.open();
       }
