@@ -42,6 +42,26 @@ class SlowLinksTest {
     }
   }
 
+  /** The links need more than 15 s for these, and a new term or member would only add to that. */
+  @ParameterizedTest
+  @CsvSource({"20, 7, 3, 3", "20, 7, 2, 3", "20, 14, 3, 3", "4, 1, 3, 6"})
+  void writesThatFillEveryLinkMoveNoRole(long mbit, int writes, long replicas, long nodes) {
+    try (Story story =
+        new Story(1, "fleet.partitions", 12L, "fleet.replicas", replicas, "fleet.nodes", nodes)) {
+      story.nodes().forEach(node -> node.limitNetwork(mbit));
+      Seen change = Seen.decided(Event.Kind.RECONFIGURED, Event.Kind.CUT).orElse(VERDICT);
+      long before = story.count(change);
+
+      List<StoryClient.Pending> calls = new ArrayList<>();
+      for (int i = 0; i < writes; i++) {
+        calls.add(story.client.send("append", "user" + i, kilobytes(4000)));
+      }
+
+      assertAllSucceedWithin(ofSeconds(60), story, calls);
+      assertEquals(before, story.count(change));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLargeResultCrossesSlowLinksOnce(boolean relayed) {
@@ -102,6 +122,16 @@ class SlowLinksTest {
           assertEquals(Outcome.OK, calls.get(i - 16).outcome, "write " + (i - 16) + " after 8 s");
         }
       }
+    }
+  }
+
+  @Test
+  void aBackupThatIsFarSlowerThanOtherSlowLinksIsLeftOut() {
+    try (Story story = new Story(1)) {
+      story.nodes().forEach(node -> node.limitNetwork(50));
+      story.node(story.backups().get(0)).limitNetwork(1);
+
+      assertAllSucceedWithin(Story.LIMIT, story, List.of(story.client.sendAppend(kilobytes(4000))));
     }
   }
 

@@ -146,9 +146,16 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return isCongested() && !answeredSince(sentNanos);
   }
 
-  /** For how long it has been congested without a break. */
+  /** For how long it has been congested without a break, while most other links were not. */
   public long congestedNanos() {
-    return congestion.ageNanos(links.clock.awakeNanos());
+    long awake = links.clock.awakeNanos();
+    return Math.min(congestion.ageNanos(awake), awake - links.mostCongestedAt);
+  }
+
+  /** Whether it has been congested at any time of the other's present congestion. */
+  public boolean wasCongestedWith(Link other) {
+    long awake = links.clock.awakeNanos();
+    return congestion.lasts(awake - other.congestion.ageNanos(awake));
   }
 
   /** The age of the latest heartbeat that the peer has answered. */
@@ -161,7 +168,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     congestion.markHarmful();
   }
 
-  private boolean isCongested() {
+  boolean isCongested() {
     return congestion.lasts(links.clock.awakeNanos());
   }
 

@@ -37,6 +37,9 @@ public final class Links {
   final DiskWatch disk;
   PeerMessage.Health health = PeerMessage.Health.WELL;
 
+  /** When this node's own link last looked full, on the awake clock. */
+  long mostCongestedAt;
+
   private final IdPressure ids;
   private final Map<Integer, Link> byPeer = new LinkedHashMap<>();
   private List<Suspicion> reported = List.of();
@@ -174,6 +177,9 @@ public final class Links {
 
     if (shareOfPeers(link -> link.isQuiet(awake)) > CUT_OFF_SHARE) {
       doubtsItselfUntil = awake + timing.setbackNanos();
+    }
+    if (shareOfPeers(Link::isCongested) > 0.5) {
+      mostCongestedAt = awake;
     }
     complain(awake);
     long lateNanos = now - LATE_HEARTBEATS * timing.heartbeatNanos();

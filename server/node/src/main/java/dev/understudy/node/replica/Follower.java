@@ -26,8 +26,8 @@ final class Follower {
   /** How long a congested link may hold up what could be committed without it. */
   private static final long OUTRUN_NANOS = 3_000_000_000L;
 
-  /** The same for the only link to another machine: the largest write takes 7 s at 20 Mbit/s. */
-  private static final long SOLE_LINK_NANOS = 9_000_000_000L;
+  /** The same if no clear link shows it up: the largest write takes 7 s at 20 Mbit/s. */
+  private static final long FULL_LINK_NANOS = 9_000_000_000L;
 
   /** How long a learner gets to fetch what it has missed, before it may have to do without. */
   private static final long CATCH_UP_NANOS = 3_000_000_000L;
@@ -199,17 +199,19 @@ final class Follower {
 
   /**
    * Where every member is as far behind, it is this node's own link that is full, and nothing is
-   * gained by doing without one.
+   * gained by doing without one. Links that were full together drain one after the other.
    */
   private void limitCongestion(long awake) {
     if (!isRequired()) {
       return;
     }
     boolean sole = true;
+    boolean shared = false;
     long savedIndex = -1;
     for (Follower other : primary.followers) {
       if (other != this && other.role == Role.MEMBER && other.isOnAnotherMachine()) {
         sole = false;
+        shared |= other.link.wasCongestedWith(link);
         savedIndex = Math.max(savedIndex, other.ackedIndex);
       }
     }
@@ -217,11 +219,9 @@ final class Follower {
       lackedIndex = savedIndex;
       lackedSince = awake;
     }
-    boolean tooSlow =
-        sole
-            ? link.congestedNanos() > SOLE_LINK_NANOS && link.lagNanos() > OUTRUN_NANOS
-            : awake - lackedSince > OUTRUN_NANOS;
-    if (tooSlow) {
+    boolean outrun = awake - lackedSince > OUTRUN_NANOS;
+    boolean choked = link.congestedNanos() > FULL_LINK_NANOS && link.lagNanos() > OUTRUN_NANOS;
+    if (sole ? choked : outrun && (choked || !shared)) {
       link.onTooSlow();
     }
   }
