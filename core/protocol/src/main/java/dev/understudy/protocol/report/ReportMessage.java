@@ -226,8 +226,10 @@ public sealed interface ReportMessage {
 
   /**
    * The nodes that have returned a greeting since the last answer, and the targets that have not.
+   *
+   * @param late those of the reached that took as long as a lost packet or a queue makes it
    */
-  record Surveyed(List<Integer> reached, List<Integer> missed) implements ReportMessage {}
+  record Surveyed(List<Integer> reached, List<Integer> late, List<Integer> missed) implements ReportMessage {}
 
   /**
    * For how long a write has waited, which that term ended without committing. It goes from the

@@ -65,7 +65,10 @@ final class StandIns {
         nameUntried(draft, view -> true);
       } else if (areAllNamed(
           draft, view -> hasFailed(view.node(), draft) || facts.isMissed(draft, view))) {
-        nameUntried(draft, view -> isReached(view, draft));
+        nameUntried(draft, view -> isPrompt(view, draft) || isLate(view, draft));
+      } else if (areAllNamed(
+          draft, view -> hasFailed(view.node(), draft) || facts.isMissed(draft, view) || isLate(view, draft))) {
+        nameUntried(draft, view -> isPrompt(view, draft));
       }
     }
     if (draft.solo == Config.Solo.FORBIDDEN || draft.solo == Config.Solo.OFFERED) {
@@ -163,7 +166,11 @@ final class StandIns {
         .allMatch(each -> test.test(fleet.view(each.node())));
   }
 
-  private boolean isReached(NodeView view, Draft draft) {
+  private boolean isLate(NodeView view, Draft draft) {
+    return facts.surveyed(draft, view) == Surveys.Result.REACHED_LATE;
+  }
+
+  private boolean isPrompt(NodeView view, Draft draft) {
     return facts.surveyed(draft, view) == Surveys.Result.REACHED;
   }
 
@@ -251,7 +258,8 @@ final class StandIns {
     Predicate<NodeView> untried = sound.and(view -> !hasFailed(view.node(), draft));
     for (Predicate<NodeView> test :
         List.of(
-            untried.and(view -> isReached(view, draft)),
+            untried.and(view -> isPrompt(view, draft)),
+ untried.and(view -> isLate(view, draft)),
             untried.and(view -> !facts.isMissed(draft, view)),
             sound)) {
       NodeView best = best(draft, test);

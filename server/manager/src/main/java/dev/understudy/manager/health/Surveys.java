@@ -44,13 +44,15 @@ public final class Surveys {
   public enum Result {
     UNTRIED,
     REACHED,
+    /** It has answered, but its link may be too bad for a stand-in. */
+    REACHED_LATE,
     MISSED,
     /** The managers hear it, and the primary has missed it again and again. */
     OUT_OF_REACH
   }
 
   /** The first of the rounds that have missed it since it was last reached is 0 if none has. */
-  private record Try(Member life, long nanos, int round, int firstMissedRound) {}
+  private record Try(Member life, long nanos, int round, int firstMissedRound, boolean late) {}
 
   /** What one node has found since it began to lack a machine. */
   private static final class Outlook {
@@ -122,7 +124,7 @@ public final class Surveys {
     }
     for (NodeView view : known(answer.reached())) {
       outlook.byMachine.put(
-          NodeIds.machine(view.node()), new Try(view.life(), agenda.now(), outlook.rounds, 0));
+          NodeIds.machine(view.node()), new Try(view.life(), agenda.now(), outlook.rounds, 0, answer.late().contains(view.node())));
       outlook.reachesNobody &= !view.health().isAlive();
     }
     fleet.reviewStarved();
@@ -132,7 +134,7 @@ public final class Surveys {
     Try last = lastTry(outlook, view);
     int first = last == null || last.firstMissedRound == 0 ? outlook.rounds : last.firstMissedRound;
     outlook.byMachine.put(
-        NodeIds.machine(view.node()), new Try(view.life(), agenda.now(), outlook.rounds, first));
+        NodeIds.machine(view.node()), new Try(view.life(), agenda.now(), outlook.rounds, first, true));
     if (resultOf(primary.node(), view) == Result.OUT_OF_REACH) {
       cuts.onSeen(primary, view);
     }
@@ -145,7 +147,7 @@ public final class Surveys {
     if (outlook == null || last == null || agenda.now() - outlook.answeredNanos > LAPSE_NANOS) {
       return Result.UNTRIED;
     } else if (last.firstMissedRound == 0) {
-      return Result.REACHED;
+      return last.late ? Result.REACHED_LATE : Result.REACHED;
     }
     return outlook.rounds - last.firstMissedRound + 1 >= LASTING_ROUNDS
         ? Result.OUT_OF_REACH

@@ -19,9 +19,12 @@ final class Surveyor {
   /** A greeting that a lost packet has delayed counts for a later answer. */
   private static final long DIAL_PATIENCE_NANOS = 3 * ReportMessage.Survey.ANSWER_NANOS;
 
+  private static final long LATE_NANOS = 50_000_000L;
+
   private final Environment env;
   private final Switchboard switchboard;
   private final Set<Integer> reached = new TreeSet<>();
+  private final Set<Integer> late = new TreeSet<>();
 
   Surveyor(Environment env, Switchboard switchboard) {
     this.env = env;
@@ -38,7 +41,8 @@ final class Surveyor {
                   .map(NodeAddress::node)
                   .filter(node -> !reached.contains(node))
                   .toList();
-          asker.send(new ReportMessage.Surveyed(List.copyOf(reached), missed));
+          asker.send(new ReportMessage.Surveyed(List.copyOf(reached), List.copyOf(late), missed));
+ late.clear();
           reached.clear();
         });
   }
@@ -56,6 +60,7 @@ final class Surveyor {
   /** The other side gives a connection to its link only once a heartbeat has come on it. */
   private final class Greeting implements Channel.Handler<PeerMessage> {
     private final int node;
+    private final long dialledNanos = env.nanos();
 
     Greeting(int node) {
       this.node = node;
@@ -65,6 +70,9 @@ final class Surveyor {
     public void onOpen(Channel<PeerMessage> channel, Hello hello) {
       if (hello.sender().node() == node) {
         reached.add(node);
+        if (env.nanos() - dialledNanos > LATE_NANOS) {
+          late.add(node);
+        }
       }
       channel.close();
     }
