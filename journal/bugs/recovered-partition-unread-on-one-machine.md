@@ -1,11 +1,13 @@
-# A recovered partition on the last machine answers no read until a write comes
+# A recovered partition on the last machine answered no read until a write came
 
-**Found by** exploration with more lasting cuts than it usually draws. **It is not fixed.**
+**Found by** exploration with more lasting cuts than it usually draws.
 
-**How it shows.** `recover` restarted a partition on a node that reached no other machine. It had only reads from then on, and they waited for the rest of the run.
+**How it showed.** `recover` restarted a partition on a node that reached no other machine. It had only reads from then on, and they waited for the rest of the run.
 
-**Cause.** Reads wait until the recovered history has a floor, since another `recover` could still undo it. On one machine only going on alone sets a floor, and only a write starts the wait for that.
+**Cause.** Reads wait until the recovered history has a floor, since another `recover` could still undo it. On one machine only going on alone sets a floor, and only a write started the wait for that.
 
-**Left to try.** Count such a read as waiting for a commit in `Primary.isCommitAwaited`, as a read behind an earlier term's write is. That one line passes the test, and has had no other check.
+**Fix.** Such a read waits for a commit, as a read behind an earlier term's write does. `Primary.isHistorySettled` now decides both whether the read may be served and whether it waits for a commit.
 
-**Test,** expected to fail: `GoingAloneTest.aRecoveredPartitionOnTheLastMachineCanBeRead`.
+**Cost.** After 8 s of such reads the partition goes on with one copy, so a later write does not wait 8 s itself. With `min_copies = 2` the reads still wait for a second machine.
+
+**Test.** `GoingAloneTest.aRecoveredPartitionOnTheLastMachineCanBeRead`.

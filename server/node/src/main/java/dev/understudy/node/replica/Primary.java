@@ -137,7 +137,7 @@ final class Primary implements Role {
   }
 
   /** Whether the log is complete, and all in it beyond the commit point are terms' openings. */
-  boolean knowsEveryOutcome() {
+  private boolean knowsEveryOutcome() {
     if (!isLeading()) {
       return false;
     }
@@ -148,6 +148,12 @@ final class Primary implements Role {
       }
     }
     return true;
+  }
+
+  /** The same, and no recovery can be undone by another, as its history has a floor. */
+  boolean isHistorySettled() {
+    Config config = replica.config();
+    return knowsEveryOutcome() && config.evidence().floor().term() >= config.forcedAt();
   }
 
   /** What a read must see, however early it came. */
@@ -175,12 +181,17 @@ final class Primary implements Role {
     }
   }
 
-  /** A read waits for one only behind an earlier term's write, or for a heap service's digest. */
+  /**
+   * A read waits for one only behind an earlier term's write or a recovery, or for a heap service's
+   * digest.
+   */
   private boolean isCommitAwaited() {
-    return !writes.isEmpty()
-        || (isLeading()
-            && (!isServing() || replica.state.rerun() instanceof HeapCalls)
-            && !knowsEveryOutcome());
+    if (!writes.isEmpty()) {
+      return true;
+    } else if (!isServing()) {
+      return isLeading() && !isHistorySettled();
+    }
+    return replica.state.rerun() instanceof HeapCalls && !knowsEveryOutcome();
   }
 
   private void noteCaller() {
@@ -391,7 +402,7 @@ final class Primary implements Role {
       parts.state().observeWriteLatency(parts.clock().turnNanos() - oldestNanos);
     }
     replica.writeWaitsSinceNanos = 0;
-    askedNanos = index < replica.log.lastIndex() ? parts.clock().turnNanos() : 0;
+    askedNanos = index < replica.log.lastIndex() || writes.anyAfter(index) ? parts.clock().turnNanos() : 0;
     replica.commit(index);
     followers.onCommitted();
     attester.onCommitted();

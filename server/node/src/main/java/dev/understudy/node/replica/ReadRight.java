@@ -29,12 +29,8 @@ final class ReadRight {
   Ground groundFor(long takenNanos, long nowNanos) {
     if (!primary.isServing()) {
       // No write of this term can commit yet. Those before it can be read, if none is in doubt.
-      // An operator's recovery can be undone by another, until a floor has been set in its history.
-      Config config = replica.config();
-      boolean settled =
-          primary.knowsEveryOutcome() && config.evidence().floor().term() >= config.forcedAt();
       // Earlier terms' entries commit during the grace, and their primary may not have seen that.
-      return settled && primary.grace.isOver() && isStuck()
+      return primary.isHistorySettled() && primary.grace.isOver() && isStuck()
           ? fromManagers(takenNanos)
           : Ground.NONE;
     }

@@ -125,6 +125,11 @@ final class Writes {
     return oldest == null;
   }
 
+  /** Whether some write, logged or not, needs a commit beyond that index. */
+  boolean anyAfter(long index) {
+    return newest != null && (newest.index == 0 || newest.index > index);
+  }
+
   void onLeading() {
     lastNumberedMillis = replica.node.parts.clock().turnNanos() / 1_000_000;
     runWaiting();
