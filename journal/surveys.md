@@ -14,5 +14,5 @@ A miss counts only against a life that the managers have heard without a break. 
 
 **Wrong guess.** Results first lapsed after 4 s. The two ends of a cut take turns of up to 4 s as the primary, so neither ever had three misses. They now last 7 s.
 
-**What it gives up.** A machine that returns greetings but can carry nothing else, as behind a path that drops large packets, counts as present. If it is the only one, the partition waits.
+**What it gives up.** A machine that returns [padded greetings](bugs/path-drops-large-packets.md) but can carry nothing else counts as present. If it is the only one, the partition waits.
 With more than about 7,000 machines, one round of surveys takes longer than the write's 8 s.

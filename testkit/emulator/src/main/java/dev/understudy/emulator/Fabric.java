@@ -18,7 +18,8 @@ final class Fabric {
 
   record Uplink(Bandwidth out, Bandwidth in) {}
 
-  private record Cut(BitSet senders, BitSet receivers) {}
+  /** It loses the packets that carry at least so many bytes. */
+  private record Cut(BitSet senders, BitSet receivers, long fromBytes) {}
 
   Fabric(Hardware hardware) {
     this.hardware = hardware;
@@ -43,7 +44,8 @@ final class Fabric {
     return hosts.get(address.host());
   }
 
-  boolean carries(Machine sender, Machine receiver) {
+  /** Whether a packet with so many bytes of a stream gets through. */
+  boolean carries(Machine sender, Machine receiver, long bytes) {
     if (sender == receiver) {
       return true;
     }
@@ -52,7 +54,7 @@ final class Fabric {
     }
     if (!cuts.isEmpty()) {
       for (Cut cut : cuts.values()) {
-        if (cut.senders().get(sender.index()) && cut.receivers().get(receiver.index())) {
+        if (bytes >= cut.fromBytes() && cut.senders().get(sender.index()) && cut.receivers().get(receiver.index())) {
           return false;
         }
       }
@@ -60,9 +62,9 @@ final class Fabric {
     return true;
   }
 
-  Runnable cut(Collection<Machine> senders, Collection<Machine> receivers) {
+  Runnable cut(Collection<Machine> senders, Collection<Machine> receivers, long fromBytes) {
     long id = cutCount++;
-    cuts.put(id, new Cut(indexes(senders), indexes(receivers)));
+    cuts.put(id, new Cut(indexes(senders), indexes(receivers), fromBytes));
     return () -> cuts.remove(id);
   }
 

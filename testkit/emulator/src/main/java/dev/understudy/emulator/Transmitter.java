@@ -12,7 +12,7 @@ abstract class Transmitter {
   private static final long REDIAL_NANOS = 1_000_000_000;
   private static final long LONGEST_BACKOFF_NANOS = 120_000_000_000L;
   private static final int MAX_RETRANSMITS = 15;
-  private static final int SEGMENT_BYTES = 1448;
+  static final int SEGMENT_BYTES = 1448;
   private static final int BURSTS_PER_WINDOW = 4;
 
   final Machine machine;
@@ -68,7 +68,7 @@ abstract class Transmitter {
   }
 
   private boolean isAudible() {
-    return machine.world.fabric.carries(remote, machine);
+    return machine.world.fabric.carries(remote, machine, 0);
   }
 
   final void enqueue(Packet packet) {
@@ -133,7 +133,7 @@ abstract class Transmitter {
       }
       if (burstBytes >= burstLimit()) {
         waitFor(burstEndsAt - now);
-      } else if (!machine.world.fabric.carries(machine, remote)) {
+      } else if (!machine.world.fabric.carries(machine, remote, first == null ? 0 : first.bytes)) {
         backOff();
       } else if (first == null) {
         transmit(packet(Packet.Kind.CREDIT, 0));

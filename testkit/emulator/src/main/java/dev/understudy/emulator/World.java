@@ -107,7 +107,15 @@ public final class World implements AutoCloseable {
 
   /** Silently loses what some machines send to others, until the result is run. */
   public Runnable cutOneWay(Collection<Machine> senders, Collection<Machine> receivers) {
-    return fabric.cut(senders, receivers);
+    return fabric.cut(senders, receivers, 0);
+  }
+
+  /**
+   * Silently loses the full packets that some machines send to others, until the result is run. A
+   * connection works until its first long frame, and all that follows waits behind that.
+   */
+  public Runnable dropLargePackets(Collection<Machine> senders, Collection<Machine> receivers) {
+    return fabric.cut(senders, receivers, Transmitter.SEGMENT_BYTES);
   }
 
   /** Ends every cut, isolation and bad network. */
@@ -148,7 +156,7 @@ public final class World implements AutoCloseable {
 
   /** Whether no cut, isolation or loss of power parts the two, either way. */
   public boolean areLinked(Machine one, Machine other) {
-    return fabric.carries(one, other) && fabric.carries(other, one);
+    return fabric.carries(one, other, Transmitter.SEGMENT_BYTES) && fabric.carries(other, one, Transmitter.SEGMENT_BYTES);
   }
 
   private boolean runWindows(BooleanSupplier condition, long deadline) {

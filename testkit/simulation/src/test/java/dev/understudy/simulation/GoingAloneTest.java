@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import dev.understudy.protocol.Activity;
+import dev.understudy.client.Outcome;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -104,6 +106,50 @@ class GoingAloneTest {
     }
   }
 
+  /** It runs once the earlier term's entry is applied. Behind a read, it is never sent again. */
+  @Test
+  void aWriteThatIsNotYetLoggedGoesOnWaitingThroughACommit() {
+    try (Story story = new Story(1)) {
+      StoryClient other = new StoryClient(story);
+      story.backups().forEach(backup -> story.node(backup).drive().slow(ofMillis(300)));
+      other.sendAppend("left open");
+      story.run(ofMillis(50));
+      other.machine.kill();
+      story.stop(story.primary(), Machine::kill);
+      story.client.send("unread", Story.USER);
+      StoryClient.Pending write = story.client.sendAppend("waits");
+      story.awaitEvent(Seen.became(Activity.SERVING));
+      story.stop(story.backups().get(0), Machine::kill);
+
+      assertEquals(2L, write.result());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, true", "2, 12, true", "3, 12, true", "4, 1, false", "5, 12, false"})
+  void aMachineBehindAPathThatDropsLargePacketsCountsAsAbsent(
+      long seed, int partitions, boolean bothWays) {
+    try (Story story = new Story(seed, "fleet.partitions", partitions)) {
+      story.stop(story.backups().get(0), Machine::kill);
+      story.client.append("on two disks");
+      List<Machine> one = List.of(story.node(story.primary()));
+      List<Machine> other = List.of(story.node(story.backups().get(0)));
+      story.world.dropLargePackets(one, other);
+      if (bothWays) {
+        story.world.dropLargePackets(other, one);
+      }
+
+      List<StoryClient.Pending> writes = new ArrayList<>();
+      for (int user = 0; user < 40; user++) {
+        writes.add(story.client.send("append", "user" + user, "x".repeat(3000)));
+      }
+      story.await(() -> writes.stream().allMatch(write -> write.outcome == Outcome.OK));
+
+      story.world.heal();
+      story.awaitWhole(2);
+    }
+  }
+
   /** More is offered than the link carries, so its ends complain of each other again and again. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -144,9 +190,6 @@ class GoingAloneTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "reads wait for a floor, and only a write makes it go on alone",
-      withExceptions = AssertionError.class)
   void aRecoveredPartitionOnTheLastMachineCanBeRead() {
     try (Story story = new Story(1)) {
       List<Integer> members = List.of(story.primary(), story.backups().get(1));

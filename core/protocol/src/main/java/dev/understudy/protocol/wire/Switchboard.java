@@ -1,5 +1,6 @@
 package dev.understudy.protocol.wire;
 
+import java.util.Arrays;
 import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Environment;
@@ -21,6 +22,12 @@ public final class Switchboard {
   private static final int KEPT_LARGE_BUFFERS = 32;
   private static final int GATHERED_BYTES = 8 << 10;
   private static final long WARNING_GAP_NANOS = 1_000_000_000;
+
+  /**
+   * More than an Ethernet packet holds, so that a path which loses full packets is a cut from the
+   * start. It would otherwise pass for healed with every new connection.
+   */
+  private static final int PEER_GREETING_BYTES = 2000;
 
   final Environment env;
   private final Map<Hello.Purpose, Consumer<Incoming>> acceptors = new TreeMap<>();
@@ -79,6 +86,9 @@ public final class Switchboard {
 
   void greet(Connection connection, Hello.Purpose purpose, String refusal) {
     byte[] frame = Hello.CODEC.toBytes(new Hello(cluster, purpose, self, refusal, Hello.REVISION));
+    if (purpose == Hello.Purpose.REPLICATION && refusal.isEmpty()) {
+      frame = Arrays.copyOf(frame, PEER_GREETING_BYTES);
+    }
     connection.send(frame, frame.length);
   }
 

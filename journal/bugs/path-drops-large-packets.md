@@ -1,0 +1,15 @@
+# The last two machines waited for ever behind a path that drops large packets
+
+**Found by** reading the rule of the [surveys](../surveys.md), and shown once the emulator had such a path.
+
+**Cause.** Greetings and heartbeats are small. Each new connection worked until its first large write, so the other machine was neither usable nor absent.
+
+**Fix.** Nodes pad their greetings to each other to 2,000 bytes. No connection opens over such a path, and every rule for a cut applies. In 32 emulated runs, one way and both, writes waited 8 to 9 s.
+
+**Tried first.** Only the survey sent a large message. The link then still passed for healed at each new connection, its complaints came and went, and half the runs waited 15 s or for good.
+
+**What remains.** A path that carries 2,000 bytes and loses jumbo frames is not noticed. A greeting may have at most 4 KB, or an earlier release could not say why it refuses it.
+
+**Cost.** 4 KB more for each connection between nodes. Behind such a path, a partition whose writes are all tiny goes on alone too.
+
+**Test.** `GoingAloneTest.aMachineBehindAPathThatDropsLargePacketsCountsAsAbsent`.
