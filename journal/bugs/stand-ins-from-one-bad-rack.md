@@ -15,5 +15,5 @@
 ## It came back in one run of six
 
 The test above passed its six seeds by luck: 7 of 40 waited over 15 s, and any change of timing could fail it. A machine that loses 40% of its packets still answers most surveys, and each new leader of the managers forgot who had failed.
-A survey now also says who took over 50 ms to answer. The managers prefer the others, and name one of them beside a learner that was late. The longest of 200 runs then waited 8.6 s.
+A survey now also says who took over 50 ms to answer. The managers prefer the others, and name one of them beside a learner that was late, unless that is a former and needs no copy. The longest of 200 runs then waited 8.6 s.
 Where every machine is late, as between distant zones, nothing changes. A learner that is late once may get a second beside it, which costs a copy.

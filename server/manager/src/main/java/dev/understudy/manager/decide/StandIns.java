@@ -66,8 +66,7 @@ final class StandIns {
       } else if (areAllNamed(
           draft, view -> hasFailed(view.node(), draft) || facts.isMissed(draft, view))) {
         nameUntried(draft, view -> isPrompt(view, draft) || isLate(view, draft));
-      } else if (areAllNamed(
-          draft, view -> hasFailed(view.node(), draft) || facts.isMissed(draft, view) || isLate(view, draft))) {
+      } else if (areAllNamed(draft, view -> isDoubtful(view, draft))) {
         nameUntried(draft, view -> isPrompt(view, draft));
       }
     }
@@ -164,6 +163,13 @@ final class StandIns {
     return draft.learners.stream()
         .filter(each -> isElsewhere(each.node(), draft))
         .allMatch(each -> test.test(fleet.view(each.node())));
+  }
+
+  /** A former's answer may wait behind the entries that spare it a full copy. */
+  private boolean isDoubtful(NodeView view, Draft draft) {
+    return hasFailed(view.node(), draft)
+        || facts.isMissed(draft, view)
+        || (isLate(view, draft) && !draft.isIntactFormer(view.node()));
   }
 
   private boolean isLate(NodeView view, Draft draft) {
