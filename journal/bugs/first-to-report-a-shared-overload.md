@@ -4,8 +4,8 @@
 
 **Cause.** When the load rises everywhere, one node says first that it is saturated. The last reports of three of its five peers were still calm, so they seemed to do better.
 
-**Fix.** For the first 0.5 s of a node's saturation, three quarters of its peers must do better, and not only half.
+**Fix.** For the first 0.5 s of a node's saturation, all of its peers must do better, and not only half. None of 200 seeds moves a role.
 
-**Not fixed.** One of the 30 seeds still moves roles, which costs handovers and no answer.
+**Tried first.** Three quarters of them, which 6 of 200 seeds still failed: often only one peer has yet said that it is behind.
 
-**Cost.** A slow node among peers of which several are behind is relieved 0.5 s later.
+**Cost.** A slow node among peers of which one is behind or gone is relieved 0.5 s later.

@@ -1,13 +1,16 @@
-# Overload alone causes failovers (open)
+# Overload alone caused failovers
 
 **Found by** benchmarks that ran with no fault and still reconfigured partitions.
 
-**How it shows.** In the emulator, six nodes get four times the work that they can do, for 6 s. As they work it off, one is declared silent, and 120 of 240 partitions change.
-At twice their capacity nothing changes, and at eight times three nodes are declared silent. In all three runs, waits were under 40 ms again within 8 s of the overload's end.
+**How it showed.** In the emulator, six nodes get four times the work that they can do, for 6 s. As they worked it off, one was declared silent in 4 runs of 10, and 120 of 240 partitions changed.
 
-**Cause.** The managers' events show verdicts of silence, and no moves for load, which were the first guess. By our reading, a turn is bounded by the bytes that it reads and not by time, and heartbeats wait for its end.
-The emulator does not bound it at all, so this need not be what the benchmarks met. Their logs were not kept.
+**Cause.** Every node's turns grew to about a second, and heartbeats wait for a turn's end. Patience grows with the gaps that a node sees, but on a clock that leaves out its own long turns, so it saw none.
+The first node to catch up then complained of one that was still in its last long turn. Moves for load, the first guess, played no part.
 
-**Not fixed.** Left to try: end a turn's reading from clients after a set time, in the runtime and in the emulator. The collapse of one ten-minute run is still unexplained.
+**Fix.** A node that has had two late ticks in a row allows its peers three times as long, within the usual limit of four suspicion times. A freeze makes only one tick late, and changes nothing. None of 40 runs had a failover.
 
-**Tests.** `SaturationTest.anOverloadAloneCausesNoFailover` is expected to fail. `anOverloadEndsOnceItsBacklogIsWorkedOff` passes, and did before.
+**Cost.** An overloaded node complains of a paused peer after up to 2.8 s. A dead or unreachable one is found as before.
+
+**What remains.** A turn is bounded by bytes and not by time, so turns of over 2.8 s still pass for silence. The benchmarks' logs were not kept, so this need not be what they met, and the collapse of one ten-minute run is unexplained.
+
+**Test.** `SaturationTest.anOverloadAloneCausesNoFailover`, of whose four seeds three failed.

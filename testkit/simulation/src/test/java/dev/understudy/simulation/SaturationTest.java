@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -16,7 +18,6 @@ import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What happens when machines are too slow for their share of a steady stream of writes. */
 class SaturationTest {
@@ -25,13 +26,16 @@ class SaturationTest {
   private static final long CALL_EVERY_NANOS = 500_000;
   private static final int EVEN_SHARE = PARTITIONS / NODES;
 
-  /**
-   * Prices of its own, so that a stream which is quick to emulate takes about half of each node's
-   * time.
-   */
-  private final Story story =
-      new Story(
-          1,
+  private final String[] users = new String[PARTITIONS];
+  private final TreeMap<Long, Long> openSinceNanos = new TreeMap<>();
+  private Story story;
+  private long calls;
+  private long longestNanos;
+
+  /** With its own prices, a stream that is quick to emulate takes half of each node's time. */
+  private void start(long seed) {
+    story = new Story(
+          seed,
           "fleet.nodes",
           NODES,
           "fleet.racks",
@@ -62,13 +66,6 @@ class SaturationTest {
           "131us",
           "settings.cpu_disk_kb",
           "990ns");
-
-  private final String[] users = new String[PARTITIONS];
-  private final TreeMap<Long, Long> openSinceNanos = new TreeMap<>();
-  private long calls;
-  private long longestNanos;
-
-  SaturationTest() {
     for (int user = 0; user < 20 * PARTITIONS; user++) {
       users[Partitioning.partitionOf("u" + user, PARTITIONS)] = "u" + user;
     }
@@ -84,6 +81,7 @@ class SaturationTest {
 
   @Test
   void aSlowMachineShedsPrimariesOnceAndGetsThemBackWhenItRecovers() {
+    start(1);
     story.node(0).scaleProcessorTime(250);
     assertAtMost(1000, longestWaitMillis(1000));
     assertAtMost(EVEN_SHARE * 2 / 3, led(0));
@@ -104,14 +102,17 @@ class SaturationTest {
 
   @Test
   void aMachineThatIsTooSlowEvenForABackupIsSetAside() {
+    start(1);
     story.node(0).scaleProcessorTime(600);
     assertAtMost(1600, longestWaitMillis(2500));
     assertEquals(0, held(0));
     assertAtMost(50, longestWaitMillis(3000));
   }
 
-  @Test
-  void nothingMovesWhenAllAreEquallySaturated() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 18, 42})
+  void nothingMovesWhenAllAreEquallySaturated(long seed) {
+    start(seed);
     List<Config> before = configs();
     story.nodes().forEach(node -> node.scaleProcessorTime(260));
     assertTrue(longestWaitMillis(5000) > 100, "the nodes were meant to fall behind");
@@ -120,16 +121,16 @@ class SaturationTest {
 
   @Test
   void anOverloadEndsOnceItsBacklogIsWorkedOff() {
+    start(1);
     overloadAllFourfold();
     assertAtMost(Story.LIMIT.toMillis(), longestWaitMillis(6000));
     assertAtMost(50, longestWaitMillis(2000));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A turn that works off a backlog lasts so long that peers take its node for silent",
-      withExceptions = AssertionError.class)
-  void anOverloadAloneCausesNoFailover() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void anOverloadAloneCausesNoFailover(long seed) {
+    start(seed);
     overloadAllFourfold();
     story.run(Duration.ofSeconds(6));
     assertEquals(0, story.count(Seen.decided(Event.Kind.NODE_SILENT)));

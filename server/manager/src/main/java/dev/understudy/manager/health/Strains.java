@@ -88,7 +88,7 @@ public final class Strains {
     long better = peers.stream().filter(peer -> doesBetter(peer, view)).count();
     // When the load rises everywhere, the first to say so sees peers that have yet to.
     boolean mayBeFirst =
-        agenda.now() - view.saturatedSinceNanos < ONSET_NANOS && 4 * better < 3L * peers.size();
+        agenda.now() - view.saturatedSinceNanos < ONSET_NANOS && better < peers.size();
     return 2 * better > peers.size()
         && !mayBeFirst
         && !areAllSwamped()

@@ -49,6 +49,14 @@ public final class Links {
   private long lastAloneAt;
 
   /**
+   * The patience that this node's own long turns call for, and until when. Its peers share the
+   * load, and their silences fall into those turns, where the awake clock does not see them.
+   */
+  private long underLoadNanos;
+
+  private long underLoadUntil;
+
+  /**
    * A node that loses nearly all its peers is likely to be the one that is cut off. It is slow to
    * complain until its connections, which each back off alone, have had time to recover.
    */
@@ -107,7 +115,7 @@ public final class Links {
 
   /** How long a peer may be silent at present. */
   long silenceNanos() {
-    return patienceNanos;
+    return Math.max(patienceNanos, underLoadNanos);
   }
 
   /** Whether this node's disk has stopped, to judge by its peers' disks. */
@@ -173,6 +181,7 @@ public final class Links {
       }
     }
     patienceNanos = Patience.of(gapsNanos, gaps, timing);
+    noteLoad(awake);
     clock.agree(wallOffsets, clocks);
 
     if (shareOfPeers(link -> link.isQuiet(awake)) > CUT_OFF_SHARE) {
@@ -186,6 +195,14 @@ public final class Links {
     managers.measureStrain(
         health == PeerMessage.Health.SATURATED
             || shareOfPeers(link -> !link.answeredSince(lateNanos)) > 0.5);
+  }
+
+  private void noteLoad(long awake) {
+    long wantedNanos = Patience.after(clock.laggingNanos(), timing);
+    if (wantedNanos >= underLoadNanos || awake >= underLoadUntil) {
+      underLoadNanos = wantedNanos;
+      underLoadUntil = awake + wantedNanos;
+    }
   }
 
   private void setHealth(PeerMessage.Health next) {

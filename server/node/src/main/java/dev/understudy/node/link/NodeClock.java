@@ -12,6 +12,8 @@ public final class NodeClock {
   private long turnNanos;
   private long pausedNanos;
   private long lastTickNanos;
+  private long lastLateNanos;
+  private long laggingNanos;
   private long wakefulUntilNanos = Long.MAX_VALUE;
   private long wallOffsetMillis;
 
@@ -48,8 +50,15 @@ public final class NodeClock {
     long now = env.nanos();
     long lateNanos = Math.max(0, now - lastTickNanos - 2 * intervalNanos);
     pausedNanos += lateNanos;
+    laggingNanos = Math.min(lateNanos, lastLateNanos);
+    lastLateNanos = lateNanos;
     lastTickNanos = now;
     wakefulUntilNanos = lateNanos > LONG_PAUSE_NANOS ? 0 : now + LONG_PAUSE_NANOS;
+  }
+
+  /** By how much both of the last two ticks were late. Load does that, and a freeze delays one. */
+  long laggingNanos() {
+    return laggingNanos;
   }
 
   /** Whether the node has been frozen, and has not had a tick's time to catch up. */

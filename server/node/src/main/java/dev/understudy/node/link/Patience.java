@@ -27,17 +27,20 @@ final class Patience {
 
   /** The patience, given the longest recent gap on each of the links, which it sorts. */
   static long of(long[] gapsNanos, int links, Timing timing) {
-    long suspicionNanos = timing.suspicionNanos();
     if (links < 2) {
-      return suspicionNanos;
+      return timing.suspicionNanos();
     }
     Arrays.sort(gapsNanos, 0, links);
     int down = 0;
     while (down < links - 1 && gapsNanos[down] == DOWN) {
       down++;
     }
-    long usualNanos = gapsNanos[down + (links - down - 1) / 2];
+    return after(gapsNanos[down + (links - down - 1) / 2], timing);
+  }
+
+  /** The patience where gaps of that length are usual. */
+  static long after(long usualNanos, Timing timing) {
     return Math.max(
-        suspicionNanos, Math.min(GAPS_TO_WAIT * usualNanos, MOST_SETBACKS * timing.setbackNanos()));
+        timing.suspicionNanos(), Math.min(GAPS_TO_WAIT * usualNanos, MOST_SETBACKS * timing.setbackNanos()));
   }
 }
