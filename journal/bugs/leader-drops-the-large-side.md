@@ -8,8 +8,8 @@
 
 A refused connection and a stopped disk are reported at once, as no cut explains them.
 
-**Tried first.** The node pinged the followers, and withheld its complaint from a new leader too. That took `chatter-delays-a-failover.toml` from 480 to 604 ms. Answers in place of pings gave 550, as the one follower left was needed for the failover's commits. So a leader is now believed without them for its first 0.5 s, which leaves the old bug for a split that begins in that moment: `DeafLeaderTest.norCanTheyJustAfterAnElection` is expected to fail.
+**Tried first.** The node pinged the followers, and withheld its complaint from a new leader too. That took `chatter-delays-a-failover.toml` from 480 to 604 ms. Answers in place of pings gave 550, as the one follower left was needed for the failover's commits. So a leader was believed without them for its first 0.5 s, which left the old bug for a split that began in that moment. That exception is gone again, and the scenario takes 477 to 539 ms over eight seeds, where it took 429 to 475 over three.
 
 **Cost.** A failover after a silence takes one more round trip, to a follower. Nodes that reach only the leader fail over 5 s later. And in the case above the third holder goes on with one copy after 8 s, even if the leader never loses its majority and the two could have gone on together.
 
-**Tests.** `DeafLeaderTest.nodesThatReachOnlyTheLeaderCannotHaveOneDroppedThatReachesTheRest`, with gaps from 0.1 to 10 s, and `theirWordCountsInTheEndWhereNobodyElseHasOne`. On real processes the longest wait in the three tries was 9.3 s.
+**Tests.** `DeafLeaderTest.nodesThatReachOnlyTheLeaderCannotHaveOneDroppedThatReachesTheRest`, with gaps from 0.1 to 10 s, `norCanTheyJustAfterAnElection`, and `theirWordCountsInTheEndWhereNobodyElseHasOne`. On real processes the longest wait in the three tries was 9.3 s.

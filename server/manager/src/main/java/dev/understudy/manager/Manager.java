@@ -89,7 +89,6 @@ public final class Manager {
             this::addressesForNodes,
             this::fleetSize,
             this::epoch,
-            this::isLeaderSettled,
             this::onGroupMessage,
             counter);
     routes =
@@ -211,10 +210,6 @@ public final class Manager {
   private int fleetSize() {
     ClusterPlan plan = state.hasPlan() ? state.plan() : options.init();
     return Math.max(state.entries().size(), plan == null ? 0 : plan.expectedNodes());
-  }
-
-  private boolean isLeaderSettled() {
-    return hearing.isLeaderSettled();
   }
 
   private long epoch() {

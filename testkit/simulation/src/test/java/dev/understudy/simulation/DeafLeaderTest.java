@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leading manager reaches the other managers, but not the nodes. */
 class DeafLeaderTest {
@@ -109,9 +108,6 @@ class DeafLeaderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a leader is believed without its followers for its first moment",
-      withExceptions = AssertionError.class)
   void norCanTheyJustAfterAnElection() {
     try (Story story = new Story(1, "fleet.managers", 5)) {
       story.client.append("before");

@@ -176,12 +176,7 @@ public sealed interface ReportMessage {
   }
 
   /** A follower has new complaints, which shows the node that it reaches more than the leader. */
-  record Noted() implements ReportMessage {
-    /**
-     * A leader so young needs none. It may be in a large failover, and need its followers' time.
-     */
-    public static final long NEW_LEADER_NANOS = 500_000_000L;
-  }
+  record Noted() implements ReportMessage {}
 
   record Propose(Proposal proposal) implements ReportMessage, AboutPartition {
     @Override

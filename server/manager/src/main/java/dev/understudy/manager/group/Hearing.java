@@ -61,14 +61,6 @@ public final class Hearing {
     }
   }
 
-  /** Whether there is a leader that is no longer new. */
-  public boolean isLeaderSettled() {
-    Long changedNanos = leaderChangesNanos.peekLast();
-    return raft.leader() != null
-        && (changedNanos == null
-            || env.nanos() - changedNanos >= ReportMessage.Noted.NEW_LEADER_NANOS);
-  }
-
   public void onReach(int node, ReportMessage.Reach reach) {
     Said before = byNode.get(node);
     boolean same = before != null && before.reach.managers().equals(reach.managers());

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -33,7 +32,6 @@ public final class NodeLinks {
   private final Environment env;
   private final IntSupplier fleetSize;
   private final LongSupplier epoch;
-  private final BooleanSupplier isLeaderSettled;
   private long nextArrivalNanos;
   private final Supplier<List<NodeAddress>> managers;
   private final Observer observer;
@@ -54,13 +52,11 @@ public final class NodeLinks {
       Supplier<List<NodeAddress>> managers,
       IntSupplier fleetSize,
       LongSupplier epoch,
-      BooleanSupplier isLeaderSettled,
       BiConsumer<NodeLink, ReportMessage.ForGroup> group,
       Observer observer) {
     this.group = group;
     this.fleetSize = fleetSize;
     this.epoch = epoch;
-    this.isLeaderSettled = isLeaderSettled;
     this.env = env;
     this.managers = managers;
     this.observer = observer;
@@ -145,7 +141,7 @@ public final class NodeLinks {
     }
 
     private void note(NodeLink from, List<Suspicion> suspicions) {
-      if (leader == null && isLeaderSettled.getAsBoolean()) {
+      if (leader == null) {
         if (!noted.containsAll(suspicions)) {
           from.send(new ReportMessage.Noted());
         }

@@ -29,7 +29,6 @@ final class Petitions {
   private final Map<Integer, Long> withheld = new TreeMap<>();
 
   private @Nullable Timer timer;
-  private long trustedUntilNanos;
   private long admissionsRepeatedNanos;
   private long repeatNanos = FIRST_REPEAT_NANOS;
 
@@ -55,7 +54,7 @@ final class Petitions {
       suspicions = List.copyOf(replacement);
       withheld.keySet().retainAll(silent);
       silent.stream()
-          .filter(suspect -> !known.contains(suspect) && env.nanos() >= trustedUntilNanos)
+          .filter(suspect -> !known.contains(suspect))
           .forEach(suspect -> withheld.put(suspect, env.nanos()));
       releaseBacked();
       group.allUrgently().forEach(this::complain);
@@ -70,7 +69,6 @@ final class Petitions {
   /** It has had the complaints whole as a follower. */
   void onNewLeader(ManagerLink link) {
     withheld.clear();
-    trustedUntilNanos = env.nanos() + ReportMessage.Noted.NEW_LEADER_NANOS;
     sendTo(link);
   }
 
