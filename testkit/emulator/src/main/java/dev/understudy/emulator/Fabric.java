@@ -54,7 +54,9 @@ final class Fabric {
     }
     if (!cuts.isEmpty()) {
       for (Cut cut : cuts.values()) {
-        if (bytes >= cut.fromBytes() && cut.senders().get(sender.index()) && cut.receivers().get(receiver.index())) {
+        if (bytes >= cut.fromBytes()
+            && cut.senders().get(sender.index())
+            && cut.receivers().get(receiver.index())) {
           return false;
         }
       }

@@ -156,7 +156,8 @@ public final class World implements AutoCloseable {
 
   /** Whether no cut, isolation or loss of power parts the two, either way. */
   public boolean areLinked(Machine one, Machine other) {
-    return fabric.carries(one, other, Transmitter.SEGMENT_BYTES) && fabric.carries(other, one, Transmitter.SEGMENT_BYTES);
+    return fabric.carries(one, other, Transmitter.SEGMENT_BYTES)
+        && fabric.carries(other, one, Transmitter.SEGMENT_BYTES);
   }
 
   private boolean runWindows(BooleanSupplier condition, long deadline) {

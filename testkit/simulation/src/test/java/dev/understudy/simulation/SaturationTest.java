@@ -1,7 +1,5 @@
 package dev.understudy.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -18,6 +16,8 @@ import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happens when machines are too slow for their share of a steady stream of writes. */
 class SaturationTest {
@@ -34,38 +34,39 @@ class SaturationTest {
 
   /** With its own prices, a stream that is quick to emulate takes half of each node's time. */
   private void start(long seed) {
-    story = new Story(
-          seed,
-          "fleet.nodes",
-          NODES,
-          "fleet.racks",
-          NODES,
-          "fleet.partitions",
-          PARTITIONS,
-          "settings.cpu_write",
-          "200us",
-          "settings.cpu_message",
-          "100us",
-          "settings.cpu_wake_up",
-          "19500ns",
-          "settings.cpu_frame",
-          "25300ns",
-          "settings.cpu_kb",
-          "2150ns",
-          "settings.cpu_connection",
-          "41700ns",
-          "settings.cpu_disk_call",
-          "47200ns",
-          "settings.cpu_role",
-          "59us",
-          "settings.cpu_decision",
-          "7300ns",
-          "settings.cpu_configuration",
-          "1600ns",
-          "settings.cpu_sync",
-          "131us",
-          "settings.cpu_disk_kb",
-          "990ns");
+    story =
+        new Story(
+            seed,
+            "fleet.nodes",
+            NODES,
+            "fleet.racks",
+            NODES,
+            "fleet.partitions",
+            PARTITIONS,
+            "settings.cpu_write",
+            "200us",
+            "settings.cpu_message",
+            "100us",
+            "settings.cpu_wake_up",
+            "19500ns",
+            "settings.cpu_frame",
+            "25300ns",
+            "settings.cpu_kb",
+            "2150ns",
+            "settings.cpu_connection",
+            "41700ns",
+            "settings.cpu_disk_call",
+            "47200ns",
+            "settings.cpu_role",
+            "59us",
+            "settings.cpu_decision",
+            "7300ns",
+            "settings.cpu_configuration",
+            "1600ns",
+            "settings.cpu_sync",
+            "131us",
+            "settings.cpu_disk_kb",
+            "990ns");
     for (int user = 0; user < 20 * PARTITIONS; user++) {
       users[Partitioning.partitionOf("u" + user, PARTITIONS)] = "u" + user;
     }

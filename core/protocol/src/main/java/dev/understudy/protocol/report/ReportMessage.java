@@ -224,7 +224,8 @@ public sealed interface ReportMessage {
    *
    * @param late those of the reached that took as long as a lost packet or a queue makes it
    */
-  record Surveyed(List<Integer> reached, List<Integer> late, List<Integer> missed) implements ReportMessage {}
+  record Surveyed(List<Integer> reached, List<Integer> late, List<Integer> missed)
+      implements ReportMessage {}
 
   /**
    * For how long a write has waited, which that term ended without committing. It goes from the

@@ -1,6 +1,5 @@
 package dev.understudy.protocol.wire;
 
-import java.util.Arrays;
 import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Environment;
@@ -9,6 +8,7 @@ import dev.understudy.env.Receiver;
 import dev.understudy.env.Rights;
 import dev.understudy.protocol.Member;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;

@@ -265,7 +265,7 @@ final class StandIns {
     for (Predicate<NodeView> test :
         List.of(
             untried.and(view -> isPrompt(view, draft)),
- untried.and(view -> isLate(view, draft)),
+            untried.and(view -> isLate(view, draft)),
             untried.and(view -> !facts.isMissed(draft, view)),
             sound)) {
       NodeView best = best(draft, test);

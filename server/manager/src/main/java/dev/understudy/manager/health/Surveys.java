@@ -124,7 +124,9 @@ public final class Surveys {
     }
     for (NodeView view : known(answer.reached())) {
       outlook.byMachine.put(
-          NodeIds.machine(view.node()), new Try(view.life(), agenda.now(), outlook.rounds, 0, answer.late().contains(view.node())));
+          NodeIds.machine(view.node()),
+          new Try(
+              view.life(), agenda.now(), outlook.rounds, 0, answer.late().contains(view.node())));
       outlook.reachesNobody &= !view.health().isAlive();
     }
     fleet.reviewStarved();
@@ -134,7 +136,8 @@ public final class Surveys {
     Try last = lastTry(outlook, view);
     int first = last == null || last.firstMissedRound == 0 ? outlook.rounds : last.firstMissedRound;
     outlook.byMachine.put(
-        NodeIds.machine(view.node()), new Try(view.life(), agenda.now(), outlook.rounds, first, true));
+        NodeIds.machine(view.node()),
+        new Try(view.life(), agenda.now(), outlook.rounds, first, true));
     if (resultOf(primary.node(), view) == Result.OUT_OF_REACH) {
       cuts.onSeen(primary, view);
     }

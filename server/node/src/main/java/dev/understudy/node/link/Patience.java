@@ -41,6 +41,7 @@ final class Patience {
   /** The patience where gaps of that length are usual. */
   static long after(long usualNanos, Timing timing) {
     return Math.max(
-        timing.suspicionNanos(), Math.min(GAPS_TO_WAIT * usualNanos, MOST_SETBACKS * timing.setbackNanos()));
+        timing.suspicionNanos(),
+        Math.min(GAPS_TO_WAIT * usualNanos, MOST_SETBACKS * timing.setbackNanos()));
   }
 }

@@ -402,7 +402,8 @@ final class Primary implements Role {
       parts.state().observeWriteLatency(parts.clock().turnNanos() - oldestNanos);
     }
     replica.writeWaitsSinceNanos = 0;
-    askedNanos = index < replica.log.lastIndex() || writes.anyAfter(index) ? parts.clock().turnNanos() : 0;
+    askedNanos =
+        index < replica.log.lastIndex() || writes.anyAfter(index) ? parts.clock().turnNanos() : 0;
     replica.commit(index);
     followers.onCommitted();
     attester.onCommitted();

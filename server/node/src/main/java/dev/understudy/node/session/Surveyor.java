@@ -42,7 +42,7 @@ final class Surveyor {
                   .filter(node -> !reached.contains(node))
                   .toList();
           asker.send(new ReportMessage.Surveyed(List.copyOf(reached), List.copyOf(late), missed));
- late.clear();
+          late.clear();
           reached.clear();
         });
   }
