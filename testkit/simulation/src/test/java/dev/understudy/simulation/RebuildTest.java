@@ -223,6 +223,44 @@ class RebuildTest {
     }
   }
 
+  @Test
+  void theOldGroupGetsNoPartitionBackThroughANodeThatWasWrittenOff() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      int absent = story.primary();
+      List<Machine> rest = story.backups().stream().map(story::node).toList();
+      Machine alone = story.managers().get((story.cluster.managerLeader() + 1) % 3);
+      List<Machine> old = story.managers().stream().filter(each -> each != alone).toList();
+      story.leaveTheModel();
+      story.world.cut(old, List.of(alone, rest.get(0), rest.get(1), story.client.machine));
+      story.world.cut(List.of(story.node(absent)), List.of(alone, story.client.machine));
+      Runnable mendNodes = story.world.cut(List.of(story.node(absent)), rest);
+      old.forEach(Machine::pause);
+      story.run(ofSeconds(5));
+      new Command(story, List.of(alone.address())).startAndInterrupt();
+      story.run(ofSeconds(5));
+      StoryOperator operator = new StoryOperator(story, List.of(alone.address()));
+      operator.ask(new WriteOff(List.of(absent), List.of(), false, true), Progress.class);
+      story.run(ofSeconds(15));
+      recover(operator);
+      story.client.append("after");
+      old.forEach(Machine::resume);
+      mendNodes.run();
+      story.run(ofSeconds(10));
+      mendNodes = story.world.cut(List.of(story.node(absent)), rest);
+      story.run(ofSeconds(5));
+      mendNodes.run();
+      story.stop(absent, Machine::kill);
+      story.start(absent);
+      story.run(ofSeconds(10));
+
+      assertEquals(List.of("before", "after"), story.client.bodies());
+      assertEquals(0, story.count(logged(Level.ALARM, "adopted a version")));
+      assertTrue(
+          story.count(logged(Level.WARN, "from before a rebuild").on(story.node(absent))) > 0);
+    }
+  }
+
   /** The connection of its earlier boot stays open on the manager's side. */
   @Test
   void aNodeThatRebootsDuringItIsAskedAgain() {

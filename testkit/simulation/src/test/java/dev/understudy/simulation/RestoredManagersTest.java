@@ -383,6 +383,35 @@ class RestoredManagersTest {
   }
 
   @Test
+  void aPeerDoesNotTalkANodeOutOfWhatTheManagersHaveForgotten() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      story.run(ofSeconds(2));
+      List<Drive.Snapshot> images = images(story);
+      Machine stale = story.node(story.primary());
+      int emptied = story.backups().get(0);
+      Machine last = story.node(story.backups().get(1));
+      stale.isolate();
+      story.wipe(emptied);
+      story.client.append("alone");
+      story.client.append("and again");
+      story.leaveTheModel();
+      Runnable mendManagers = story.world.cut(List.of(last), story.managers());
+      Runnable mendNodes = story.world.cut(List.of(last), List.of(stale, story.node(emptied)));
+      restore(story, images);
+      stale.rejoin();
+      story.start(emptied);
+      story.run(ofSeconds(10));
+      mendNodes.run();
+      story.run(ofSeconds(5));
+      mendManagers.run();
+      story.run(ofSeconds(15));
+
+      assertEquals(List.of("before", "alone", "and again"), story.client.bodies());
+    }
+  }
+
+  @Test
   void afterACleanRebootOfEverythingTheyGoOnWithoutAnAbsentMember() {
     try (Story story = new Story(1)) {
       story.client.append("before");

@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.env.Address;
 import dev.understudy.manager.Operator;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
@@ -24,11 +25,14 @@ final class StoryOperator {
   private final Operator operator;
 
   StoryOperator(Story story) {
+    this(story, story.cluster.managerAddresses);
+  }
+
+  StoryOperator(Story story, List<Address> managers) {
     this.story = story;
     operator =
         new Operator(
-            story.world.add("operator:" + story.world.machines().size()).start(),
-            story.cluster.managerAddresses);
+            story.world.add("operator:" + story.world.machines().size()).start(), managers);
   }
 
   <R extends Reply> R ask(Request request, Class<R> expected) {

@@ -107,6 +107,7 @@ public sealed interface ReportMessage {
    * Ends a delta that takes a node from one synced version to another. The node answers with an
    * {@link Ack}, or with {@link Resync} if it has missed an earlier delta.
    *
+   * @param leap see {@link dev.understudy.protocol.Era}
    * @param whole whether every partition that names the node, or that it holds, was sent
    * @param schema the enabled schema, unless it is unchanged
    * @param provenBoots see {@link dev.understudy.protocol.Standing#of}; only in a whole delta
@@ -115,6 +116,7 @@ public sealed interface ReportMessage {
       long raftTerm,
       long fromVersion,
       long toVersion,
+      long leap,
       boolean whole,
       int partitions,
       List<NodeAddress> addresses,

@@ -282,6 +282,7 @@ public final class Pusher implements Planner.Replies {
             raftTerm,
             fromVersion,
             outbox.sentVersion,
+            state.doubts().lastLeap(),
             fromVersion == 0,
             state.plan().partitions(),
             state.addresses(configs),

@@ -61,6 +61,11 @@ public final class Doubts {
     return to;
   }
 
+  /** The version that was last leapt to, or 0. */
+  public long lastLeap() {
+    return leaps.isEmpty() ? 0 : leaps.get(leaps.size() - 1).to;
+  }
+
   void onHeard(int node) {
     unheard.remove(node);
   }

@@ -3,6 +3,7 @@ package dev.understudy.node.link;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Era;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.Standing;
@@ -74,7 +75,7 @@ public sealed interface PeerMessage {
   sealed interface ToReplica extends PeerMessage, AboutPartition {}
 
   /** Passes on a configuration that the receiver may not have heard from the managers. */
-  record Configure(Config config, List<NodeAddress> addresses) implements ToReplica {
+  record Configure(Config config, Era era, List<NodeAddress> addresses) implements ToReplica {
     @Override
     public int partition() {
       return config.partition();

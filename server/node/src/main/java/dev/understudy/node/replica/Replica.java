@@ -544,7 +544,7 @@ final class Replica {
 
   /** The configuration, in a form that another node can act on. */
   Configure news() {
-    return new Configure(config, node.addressesOf(config.nodes()));
+    return node.newsOf(config);
   }
 
   void announce(Activity activity) {

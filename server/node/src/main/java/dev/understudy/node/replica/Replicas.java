@@ -364,14 +364,14 @@ public final class Replicas implements Links.Listener {
     }
     Config last = departed.get(open.partition());
     if (last != null) {
-      link.send(new Configure(last, addressesOf(last.nodes())));
+      link.send(newsOf(last));
     }
     link.send(new PeerMessage.Withdraw(open.partition(), open.ticket()));
   }
 
   private void onRelayed(Configure news) {
     Config config = news.config();
-    if (!isNews(config)) {
+    if (!parts.managers().believesPeerOf(news.era()) || !isNews(config)) {
       return;
     } else if (Lives.namesALaterOne(
         config, configOf(config.partition()), self, parts.log().earlierBoots())) {
@@ -563,6 +563,10 @@ public final class Replicas implements Links.Listener {
 
   long nextTicket() {
     return ++lastTicket;
+  }
+
+  Configure newsOf(Config config) {
+    return new Configure(config, parts.managers().era(), addressesOf(config.nodes()));
   }
 
   /** The addresses that are known of these nodes. */

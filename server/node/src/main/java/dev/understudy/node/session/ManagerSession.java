@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Era;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.StoredConfig;
@@ -47,6 +48,7 @@ public final class ManagerSession implements Managers {
   private final HeardVersion heard;
   private final Map<Integer, Address> addresses = new HashMap<>();
   private final List<Runnable> leavers = new ArrayList<>();
+  private Era era = Era.FIRST;
   private long syncedVersion;
   private int partitions;
 
@@ -232,6 +234,17 @@ public final class ManagerSession implements Managers {
   }
 
   @Override
+  public Era era() {
+    return era;
+  }
+
+  @Override
+  public boolean believesPeerOf(Era theirs) {
+    recollection.onFounded(theirs.epoch());
+    return theirs.equals(era) && theirs.epoch() == recollection.epoch();
+  }
+
+  @Override
   public void learnVersion(long version) {
     heard.raise(version);
   }
@@ -303,6 +316,8 @@ public final class ManagerSession implements Managers {
     if (registered || synced.whole()) {
       // A deposed leader's delta may come late, and must not bring back an old address or schema.
       boolean current = synced.toVersion() >= syncedVersion;
+      Era told = new Era(link.epoch(), synced.leap());
+      era = told.isAfter(era) ? told : era;
       for (NodeAddress peer : synced.addresses()) {
         if (current || !addresses.containsKey(peer.node())) {
           addresses.put(peer.node(), peer.address());

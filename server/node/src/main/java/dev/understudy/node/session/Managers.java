@@ -2,6 +2,7 @@ package dev.understudy.node.session;
 
 import dev.understudy.env.Address;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Era;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
@@ -71,6 +72,16 @@ public interface Managers {
 
   /** Remembers an address that a peer passed on, unless one is known. */
   void learnAddress(NodeAddress address);
+
+  /** That of the configurations which this node holds. */
+  Era era();
+
+  /**
+   * Whether a configuration that a peer passes on may be taken. One from another era would replace
+   * what only this node can tell the managers, or carry it to a group that has been replaced. On
+   * hearing of a later rebuild, the node refuses its own managers.
+   */
+  boolean believesPeerOf(Era theirs);
 
   /** A peer has passed on a configuration of that version. */
   void learnVersion(long version);

@@ -57,6 +57,14 @@ final class Recollection {
     return epoch;
   }
 
+  /** A node that the rebuild went on without can learn of it only from its peers. */
+  void onFounded(long epoch) {
+    if (epoch > epoch()) {
+      env.reached("a node hears of a rebuild from a peer");
+      promise(epoch, () -> {});
+    }
+  }
+
   /** Returns whether the message needs nothing more: it is of this matter, or must be ignored. */
   boolean takes(ManagerLink link, ReportMessage message) {
     if (message instanceof RebuildMessage.Recall recall) {
@@ -102,10 +110,12 @@ final class Recollection {
     } else if (!ours) {
       log.join(recall.cluster(), log.epoch(), () -> onRecall(link, recall));
     } else {
-      List<Long> epochs =
-          Stream.concat(promisedExcept(recall.epoch()), Stream.of(recall.epoch())).toList();
-      charter.setPromised(epochs, () -> answer(link, recall));
+      promise(recall.epoch(), () -> answer(link, recall));
     }
+  }
+
+  private void promise(long epoch, Runnable onDurable) {
+    charter.setPromised(Stream.concat(promisedExcept(epoch), Stream.of(epoch)).toList(), onDurable);
   }
 
   private Stream<Long> promisedExcept(long epoch) {

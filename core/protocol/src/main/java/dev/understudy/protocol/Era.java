@@ -1,0 +1,16 @@
+package dev.understudy.protocol;
+
+/**
+ * A stretch of the managers' history in which a higher version is a later one. A rebuild begins
+ * another, and so does a leap after the managers may have been restored from images.
+ *
+ * @param epoch that of the group of managers
+ * @param leap the version that the group last leapt to, or 0
+ */
+public record Era(long epoch, long leap) {
+  public static final Era FIRST = new Era(0, 0);
+
+  public boolean isAfter(Era other) {
+    return epoch == other.epoch ? leap > other.leap : epoch > other.epoch;
+  }
+}
