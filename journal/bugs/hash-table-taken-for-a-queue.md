@@ -28,3 +28,5 @@
 **Cost.** A `load` that really reverses a queue is served in the wrong order, with alarms, once no right replica is left, or when a primary goes back to its checkpoint within its term. The order of a `LinkedHashMap` of lists that is saved as flat rows is no longer compared; the results of writes still are. A table with one row for each of a few keys in one bucket can still raise a false alarm, and cost a copy at a failover. Up to 16 more loads in a probe.
 
 **Tests.** `HeapOrderTest.aHashTableThatPassesForAQueueIsServedWithoutAnOperator` and `LoadedOrderTest.soIsOneWhoseKeysAreDerivedFromItsRows`. `copiesThatLoadAQueueBackwardsDoNotServe` demanded the very stop that the first of these forbids, so two tests replace it: such a copy gives way to a right replica, and without one there is an alarm.
+
+[A later fix](load-reverses-a-queue.md) turns such a queue back, and replaces those tests and the disguise.

@@ -16,7 +16,7 @@ public interface HeapState<S> {
 
   /**
    * Gives a new instance what {@link #save} returned. Its collections are mutable and its own.
-   * Spare instances may be loaded as a check, also with altered lists, so it must change nothing
+   * Spare instances may be loaded as a check, also with lists in another order, so it must change nothing
    * but its instance.
    */
   void load(S state);

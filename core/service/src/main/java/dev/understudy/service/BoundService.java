@@ -188,6 +188,11 @@ public final class BoundService implements Service {
     }
 
     @Override
+    public Object instance() {
+      return instance;
+    }
+
+    @Override
     public void save(DataOutput out) throws IOException {
       if (instance instanceof HeapState<?> heap) {
         Encoder bytes = new Encoder(256);

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sums up a saved state. Its content leaves out the order within lists, which is summed up apart
@@ -54,6 +53,10 @@ final class Fingerprint {
       orders.add(new Order());
     }
     return new Place(shape, number, shape.parts().stream().map(p -> placeOf(p.shape())).toList());
+  }
+
+  int bytes() {
+    return saved.length;
   }
 
   int content() {
@@ -129,7 +132,7 @@ final class Fingerprint {
     return sum;
   }
 
-  private static long mix(long value) {
+  static long mix(long value) {
     long mixed = (value + 1) * 0x9E3779B97F4A7C15L;
     return mixed ^ (mixed >>> 29);
   }
@@ -137,7 +140,7 @@ final class Fingerprint {
   /** The saved state, with the lists in some places backwards. */
   byte[] reversedIn(BitSet places) {
     byte[] copy = saved.clone();
-    rewrite(root, places, false, Collections::reverse, null, stateIn(copy));
+    rewrite(root, places, Collections::reverse, stateIn(copy));
     return copy;
   }
 
@@ -145,37 +148,25 @@ final class Fingerprint {
   Fingerprint shuffledIn(BitSet places, long seed) {
     byte[] copy = saved.clone();
     Random random = new Random(mix(seed));
-    rewrite(root, places, false, items -> Collections.shuffle(items, random), null, stateIn(copy));
+    rewrite(root, places, items -> Collections.shuffle(items, random), stateIn(copy));
     return new Fingerprint(root.shape, copy);
   }
 
-  /** The state with other values in the items of those lists, made up from a seed. */
-  Fingerprint disguisedIn(BitSet places, long seed) {
-    byte[] copy = saved.clone();
-    rewrite(root, places, false, items -> {}, new Disguise(seed), stateIn(copy));
-    return new Fingerprint(root.shape, copy);
-  }
-
-  /** Rearranges those lists in place, and may disguise what is inside them. */
+  /** Rearranges those lists in place. */
   private static void rewrite(
-      Place place,
-      BitSet places,
-      boolean isInside,
-      Consumer<List<Integer>> arrange,
-      @Nullable Disguise disguise,
-      Decoder in) {
+      Place place, BitSet places, Consumer<List<Integer>> arrange, Decoder in) {
     switch (place.shape.kind()) {
       case RECORD -> {
         int end = Tuples.readEnd(in);
         for (Place field : place.parts) {
           if (Tuples.has(field.shape, in, end)) {
-            rewrite(field, places, isInside, arrange, disguise, in);
+            rewrite(field, places, arrange, in);
           }
         }
       }
       case OPTIONAL -> {
         if (in.getBoolean()) {
-          rewrite(place.parts.get(0), places, isInside, arrange, disguise, in);
+          rewrite(place.parts.get(0), places, arrange, in);
         }
       }
       case LIST, SET, MAP -> {
@@ -184,20 +175,14 @@ final class Fingerprint {
         List<Integer> bounds = new ArrayList<>(List.of(in.position()));
         for (int left = count; left > 0; left--) {
           place.parts.forEach(
-              part -> rewrite(part, places, isInside || isChosen, arrange, disguise, in));
+              part -> rewrite(part, places, arrange, in));
           bounds.add(in.position());
         }
         if (isChosen) {
           arrangeBetween(bounds, arrange, in.array());
         }
       }
-      default -> {
-        int start = in.position();
-        Scalars.skip(place.shape.kind(), in);
-        if (isInside && disguise != null) {
-          disguise.alter(place.shape.kind(), in.array(), start, in.position());
-        }
-      }
+      default -> Scalars.skip(place.shape.kind(), in);
     }
   }
 

@@ -28,6 +28,11 @@ public abstract class ForwardingMachine implements StateMachine {
   }
 
   @Override
+  public Object instance() {
+    return machine.instance();
+  }
+
+  @Override
   public void save(DataOutput out) throws IOException {
     machine.save(out);
   }

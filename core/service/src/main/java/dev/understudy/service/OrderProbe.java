@@ -9,17 +9,15 @@ import org.jspecify.annotations.Nullable;
  * Finds out whether lists in another order make another state. A saved list may be a queue, or a
  * hash table's entries, whose order is chance. So two spare instances load the state, one of them
  * with those lists backwards, and save it again: a queue then comes out backwards, and a hash table
- * does not. One whose keys all share a bucket does, so that is tried again with made-up items, and
- * with shuffled ones, which it groups by key. No probe is proof, so the answer is only a guess.
+ * does not. One whose keys all share a bucket does, but it groups shuffled rows by key, or else the
+ * two instances' {@link Fields} are alike. A table that is written by hand can still pass for a
+ * queue, and a queue's order need not show in any answer, so this is no proof of a difference.
  */
 final class OrderProbe {
-  /** Constants cannot be made up, and share a bucket by chance, which four seldom do. */
+  /** Keys share a bucket by chance, which four seldom do. */
   private static final int SURE_SUCCESSIONS = 3;
 
-  /** So many disguises must come out backwards. A few more are tried, as items may merge in one. */
-  private static final int SURE_DISGUISES = 4;
-
-  private static final int MOST_DISGUISES = 8;
+  private static final int SHUFFLES = 8;
 
   private final Reloader reloader;
 
@@ -28,8 +26,11 @@ final class OrderProbe {
 
   /** Has a new instance load a saved state, and save it again. */
   interface Reloader {
-    Fingerprint reload(byte[] saved) throws IOException;
+    Spare reload(byte[] saved) throws IOException;
   }
+
+  /** An instance that has loaded a state, and what it then saved. */
+  record Spare(StateMachine machine, Fingerprint state) {}
 
   /** Saves the state as it is now. */
   interface Saver {
@@ -56,7 +57,7 @@ final class OrderProbe {
     }
   }
 
-  private Likeness judge(BitSet differing, Fingerprint state) {
+  private Likeness judge(BitSet differing, Fingerprint state) throws IOException {
     Reloaded real = tryToReload(state, differing);
     if (real == null) {
       // As for a table that numbers each key's rows. The order that counts is then in the content.
@@ -64,24 +65,15 @@ final class OrderProbe {
       return Likeness.SAME;
     }
     noteUnordered(differing, real);
-    int mirrored = 0;
-    for (int seed = 0; seed < MOST_DISGUISES && mirrored < SURE_DISGUISES; seed++) {
-      if (successions(differing, real.straight) == 0) {
-        return Likeness.SAME;
-      }
+    for (int seed = 0; seed < SHUFFLES && successions(differing, real.straight) > 0; seed++) {
       noteRegrouped(differing, state.shuffledIn(differing, seed));
-      Fingerprint disguised = state.disguisedIn(differing, seed);
-      Reloaded madeUp = tryToReload(disguised, differing);
-      if (madeUp != null
-          && successions(differing, madeUp.straight) == successions(differing, disguised)) {
-        noteUnordered(differing, madeUp);
-        mirrored++;
-      }
+    }
+    if (successions(differing, real.straight) > 0) {
+      noteHashed(differing, state);
     }
     long successions = successions(differing, real.straight);
     boolean isSure =
-        mirrored == SURE_DISGUISES
-            && successions >= SURE_SUCCESSIONS
+        successions >= SURE_SUCCESSIONS
             && differing.stream()
                 .allMatch(place -> unordered.get(place) || real.straight.follows(state, place));
     return successions == 0
@@ -94,8 +86,8 @@ final class OrderProbe {
   /** Null unless the state loads to one content either way round. */
   private @Nullable Reloaded tryToReload(Fingerprint state, BitSet places) {
     try {
-      Fingerprint straight = reloader.reload(state.reversedIn(new BitSet()));
-      Fingerprint reversed = reloader.reload(state.reversedIn(places));
+      Fingerprint straight = reloader.reload(state.reversedIn(new BitSet())).state;
+      Fingerprint reversed = reloader.reload(state.reversedIn(places)).state;
       return straight.content() == reversed.content() ? new Reloaded(straight, reversed) : null;
     } catch (IOException | RuntimeException | AssertionError | StackOverflowError refused) {
       return null;
@@ -115,6 +107,18 @@ final class OrderProbe {
       places.stream()
           .filter(place -> !both.straight.follows(shuffled, place))
           .forEach(unordered::set);
+    }
+  }
+
+  /** Those lists may have left their order nowhere but in hash tables. */
+  private void noteHashed(BitSet places, Fingerprint state) throws IOException {
+    BitSet kept = (BitSet) places.clone();
+    kept.andNot(unordered);
+    if (Fields.areAlike(
+        reloader.reload(state.reversedIn(new BitSet())).machine.instance(),
+        reloader.reload(state.reversedIn(kept)).machine.instance(),
+        state.bytes())) {
+      unordered.or(kept);
     }
   }
 

@@ -26,6 +26,11 @@ public interface StateMachine {
    */
   default void repeatEarlierRelease(boolean repeats) {}
 
+  /** The object whose fields hold the heap state. */
+  default Object instance() {
+    return this;
+  }
+
   /** Writes the heap state. State in the store is not part of it. */
   void save(DataOutput out) throws IOException;
 

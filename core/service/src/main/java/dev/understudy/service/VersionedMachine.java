@@ -27,7 +27,7 @@ public final class VersionedMachine implements StateMachine {
   private final Versions versions;
   private final Store store;
   private long version;
-  private @Nullable StateMachine instance;
+  private @Nullable StateMachine machine;
   private @Nullable Schema schema;
   private long schemaVersion;
   private byte[] memo = {};
@@ -35,7 +35,7 @@ public final class VersionedMachine implements StateMachine {
   private byte @Nullable [] imposedResult;
   private boolean repeatsEarlierRelease;
   private OrderProbe probe = new OrderProbe(this::reload);
-  private Likeness likenessToLoaded = Likeness.SAME;
+  private boolean hasLoadedOtherContent;
 
   /**
    * A digest of the state, and how many bytes it took to save.
@@ -56,32 +56,34 @@ public final class VersionedMachine implements StateMachine {
 
   /** Gives a partition that has no history its first version. */
   public void beginWith(long first) {
-    instance = code(first).open(store);
+    machine = code(first).open(store);
     version = first;
   }
 
   /** Passes the state to another version, by the old one's save and the new one's load. */
   public void switchTo(long next) throws IOException {
-    instance = loaded(next, saved(instance()));
+    byte[] saved = saved(machine());
+    machine = loaded(next, saved);
     version = next;
+    restoreOrder(saved);
     probe = new OrderProbe(this::reload);
   }
 
   public Sample sample() throws IOException {
-    instance().repeatEarlierRelease(repeatsEarlierRelease);
+    machine().repeatEarlierRelease(repeatsEarlierRelease);
     try {
-      byte[] saved = saved(instance());
+      byte[] saved = saved(machine());
       Fingerprint state = fingerprintOf(saved);
       return new Sample(state.content(), state.orders(), saved.length);
     } finally {
-      instance().repeatEarlierRelease(false);
+      machine().repeatEarlierRelease(false);
     }
   }
 
   /** Why the state cannot be saved, or null if it can. */
   public @Nullable Throwable tryToSave() {
     try {
-      saved(instance());
+      saved(machine());
       return null;
     } catch (IOException | RuntimeException | Error unsaved) {
       return unsaved;
@@ -95,12 +97,12 @@ public final class VersionedMachine implements StateMachine {
 
   /** Compares two recent samples that have one digest. */
   public Likeness compareOrders(List<Integer> one, List<Integer> other) {
-    return probe.compare(one, other, () -> fingerprintOf(saved(instance())));
+    return probe.compare(one, other, () -> fingerprintOf(saved(machine())));
   }
 
-  /** How the state, just after {@link #load}, compared with the one that had been saved. */
-  public Likeness likenessToLoaded() {
-    return likenessToLoaded;
+  /** Whether the state, just after {@link #load}, was not the one that had been saved. */
+  public boolean hasLoadedOtherContent() {
+    return hasLoadedOtherContent;
   }
 
   /** What the framework saves and loads along with the state. */
@@ -134,9 +136,9 @@ public final class VersionedMachine implements StateMachine {
       outdated.onSkipped(new Decoder(bytes, offset, length), imposedResult, wallMillis);
       return imposedResult;
     } else if (repeatsEarlierRelease) {
-      instance().repeatEarlierRelease(true);
-      byte[] result = instance().write(bytes, offset, length, wallMillis, seed);
-      instance().repeatEarlierRelease(false);
+      machine().repeatEarlierRelease(true);
+      byte[] result = machine().write(bytes, offset, length, wallMillis, seed);
+      machine().repeatEarlierRelease(false);
       Signature method = schema().methodOf(Arrays.copyOfRange(bytes, offset, offset + length));
       return Results.asEarlierReleases(method.result(), result);
     }
@@ -144,13 +146,13 @@ public final class VersionedMachine implements StateMachine {
     if (refusal == null) {
       refusal = outdated.refusalOf(new Decoder(bytes, offset, length), wallMillis);
     }
-    return refusal != null ? refusal : instance().write(bytes, offset, length, wallMillis, seed);
+    return refusal != null ? refusal : machine().write(bytes, offset, length, wallMillis, seed);
   }
 
   @Override
   public byte[] read(byte[] command) {
     byte[] refusal = refusalOf(command, 0, command.length);
-    return refusal != null ? refusal : instance().read(command);
+    return refusal != null ? refusal : machine().read(command);
   }
 
   /** The cluster admits the calls of a new version even if this partition could not pass to it. */
@@ -184,7 +186,7 @@ public final class VersionedMachine implements StateMachine {
     out.writeLong(version);
     out.writeInt(memo.length);
     out.write(memo);
-    instance().save(out);
+    machine().save(out);
   }
 
   @Override
@@ -202,20 +204,33 @@ public final class VersionedMachine implements StateMachine {
     }
     byte[] saved = ByteBuffer.allocate(Integer.BYTES + length).putInt(length).array();
     in.readFully(saved, Integer.BYTES, length);
-    instance = loaded(version, saved);
-    likenessToLoaded = compareWith(saved);
+    machine = loaded(version, saved);
+    hasLoadedOtherContent = !restoreOrder(saved);
   }
 
-  /** No sample need follow, and replicas that have all loaded it wrongly would agree in one. */
-  private Likeness compareWith(byte[] saved) {
+  /**
+   * Follows a load. If the instance now saves something else, that is loaded in its turn.
+   * That turns a queue back which {@code load} has reversed, and it cannot harm a right
+   * service, such as one that lists a hash table, so nobody need know which of them it is.
+   *
+   * @return whether the content is that of the saved state
+   */
+  private boolean restoreOrder(byte[] saved) {
     try {
-      Fingerprint before = fingerprintOf(saved);
-      Fingerprint after = fingerprintOf(saved(instance()));
-      return before.content() == after.content()
-          ? probe.compare(before.orders(), after.orders(), () -> after)
-          : Likeness.OTHER_CONTENT;
+      byte[] savedAgain = saved(machine());
+      if (Arrays.equals(saved, savedAgain)) {
+        return true;
+      }
+      int before = fingerprintOf(saved).content();
+      int once = fingerprintOf(savedAgain).content();
+      OrderProbe.Spare second = reload(savedAgain);
+      int twice = second.state().content();
+      if (twice == before || twice == once) {
+        machine = second.machine();
+      }
+      return before == once || before == twice;
     } catch (IOException | RuntimeException unsaved) {
-      return Likeness.OTHER_CONTENT;
+      return false;
     }
   }
 
@@ -225,8 +240,9 @@ public final class VersionedMachine implements StateMachine {
     return fresh;
   }
 
-  private Fingerprint reload(byte[] saved) throws IOException {
-    return fingerprintOf(saved(loaded(version, saved)));
+  private OrderProbe.Spare reload(byte[] saved) throws IOException {
+    StateMachine spare = loaded(version, saved);
+    return new OrderProbe.Spare(spare, fingerprintOf(saved(spare)));
   }
 
   private Fingerprint fingerprintOf(byte[] saved) {
@@ -239,18 +255,18 @@ public final class VersionedMachine implements StateMachine {
     return bytes;
   }
 
-  private byte[] saved(StateMachine machine) throws IOException {
+  private byte[] saved(StateMachine source) throws IOException {
     ByteArrayOutputStream saved = new ByteArrayOutputStream();
-    machine.save(new DataOutputStream(saved));
+    source.save(new DataOutputStream(saved));
     savedBytes = saved.size();
     return saved.toByteArray();
   }
 
-  private StateMachine instance() {
-    if (instance == null) {
-      instance = code(version).open(store);
+  private StateMachine machine() {
+    if (machine == null) {
+      machine = code(version).open(store);
     }
-    return instance;
+    return machine;
   }
 
   private Service code(long wanted) {

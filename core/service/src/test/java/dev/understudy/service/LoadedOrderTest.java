@@ -1,7 +1,6 @@
 package dev.understudy.service;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
@@ -55,7 +54,7 @@ class LoadedOrderTest {
     }
   }
 
-  /** Made-up items keep their keys, which are the first letters. */
+  /** Its keys are the first letters. */
   static final class ByInitial implements Notes, HeapState<List<String>> {
     private final Map<Character, List<String>> names = new HashMap<>();
 
@@ -93,12 +92,12 @@ class LoadedOrderTest {
   }
 
   /** Saves each user's texts with their positions, and loads them in the order given. */
-  static final class Numbering implements Notes, HeapState<List<Numbering.Line>> {
+  static class Numbering implements Notes, HeapState<List<Numbering.Line>> {
     record Line(String user, int position, String text) {}
 
     private final Map<String, List<String>> texts = new HashMap<>();
 
-    private List<String> of(String user) {
+    List<String> of(String user) {
       return texts.computeIfAbsent(user, any -> new ArrayList<>());
     }
 
@@ -121,7 +120,14 @@ class LoadedOrderTest {
     }
   }
 
-  static final class Backwards implements Notes, HeapState<List<String>> {
+  static final class NumberingBackwards extends Numbering {
+    @Override
+    public void load(List<Line> lines) {
+      lines.forEach(line -> of(line.user()).add(0, line.text()));
+    }
+  }
+
+  static class Backwards implements Notes, HeapState<List<String>> {
     private final ArrayDeque<String> queue = new ArrayDeque<>();
 
     @Override
@@ -140,7 +146,26 @@ class LoadedOrderTest {
     }
   }
 
-  /** Its keys cannot be made up. */
+  /** Stands for a load that would loop for ever, as one does that waits for a row's parent. */
+  static final class Picky extends Backwards {
+    @Override
+    public void load(List<String> users) {
+      if (!List.of("a", "b", "c", "d").containsAll(users)) {
+        throw new LinkageError("an item that was never saved");
+      }
+      super.load(users);
+    }
+  }
+
+  /** A table of queues, each of which loads backwards. */
+  static final class QueuesBackwards extends Table {
+    @Override
+    public void load(List<Row> rows) {
+      rows.forEach(row -> of(row.user).add(0, row.number));
+    }
+  }
+
+  /** Its keys share a bucket, whatever they are. */
   static final class ByConstant implements Notes, HeapState<Map<String, List<ByConstant.Entry>>> {
     enum Currency {
       EUR,
@@ -185,45 +210,66 @@ class LoadedOrderTest {
   }
 
   /** Each letter is a user. 1, A, Q, a and q share a bucket. */
-  private static Likeness afterLoading(Class<?> code, String users) throws IOException {
+  private static VersionedMachine written(Class<?> code, String users) {
     BoundService service = Services.bind(code);
-    VersionedMachine first = Versions.of(service).open(BindingTest.NO_STORE);
+    VersionedMachine machine = Versions.of(service).open(BindingTest.NO_STORE);
     for (String user : users.split("", 0)) {
-      first.write(service.contract().method("add").encode(user), 0, 0);
+      machine.write(service.contract().method("add").encode(user), 0, 0);
     }
+    return machine;
+  }
+
+  /** What a replica makes of a primary whose lists all have another order than its own. */
+  private static Likeness ofAnotherOrder(Class<?> code, String users) throws IOException {
+    VersionedMachine machine = written(code, users);
+    List<Integer> own = machine.sample().orders();
+    return machine.compareOrders(own, own.stream().map(order -> order + 1).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {Backwards.class, QueuesBackwards.class, NumberingBackwards.class, Table.class, ByConstant.class})
+  void aLoadedStateHasTheOrderThatWasSaved(Class<?> code) throws IOException {
+    VersionedMachine first = written(code, "aaqqqbcc1");
     ByteArrayOutputStream saved = new ByteArrayOutputStream();
     first.save(new DataOutputStream(saved));
-    VersionedMachine second = Versions.of(service).open(BindingTest.NO_STORE);
+
+    VersionedMachine second = Versions.of(Services.bind(code)).open(BindingTest.NO_STORE);
     second.load(new DataInputStream(new ByteArrayInputStream(saved.toByteArray())));
-    return second.likenessToLoaded();
+
+    assertEquals(first.sample(), second.sample());
+  }
+
+  @Test
+  void loadIsGivenOnlyItemsThatWereSaved() throws IOException {
+    assertEquals(Likeness.OTHER_ORDER, ofAnotherOrder(Picky.class, "abcd"));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"aq", "aaq", "aaqq", "aaaaaaqqqqqq", "1AQaq"})
   void aHashTableIsTheSame(String users) throws IOException {
-    assertEquals(Likeness.SAME, afterLoading(Table.class, users));
+    assertEquals(Likeness.SAME, ofAnotherOrder(Table.class, users));
   }
 
   @ParameterizedTest
   @ValueSource(classes = {Strict.class, Numbering.class})
   void soIsOneWhoseRowsCannotBeLoadedBackwards(Class<?> code) throws IOException {
-    assertEquals(Likeness.SAME, afterLoading(code, "aaqqbcd"));
+    assertEquals(Likeness.SAME, ofAnotherOrder(code, "aaqqbcd"));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"aaq", "aaqq", "aaaaqqqq"})
   void soIsOneWhoseKeysAreDerivedFromItsRows(String users) throws IOException {
-    assertEquals(Likeness.SAME, afterLoading(ByInitial.class, users));
+    assertEquals(Likeness.SAME, ofAnotherOrder(ByInitial.class, users));
   }
 
   @Test
-  void oneWithConstantsForKeysIsNotSureToDiffer() throws IOException {
-    assertNotEquals(Likeness.OTHER_ORDER, afterLoading(ByConstant.class, "abcdef"));
+  void oneWithConstantsForKeysIsTheSame() throws IOException {
+    assertEquals(Likeness.SAME, ofAnotherOrder(ByConstant.class, "abcdef"));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"abcd", "1AQaq", "aaab"})
-  void aQueueThatLoadsBackwardsDiffers(String users) throws IOException {
-    assertEquals(Likeness.OTHER_ORDER, afterLoading(Backwards.class, users));
+  void aQueueDiffers(String users) throws IOException {
+    assertEquals(Likeness.OTHER_ORDER, ofAnotherOrder(Backwards.class, users));
   }
 }

@@ -2,6 +2,7 @@ package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.HeapState;
@@ -10,6 +11,7 @@ import dev.understudy.api.Read;
 import dev.understudy.api.Write;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
+import dev.understudy.service.Versions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -85,6 +87,14 @@ public class HeapOrderTest {
     }
   }
 
+  public static class Sorting extends Queue {
+    @Override
+    public void load(Saved state) {
+      state.queue().stream().sorted().forEach(queue::add);
+      seen.addAll(state.seen());
+    }
+  }
+
   public static class Forgetful extends Queue {
     @Override
     public void load(Saved state) {
@@ -92,7 +102,7 @@ public class HeapOrderTest {
     }
   }
 
-  /** A right service that no probe can tell from a queue that loads backwards. */
+  /** A right service that saves and loads just as a queue that loads backwards does. */
   public static class OneBucket implements Jobs, HeapState<List<Integer>> {
     private record Job(int number) {
       @Override
@@ -227,38 +237,35 @@ public class HeapOrderTest {
     assertEquals("[1, 2, 3, 4, 5, 6]", push(6));
   }
 
-  @Test
-  void aCopyThatLoadsAQueueBackwardsGivesWayToAnotherReplica() {
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 2", "1, 5", "2, 5"})
+  void copiesThatLoadAQueueBackwardsAnswerInTheOrderThatWasSaved(int copies, int jobs) {
     BoundService backwards = Services.bind(LoadingBackwards.class);
     rig = new HeapRig(QUEUE, backwards);
-    Object seen = push(5);
-    int primary = copyToBackups(1, backwards);
-    assertAlarm("load gave a list");
+    Object seen = push(jobs);
+    int primary = copyToBackups(copies, backwards);
 
     rig.nodes.get(primary).kill();
+    assertEquals(seen, rig.call("all", "k"));
+
+    rig.restartAll(backwards);
+    assertEquals(seen, rig.call("all", "k"));
+    assertEquals(List.of(), rig.alarms);
+  }
+
+  @Test
+  void soDoesANewVersionThatLoadsItBackwards() {
+    BoundService backwards = Services.bind(LoadingBackwards.class);
+    rig = new HeapRig(QUEUE, new Versions(List.of(1L), 1, name -> QUEUE, () -> {}));
+    Object seen = push(5);
+
+    rig.restartAll(
+        new Versions(List.of(1L, 2L), 2, name -> name == 1 ? QUEUE : backwards, () -> {}));
 
     assertEquals(seen, rig.call("all", "k"));
   }
 
   @Test
-  @ExpectedToFail(value = "it may be a right hash table", withExceptions = AssertionError.class)
-  void copiesThatLoadAQueueBackwardsDoNotServe() {
-    BoundService backwards = Services.bind(LoadingBackwards.class);
-    rig = new HeapRig(QUEUE, backwards);
-    Object seen = push(5);
-    int primary = copyToBackups(2, backwards);
-    assertAlarm("load");
-
-    rig.nodes.get(primary).kill();
-
-    assertTrue(rig.call("all", "k").toString().contains("has stopped"));
-    rig.start(primary, backwards);
-    rig.run(15);
-    assertEquals(seen, rig.call("all", "k"));
-  }
-
-  @Test
-  @ExpectedToFail(value = "it may be a wrong queue", withExceptions = AssertionError.class)
   void aHashTableThatPassesForAQueueRaisesNoAlarm() {
     BoundService table = Services.bind(OneBucket.class);
     rig = new HeapRig(QUEUE, table);
@@ -270,17 +277,19 @@ public class HeapOrderTest {
   }
 
   @Test
-  void ifOnlySuchCopiesAreLeftThePartitionGoesOnWithAnAlarm() {
-    BoundService backwards = Services.bind(LoadingBackwards.class);
-    rig = new HeapRig(QUEUE, backwards);
-    push(5);
-    int primary = copyToBackups(2, backwards);
-    assertAlarm("load gave a list");
+  @ExpectedToFail(
+      value = "A service whose answers do not show the order saves and loads in the same way",
+      withExceptions = AssertionError.class)
+  void copiesWhoseLoadSortsAQueueDoNotAnswerFromIt() {
+    BoundService sorting = Services.bind(Sorting.class);
+    rig = new HeapRig(QUEUE, sorting);
+    rig.call("push", "k", 2);
+    rig.call("push", "k", 1);
+    rig.run(3);
 
-    rig.nodes.get(primary).kill();
-    rig.call("all", "k");
+    rig.nodes.get(copyToBackups(2, sorting)).kill();
 
-    assertAlarm("goes on, though no replica is known to agree");
+    assertNotEquals("[1, 2]", rig.call("all", "k"));
   }
 
   @Test

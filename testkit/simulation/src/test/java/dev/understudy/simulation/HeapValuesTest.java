@@ -195,9 +195,6 @@ public class HeapValuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The bytes do not say whether a hash table or a tree was saved",
-      withExceptions = AssertionError.class)
   void aLoadedSetKeepsApartTheDecimalsThatTheSavedOneWould() {
     BoundService adopting = Services.bind(Adopting.class);
     rig = new HeapRig(adopting, adopting);
@@ -272,9 +269,6 @@ public class HeapValuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the primary saves after a write",
-      withExceptions = AssertionError.class)
   void aSaveThatTidiesItsFieldsStopsNoReplica() {
     BoundService tidy = Services.bind(Tidy.class);
     rig = new HeapRig(tidy, tidy);

@@ -173,6 +173,11 @@ public final class ReloadingService implements Service {
     }
 
     @Override
+    public Object instance() {
+      return machine.instance();
+    }
+
+    @Override
     public void save(DataOutput out) throws IOException {
       try {
         machine.save(out);

@@ -4,7 +4,6 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
-import dev.understudy.service.Likeness;
 import dev.understudy.service.Versions;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.PartitionState.Answer;
@@ -113,9 +112,7 @@ public final class HeapCalls implements Rerun {
     if (resumptions.forgetSkipsThrough(index)) {
       stop(
           new Stop.Differs("its checkpoint at entry " + index + " holds a write that was skipped"));
-    } else if (pass.likenessToLoaded() == Likeness.OTHER_ORDER) {
-      alarm(Ledger.orderAlarm(Ledger.reorderedByLoad(index)));
-    } else if (pass.likenessToLoaded() == Likeness.OTHER_CONTENT) {
+    } else if (pass.hasLoadedOtherContent()) {
       // No stop, since a load may tidy up on purpose.
       alarm(
           "saves another state than it was loaded with at entry %d, so the service's load may have lost something"

@@ -69,9 +69,7 @@ final class Ledger {
     READ,
     SAMPLE,
     /** A sample that agreed but for the order within a list. */
-    ORDER,
-    /** The same for a state that was loaded. */
-    LOAD
+    ORDER
   }
 
   /**
@@ -105,13 +103,8 @@ final class Ledger {
         case ORDER ->
             "a saved list at entry %d has another order than on the primary%s"
                 .formatted(index, span.writes == 0 ? "" : ", after " + span.anyWrite());
-        case LOAD -> reorderedByLoad(index);
       };
     }
-  }
-
-  static String reorderedByLoad(long index) {
-    return "load gave a list of the state at entry " + index + " another order than was saved";
   }
 
   /** The {@link #orders} follow it, if there are any. */
@@ -153,10 +146,6 @@ final class Ledger {
 
   String writesSinceSample() {
     return sinceSample.writes == 0 ? "it was loaded" : sinceSample.anyWrite();
-  }
-
-  void doubtLoad(long index) {
-    doubt(new Line(index, 0, Kind.LOAD, Span.EMPTY, ""));
   }
 
   void onSample(long index, int digest, List<Integer> itsOrders) {
@@ -229,11 +218,7 @@ final class Ledger {
   @Nullable String takeOrderAlarm() {
     String found = untoldReordering;
     untoldReordering = null;
-    return found == null ? null : orderAlarm(found);
-  }
-
-  static String orderAlarm(String difference) {
-    return "may differ here, unless the list is a hash table's: " + difference;
+    return found == null ? null : "may differ here, unless the list is a hash table's: " + found;
   }
 
   private static List<Integer> ordersAt(long index, List<Note.Orders> all) {

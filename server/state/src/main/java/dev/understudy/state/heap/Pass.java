@@ -5,7 +5,6 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Digests;
 import dev.understudy.service.Dropped;
-import dev.understudy.service.Likeness;
 import dev.understudy.service.Service;
 import dev.understudy.service.VersionedMachine;
 import dev.understudy.state.machine.PartitionMachine;
@@ -69,14 +68,10 @@ final class Pass {
     this.service = service;
     instance = (VersionedMachine) machine.instance();
     ledger = new Ledger(instance.memo());
-    if (likenessToLoaded() == Likeness.MAYBE_OTHER_ORDER
-        || likenessToLoaded() == Likeness.OTHER_ORDER) {
-      ledger.doubtLoad(machine.position().index());
-    }
   }
 
-  Likeness likenessToLoaded() {
-    return instance.likenessToLoaded();
+  boolean hasLoadedOtherContent() {
+    return instance.hasLoadedOtherContent();
   }
 
   int savedBytes() {
