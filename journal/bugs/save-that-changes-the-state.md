@@ -4,9 +4,12 @@
 
 **Cause.** The primary now [saves after a write](write-leaves-an-unsavable-state.md), and its backups do not, so their chunks differed. The manual had no rule against such a `save`.
 
-**Not fixed in the product.** Each replica has always checkpointed at moments of its own, so by reading, this service would have differed under 6434e623 too, after its first checkpoint. We did not run that.
-Undoing the check would bring back acknowledged states that can never be saved. The rule is now in the Javadoc, and the changelog has the step.
+**Fix.** The primary decides as it logs a write whether the state is saved after it, and the write's note says so (`Note.Held`). Every replica then saves at the same writes, also in a replay. Only a primary drops a write for a failed save.
 
-**Left to try.** Logging which writes are checked, so that all replicas save alike. The alarm could also name `save`, where it now blames the write.
+A checkpoint or a copy still saves at a moment of the replica's own, as in 6434e623. If the last write was followed by a save, a `save` that seals or compacts finds nothing left to do there.
 
-**Test.** `HeapValuesTest.aSaveThatTidiesItsFieldsStopsNoReplica`, expected to fail.
+**Cost.** Backups and replays repeat those saves: up to 4 MB a second for each loop that leads.
+
+**Still open.** A `save` that changes something at every call, or one that tidies in a partition too large or busy for a save after each write, makes replicas differ at a checkpoint or a copy. They stop, so no answer is wrong. The cure would be to make checkpoints and copies only from logged saves, which a backup cannot ask for. The manual has the rule.
+
+**Tests.** `HeapValuesTest.aSaveThatTidiesItsFieldsStopsNoReplica` and `norDoesItAfterAFailoverACopyOrARestart`. `norDoesASaveThatChangesItsFieldsEveryTime` is expected to fail.

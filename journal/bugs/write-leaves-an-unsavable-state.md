@@ -13,7 +13,7 @@
 | Save after every write, whatever it costs | Saving for every read was [built and measured](../heap-replicas.md): at 200 KB a partition all calls took 1.8 s. Correct services would pay that for faulty ones. |
 | Let nulls round-trip | Not built. `save` often copies with `Map.copyOf`, which throws at a null. And a `load` that throws at one would turn a state whose log is kept into a checkpoint that nobody can read. |
 | Skip the write when a later sample fails | Its caller has the answer by then. |
-| **Save within a budget (`SaveBudget`)** | Chosen. The log records the skip, so replicas need not agree on which writes were checked. |
+| **Save within a budget (`SaveBudget`)** | Chosen. The log records the skip, and [which writes are checked](save-that-changes-the-state.md). |
 
 **What failed first.** The budget counted only bytes. A tester's service deflated a 4 MB bitmap to a few KB in `save`, and fell from 500 writes a second to 80. A slow save now pauses the checks for ten times its length.
 

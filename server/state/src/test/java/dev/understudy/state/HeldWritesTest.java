@@ -21,7 +21,7 @@ class HeldWritesTest {
   @Test
   void aCheckpointEndsBeforeAWriteThatThePrimaryHasNotGotPast() {
     rig.add(0, 10);
-    apply(new Note.Held().addTo(rig.entry(11)));
+    apply(new Note.Held(0).addTo(rig.entry(11)));
     rig.checkpoint(0);
     rig.checkpoint(0);
 

@@ -10,6 +10,7 @@ import dev.understudy.api.Write;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -272,6 +273,72 @@ public class HeapValuesTest {
   void aSaveThatTidiesItsFieldsStopsNoReplica() {
     BoundService tidy = Services.bind(Tidy.class);
     rig = new HeapRig(tidy, tidy);
+    rig.call("add", "k", 1);
+    rig.run(5);
+
+    assertEquals(List.of(), rig.alarms);
+  }
+
+  /** Its save seals what has come since the last one, on which no answer depends. */
+  public static class Sealing implements Prices, HeapState<List<Integer>> {
+    private List<Integer> sealed = new ArrayList<>();
+    private int open;
+
+    @Override
+    public int offer(String key, BigDecimal price) {
+      return ++open + sealed.stream().mapToInt(count -> count).sum();
+    }
+
+    @Override
+    public List<Integer> save() {
+      if (open > 0) {
+        sealed.add(open);
+        open = 0;
+      }
+      return sealed;
+    }
+
+    @Override
+    public void load(List<Integer> state) {
+      sealed = state;
+    }
+  }
+
+  @Test
+  void norDoesItAfterAFailoverACopyOrARestart() {
+    BoundService sealing = Services.bind(Sealing.class);
+    rig = new HeapRig(sealing, sealing);
+    int offers = 0;
+    List<Runnable> faults =
+        List.of(
+            () -> rig.restart(rig.primary(), sealing),
+            () -> replaceEveryDisk(sealing),
+            () -> rig.restartAll(sealing),
+            () -> rig.run(5));
+
+    for (Runnable fault : faults) {
+      for (int i = 0; i < 3; i++) {
+        assertEquals(++offers, rig.call("offer", "k", BigDecimal.ONE));
+      }
+      fault.run();
+    }
+
+    assertEquals(List.of(), rig.alarms);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replica saves for a copy or a checkpoint at a moment of its own",
+      withExceptions = AssertionError.class)
+  void norDoesASaveThatChangesItsFieldsEveryTime() {
+    BoundService tidy = Services.bind(Tidy.class);
+    rig = new HeapRig(tidy, tidy);
+    rig.call("add", "k", 1);
+    int backup = (rig.primary() + 1) % 3;
+    rig.nodes.get(backup).wipe();
+    rig.start(backup, tidy);
+    rig.run(5);
+
     rig.call("add", "k", 1);
     rig.run(5);
 

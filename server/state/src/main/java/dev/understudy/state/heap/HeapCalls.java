@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HeapCalls implements Rerun {
   private static final byte[] NOTHING = {};
-  private static final byte[] HELD = Note.CODEC.toBytes(new Note.Held());
 
   /** Counted here and not by the queue, which a partition that hangs must not fill. */
   private static final long BUSY_BYTES = 256 << 10;
@@ -146,7 +145,9 @@ public final class HeapCalls implements Rerun {
 
   /** As {@link PartitionState#run}. */
   public Entry complete(Entry draft) {
-    return draft.write() == null ? draft : draft.withNote(HELD);
+    return draft.write() == null
+        ? draft
+        : new Note.Held(budgets.afterWrites.take(savedBytes, host.env().nanos())).addTo(draft);
   }
 
   /** Has the {@link Note.Ask} that this term logs at that index answered. */
@@ -370,7 +371,7 @@ public final class HeapCalls implements Rerun {
     private final boolean heedsChecks;
     private final boolean heedsDoubts;
     private final boolean isGivenUp;
-    private final int chargedBytes;
+    private final boolean mayBeDropped;
     private Pass.@Nullable Outcome outcome;
     private final long queuedNanos = host.env().nanos();
     private int savedBytesAfter;
@@ -388,11 +389,7 @@ public final class HeapCalls implements Rerun {
               && !retries.covers(entry.index())
               && slowWrites.isGivenUp(partition, entry.index());
       // Only a primary can have a write skipped, and only one whose result nobody has seen.
-      boolean mayBeDropped = isPrimary && note instanceof Note.Held && !hasEndedWell();
-      chargedBytes =
-          mayBeDropped && skipReason == null
-              ? budgets.afterWrites.take(savedBytes, host.env().nanos())
-              : 0;
+      mayBeDropped = isPrimary && note instanceof Note.Held && !hasEndedWell();
     }
 
     @Override
@@ -400,7 +397,7 @@ public final class HeapCalls implements Rerun {
       if (isGivenUp) {
         throw new Breach("has twice been slow and not ended well, so this node runs it no more");
       }
-      outcome = pass.apply(entry, note, skipReason, heedsChecks, heedsDoubts, chargedBytes);
+      outcome = pass.apply(entry, note, skipReason, heedsChecks, heedsDoubts, mayBeDropped);
       savedBytesAfter = pass.savedBytes();
     }
 
@@ -495,7 +492,7 @@ public final class HeapCalls implements Rerun {
       }
       finishedIndex = index;
       savedBytes = savedBytesAfter;
-      if (chargedBytes > 0 || ran.sample() != null) {
+      if ((mayBeDropped && Pass.chargedBytes(note, skipReason) > 0) || ran.sample() != null) {
         budgets.onSaved(queuedNanos, host.env().nanos());
       }
       if (skipReason == null) {

@@ -66,11 +66,16 @@ public sealed interface Note {
     }
   }
 
-  /** This write is answered only after its check. The first release's writes have no note. */
-  record Held() implements Note {}
+  /**
+   * This write is answered only after its check. The first release's writes have no note.
+   *
+   * @param chargedBytes what its primary paid for trying to save the state after it, or 0. Every
+   *     replica then tries, since a {@code save} may tidy its fields.
+   */
+  record Held(int chargedBytes) implements Note {}
 
   /**
-   * The same, from a release that ran a write without the arguments that its version lacked, and
+   * A held write from a release that ran it without the arguments that its version lacked, and
    * that returned no half of a surrogate pair.
    */
   record EarlierHeld() implements Note {}

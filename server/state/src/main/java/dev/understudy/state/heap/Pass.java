@@ -84,7 +84,7 @@ final class Pass {
    * @param skipReason null unless the service's code is to be left out
    * @param heedsChecks false if an operator has accepted the differences up to here
    * @param heedsDoubts false if a later entry says to go on whatever reads have shown
-   * @param chargedBytes what was paid for trying to save the state after a write, or 0
+   * @param mayBeDropped whether a write fails if it is found to leave a state that cannot be saved
    */
   Outcome apply(
       Entry entry,
@@ -92,7 +92,7 @@ final class Pass {
       @Nullable String skipReason,
       boolean heedsChecks,
       boolean heedsDoubts,
-      int chargedBytes) {
+      boolean mayBeDropped) {
     String difference = note instanceof Note.Check check ? ledger.settle(check, instance) : null;
     String doubt = entry.term() == machine.position().term() ? null : ledger.takeDoubt();
     if (difference != null && heedsChecks) {
@@ -105,6 +105,7 @@ final class Pass {
         note instanceof Note.Check stated
             ? stated.samples() && Note.isEarlierCheck(entry)
             : !(note instanceof Note.Held));
+    int chargedBytes = chargedBytes(note, skipReason);
     // A state that is spoilt already is no fault of this write, which may be on the way to mend it.
     boolean mustStaySavable =
         chargedBytes > 0
@@ -115,10 +116,10 @@ final class Pass {
     Write write = entry.write();
     if (write != null) {
       Throwable unsaved = mustStaySavable ? instance.tryToSave() : null;
-      if (unsaved != null) {
+      if (unsaved != null && mayBeDropped) {
         throw new Breach("left a state that cannot be saved: " + unsaved);
       }
-      isKnownSavable = mustStaySavable;
+      isKnownSavable = mustStaySavable && unsaved == null;
       int digest = Note.Check.digestOf(status, result);
       ledger.onWrite(entry.index(), callOf(service, write), digest);
       return new Outcome(status, result, digest, null, false, null, null);
@@ -133,6 +134,11 @@ final class Pass {
     boolean switched =
         note instanceof Note.Use use && skipReason == null && use(use, entry.index());
     return new Outcome(status, result, 0, null, switched, ledger.takeOrderAlarm(), null);
+  }
+
+  /** It is 0 unless the state is to be saved after that entry's write. */
+  static int chargedBytes(@Nullable Note note, @Nullable String skipReason) {
+    return note instanceof Note.Held held && skipReason == null ? held.chargedBytes() : 0;
   }
 
   private Outcome stopAt(Stop stop) {
