@@ -4,6 +4,7 @@ import dev.understudy.env.LeftThread;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Method;
+import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -12,6 +13,9 @@ import java.util.stream.Stream;
 /** A thread whose work can be told to end, if that work calls {@link #check} now and then. */
 public final class Leash extends Thread implements LeftThread {
   private static final long LARGEST_ARRAY_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  /** A shorter one is split by the JDK's quicker way. */
+  private static final int LONG_TEXT_CHARS = 1 << 16;
 
   private final Object lock = new Object();
   private volatile boolean pulled;
@@ -106,6 +110,40 @@ public final class Leash extends Thread implements LeftThread {
     return (method.getDeclaringClass() == System.class
             || method.getDeclaringClass() == Runtime.class)
         && (method.getName().equals("exit") || method.getName().equals("halt"));
+  }
+
+  /** Stands in for {@link String#split}, whose parts can take 25 times the room of the text. */
+  public static String[] split(String text, String regex, int limit) {
+    return text.length() < LONG_TEXT_CHARS
+        ? text.split(regex, limit)
+        : Pattern.compile(regex).split(new CheckedText(text), limit);
+  }
+
+  public static String[] split(String text, String regex) {
+    return split(text, regex, 0);
+  }
+
+  private record CheckedText(String text) implements CharSequence {
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public char charAt(int index) {
+      return text.charAt(index);
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      check();
+      return text.substring(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
   }
 
   // These take a stream that the JDK makes from nothing, and may fill the heap with.

@@ -10,6 +10,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A class and its annotated interface, as a byte-level service. See {@link Services#bind}. */
@@ -34,6 +35,16 @@ public final class BoundService implements Service {
       Factory factory,
       JavaType state,
       JavaType earlierState) {
+    this(implementation, contract, factory, state, earlierState, UnaryOperator.identity());
+  }
+
+  private BoundService(
+      Class<?> implementation,
+      Contract contract,
+      Factory factory,
+      JavaType state,
+      JavaType earlierState,
+      UnaryOperator<TypedMethod> checked) {
     this.earlierState = earlierState;
     earlierRunners =
         contract.methods().stream()
@@ -45,7 +56,7 @@ public final class BoundService implements Service {
     this.state = state;
     runners =
         contract.methods().stream()
-            .map(each -> each.runBy(implementation))
+            .map(each -> checked.apply(each).runBy(implementation))
             .toArray(TypedMethod[]::new);
     description =
         new Schema(
@@ -55,6 +66,12 @@ public final class BoundService implements Service {
             factory.choices(),
             List.of(),
             factory.codecs());
+  }
+
+  /** This service with a check that may end a call, by an error, while its arguments are read. */
+  public BoundService checkedBy(Runnable check) {
+    return new BoundService(
+        implementation, contract, factory, state, earlierState, each -> each.checkedBy(check));
   }
 
   public Class<?> implementation() {

@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Shape.Kind;
@@ -7,7 +8,6 @@ import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -36,24 +36,38 @@ final class JavaTypes {
   private static final List<Class<?>> MAPS =
       List.of(Map.class, SortedMap.class, NavigableMap.class, TreeMap.class);
 
-  private static final JavaTypes COMPUTED = new JavaTypes(Scalars::write, false, true);
-  private static final JavaTypes ARGUMENTS = new JavaTypes(Scalars::writeArgument, false, true);
-  private static final JavaTypes STORED = new JavaTypes(Scalars::write, true, true);
-  private static final JavaTypes EARLIER = new JavaTypes(Scalars::write, false, false);
+  private static final JavaTypes COMPUTED = new JavaTypes(Use.COMPUTED);
+  private static final JavaTypes ARGUMENTS = new JavaTypes(Use.ARGUMENT);
+  private static final JavaTypes STORED = new JavaTypes(Use.ROW);
+  private static final JavaTypes STATES = new JavaTypes(Use.HEAP_STATE);
+  private static final JavaTypes EARLIER = new JavaTypes(Use.EARLIER_RELEASE);
 
+  private final Use use;
   private final ScalarWriter scalars;
-  private final boolean keepsOrderOfConstants;
-  private final boolean keepsDecimalsApart;
+
+  /** Comes before each item of a collection is read. */
+  private final Runnable check;
+
+  private enum Use {
+    COMPUTED,
+    ARGUMENT,
+    ROW,
+    HEAP_STATE,
+    EARLIER_RELEASE
+  }
 
   private interface ScalarWriter {
     void write(Kind kind, Object value, Encoder out);
   }
 
-  private JavaTypes(
-      ScalarWriter scalars, boolean keepsOrderOfConstants, boolean keepsDecimalsApart) {
-    this.keepsDecimalsApart = keepsDecimalsApart;
-    this.keepsOrderOfConstants = keepsOrderOfConstants;
-    this.scalars = scalars;
+  private JavaTypes(Use use) {
+    this(use, () -> {});
+  }
+
+  private JavaTypes(Use use, Runnable check) {
+    this.use = use;
+    this.check = check;
+    scalars = use == Use.ARGUMENT ? Scalars::writeArgument : Scalars::write;
   }
 
   /** Throws {@link IllegalArgumentException}, saying what to use instead. */
@@ -64,6 +78,16 @@ final class JavaTypes {
   /** The same for what callers send, which has limits. */
   static JavaType ofArgument(AnnotatedType type) {
     return ARGUMENTS.of(type, 0);
+  }
+
+  /** The same, with a check that may end the reading of a collection by throwing. */
+  static JavaType ofArgument(AnnotatedType type, Runnable check) {
+    return new JavaTypes(Use.ARGUMENT, check).of(type, 0);
+  }
+
+  /** The same for a heap state, whose sets and maps must go on telling apart what they did. */
+  static JavaType ofState(AnnotatedType type) {
+    return STATES.of(type, 0);
   }
 
   /** The same for rows, whose shape lists constants in the order by which sets are written. */
@@ -157,7 +181,7 @@ final class JavaTypes {
   }
 
   private JavaType enumeration(Class<?> type) {
-    Map<String, Object> constants = keepsOrderOfConstants ? new LinkedHashMap<>() : new TreeMap<>();
+    Map<String, Object> constants = use == Use.ROW ? new LinkedHashMap<>() : new TreeMap<>();
     for (Object constant : type.getEnumConstants()) {
       constants.put(((Enum<?>) constant).name(), constant);
     }
@@ -175,7 +199,7 @@ final class JavaTypes {
   }
 
   private JavaType collection(Kind kind, JavaType item) {
-    Comparator<Object> order = exactOrder(item);
+    Comparator<Object> order = kind == Kind.SET ? exactOrder(item) : null;
     return JavaType.of(
         Shape.of(kind, item.shape()),
         (value, out) -> {
@@ -185,18 +209,20 @@ final class JavaTypes {
             sorted.sort(order);
             items = sorted;
           }
-          out.putVar(items.size());
+          writeCount(items.size(), order != null && Decimals.areKeptApartBy(value), out);
           for (Object each : items) {
             item.writer().write(each, out);
           }
         },
         in -> {
+          boolean mayBeNatural = order != null && !isMarkedExact(in);
           Collection<@Nullable Object> items =
               kind == Kind.SET ? new TreeSet<>(order) : new ArrayList<>();
           for (int left = in.getCount(); left > 0; left--) {
+            check.run();
             items.add(item.reader().read(in));
           }
-          if (kind == Kind.SET && order != null) {
+          if (mayBeNatural) {
             Set<@Nullable Object> natural = new TreeSet<>(items);
             return natural.size() == items.size() ? natural : items;
           }
@@ -209,9 +235,26 @@ final class JavaTypes {
    * only in a set or map that needs it.
    */
   private @Nullable Comparator<Object> exactOrder(JavaType key) {
-    return keepsDecimalsApart && key.shape().kind() == Kind.DECIMAL
-        ? Comparator.comparing(BigDecimal.class::cast, Decimals.EXACT_ORDER)
+    return use != Use.EARLIER_RELEASE && key.shape().kind() == Kind.DECIMAL
+        ? Decimals.EXACT_ORDER
         : null;
+  }
+
+  /** A count with a needless zero byte at its end marks keys that are kept apart by their scale. */
+  private void writeCount(int count, boolean isExact, Encoder out) {
+    out.putVar(count);
+    if (isExact && use == Use.HEAP_STATE) {
+      out.array()[out.length() - 1] |= (byte) 0x80;
+      out.putByte(0);
+    }
+  }
+
+  private boolean isMarkedExact(Decoder in) {
+    Decoder count = in.fork();
+    count.getVar();
+    return use == Use.HEAP_STATE
+        && count.position() - in.position() > 1
+        && in.array()[count.position() - 1] == 0;
   }
 
   private JavaType map(JavaType key, JavaType item) {
@@ -221,7 +264,7 @@ final class JavaTypes {
         (value, out) -> {
           Map<Object, Object> sorted = new TreeMap<>(order);
           sorted.putAll((Map<?, ?>) value);
-          out.putVar(sorted.size());
+          writeCount(sorted.size(), order != null && Decimals.areKeptApartBy(value), out);
           sorted.forEach(
               (name, each) -> {
                 key.writer().write(name, out);
@@ -229,11 +272,13 @@ final class JavaTypes {
               });
         },
         in -> {
+          boolean mayBeNatural = order != null && !isMarkedExact(in);
           Map<@Nullable Object, @Nullable Object> entries = new TreeMap<>(order);
           for (int left = in.getCount(); left > 0; left--) {
+            check.run();
             entries.put(key.reader().read(in), item.reader().read(in));
           }
-          if (order != null) {
+          if (mayBeNatural) {
             Map<@Nullable Object, @Nullable Object> natural = new TreeMap<>(entries);
             return natural.size() == entries.size() ? natural : entries;
           }

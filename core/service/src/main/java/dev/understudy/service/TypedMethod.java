@@ -102,6 +102,16 @@ public final class TypedMethod {
             : JavaTypes.ofEarlierRelease(method.getAnnotatedReturnType()));
   }
 
+  /** This method with a check before each item that it reads of an argument's collections. */
+  TypedMethod checkedBy(Runnable check) {
+    return new TypedMethod(
+        this,
+        Arrays.stream(method.getAnnotatedParameterTypes())
+            .map(type -> JavaTypes.ofArgument(type, check))
+            .toArray(JavaType[]::new),
+        result);
+  }
+
   /** This method as it is {@link #run} on instances of a class. */
   TypedMethod runBy(Class<?> implementation) {
     Method overload = TextOverload.of(method, implementation);

@@ -15,6 +15,7 @@ import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Resume;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.OutdatedClasses;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
 import dev.understudy.service.Versions;
@@ -145,6 +146,21 @@ public class HeapReplicasTest {
         throw new OutOfMemoryError("for now");
       }
       return super.deposit(key, cents);
+    }
+  }
+
+  /** The reads of the instances that exist at some moment need a broken class from then on. */
+  public static class Outdating extends Plain {
+    static final AtomicLong RELOADS = new AtomicLong();
+
+    private final long reloads = RELOADS.get();
+
+    @Override
+    public long balance(String key) {
+      if (key.equals("rare") && reloads != RELOADS.get()) {
+        throw new OutdatedClasses(new NoClassDefFoundError("Words"));
+      }
+      return super.balance(key);
     }
   }
 
@@ -442,6 +458,20 @@ public class HeapReplicasTest {
     rig.restartAll(OVERFLOWING);
     assertEquals(7L, rig.call("balance", "k"));
     assertEquals(List.of(), rig.alarms);
+  }
+
+  @Test
+  void aReadThatNeedsNewClassesIsAnsweredByANewInstance() {
+    rig = new HeapRig(PLAIN, Services.bind(Outdating.class));
+    rig.call("deposit", "k", 1);
+    Outdating.RELOADS.incrementAndGet();
+
+    CompletableFuture<Object> read = rig.send("balance", "rare");
+    CompletableFuture<Object> write = rig.send("deposit", "k", 0);
+
+    assertEquals(List.of(1L, 1L), List.of(rig.await(read), rig.await(write)));
+    rig.run(10);
+    assertEquals(List.of(), rig.status().warnings());
   }
 
   @Test

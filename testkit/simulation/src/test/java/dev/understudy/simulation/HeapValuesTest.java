@@ -11,11 +11,13 @@ import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -203,6 +205,54 @@ public class HeapValuesTest {
     replaceEveryDisk(adopting);
 
     assertEquals(2, rig.call("offer", "k", new BigDecimal("1.50")));
+  }
+
+  public static class AdoptingATree extends Adopting {
+    public AdoptingATree() {
+      load(new TreeSet<>());
+    }
+  }
+
+  @Test
+  void andTakesThemForOneIfThatWould() {
+    BoundService adopting = Services.bind(AdoptingATree.class);
+    rig = new HeapRig(adopting, adopting);
+    rig.call("offer", "k", new BigDecimal("1.5"));
+    replaceEveryDisk(adopting);
+
+    assertEquals(1, rig.call("offer", "k", new BigDecimal("1.50")));
+  }
+
+  public static class AdoptingMaps implements Prices, HeapState<List<Map<BigDecimal, Integer>>> {
+    private List<Map<BigDecimal, Integer>> maps = List.of(new HashMap<>(), new TreeMap<>());
+
+    @Override
+    public int offer(String key, BigDecimal price) {
+      maps.forEach(map -> map.put(price, 1));
+      return 10 * maps.get(0).size() + maps.get(1).size();
+    }
+
+    @Override
+    public List<Map<BigDecimal, Integer>> save() {
+      return maps;
+    }
+
+    @Override
+    public void load(List<Map<BigDecimal, Integer>> state) {
+      maps = state;
+    }
+  }
+
+  @Test
+  void soDoesEachLoadedMap() {
+    BoundService adopting = Services.bind(AdoptingMaps.class);
+    rig = new HeapRig(adopting, adopting);
+    replaceEveryDisk(adopting);
+    rig.call("offer", "k", new BigDecimal("1.5"));
+    replaceEveryDisk(adopting);
+
+    assertEquals(21, rig.call("offer", "k", new BigDecimal("1.50")));
+    assertEquals(List.of(), rig.alarms);
   }
 
   @Test

@@ -15,7 +15,7 @@ final class JdkCalls extends MethodVisitor {
   /** Their streams can be of any length, and need run none of the service's code. */
   private static final Set<String> SOURCES =
       Set.of(
-          "range", "rangeClosed", "iterate", "generate", "ints", "longs", "doubles", "datesUntil");
+          "range", "rangeClosed", "iterate", "generate", "ints", "longs", "doubles", "datesUntil", "chars", "codePoints", "lines", "splitAsStream");
 
   private static final String LOOKUP = "java/lang/invoke/MethodHandles$Lookup";
   private static final Set<String> HANDLE_SOURCES =
@@ -30,6 +30,11 @@ final class JdkCalls extends MethodVisitor {
       int opcode, String owner, String name, String descriptor, boolean isInterface) {
     if (exits(owner, name)) {
       super.visitMethodInsn(Opcodes.INVOKESTATIC, LEASH, "exit", exitDescriptor(owner), false);
+      return;
+    }
+    if (owner.equals("java/lang/String") && name.equals("split")) {
+      String withText = "(Ljava/lang/String;" + descriptor.substring(1);
+      super.visitMethodInsn(Opcodes.INVOKESTATIC, LEASH, name, withText, false);
       return;
     }
     if (owner.equals("java/lang/reflect/Method") && name.equals("invoke")) {

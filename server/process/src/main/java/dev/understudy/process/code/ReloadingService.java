@@ -1,7 +1,9 @@
 package dev.understudy.process.code;
 
 import dev.understudy.api.Store;
+import dev.understudy.runtime.Leash;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.OutdatedClasses;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
@@ -30,7 +32,7 @@ public final class ReloadingService implements Service {
     private volatile boolean hasRunOut;
 
     Loaded(BoundService code, long keptNanos, long nextPauseNanos) {
-      this.code = code;
+      this.code = code.checkedBy(Leash::check);
       keptUntilNanos = System.nanoTime() + keptNanos;
       this.nextPauseNanos = nextPauseNanos;
     }
@@ -163,6 +165,9 @@ public final class ReloadingService implements Service {
         return latest().read(command);
       } catch (Error error) {
         loaded.onError(error);
+        if (error instanceof NoClassDefFoundError && !usesStore() && mended() != loaded) {
+          throw new OutdatedClasses(error);
+        }
         throw error;
       }
     }

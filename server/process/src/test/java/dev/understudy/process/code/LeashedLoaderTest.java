@@ -1,17 +1,21 @@
 package dev.understudy.process.code;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
-import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.api.Store;
+import dev.understudy.runtime.Leash;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
-import dev.understudy.service.Contract;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Services;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -117,9 +121,12 @@ public class LeashedLoaderTest {
         "IntStream.range(0, 1000).boxed().collect(Collectors.toList()).size()",
         "LongStream.rangeClosed(1, 1000).toArray().length",
         "new java.util.Random().doubles(1000).toArray().length",
-        "Stream.generate(Object::new).limit(1000).toList().size()"
+        "Stream.generate(Object::new).limit(1000).toList().size()",
+        "\"a\\n\".repeat(1000).lines().toList().size()",
+        "\"a,\".repeat(100_000).split(\",\").length",
+        "\"a,\".repeat(100_000).split(\",\", -1).length"
       })
-  void aDroppedCallEndsInAStreamThatRunsNoneOfItsCode(String expression) throws Exception {
+  void aDroppedCallEndsInAStreamOrASplitThatRunsNoneOfItsCode(String expression) throws Exception {
     assertEquals("the call has been dropped", outcomeWhenDroppedBefore(expression));
   }
 
@@ -130,25 +137,47 @@ public class LeashedLoaderTest {
   void aDroppedCallEndsInAnyLoopOfTheJdk() throws Exception {
     assertEquals(
         "the call has been dropped",
-        outcomeWhenDroppedBefore("\"a,\".repeat(1_000_000).split(\",\").length"));
+        outcomeWhenDroppedBefore(
+            "new java.util.LinkedList<>(java.util.Collections.nCopies(1_000_000, 0)).size()"));
+  }
+
+  @Test
+  void aLongTextIsSplitAsTheJdkSplitsIt() {
+    String text = ",a,,b|".repeat(20_000) + ",,";
+    for (String regex : List.of(",", "", "\\|", "[,|]+", "absent")) {
+      assertArrayEquals(text.split(regex, 0), Leash.split(text, regex));
+      assertArrayEquals(text.split(regex, -1), Leash.split(text, regex, -1));
+      assertArrayEquals(text.split(regex, 3), Leash.split(text, regex, 3));
+    }
   }
 
   interface Shelves {
     @Read
-    List<Set<String>> all(@Key String key);
+    int count(@Key String key, List<Set<String>> shelves);
   }
 
-  /** Runs the reader that arguments share with results. */
+  /** It has no checks of its own, as no leashed loader has loaded it. */
+  static final class Library implements Shelves {
+    Library(Store store) {}
+
+    @Override
+    public int count(String key, List<Set<String>> shelves) {
+      return shelves.size();
+    }
+  }
+
   public static int decodeManySets() {
-    Encoder bytes = new Encoder(64).putByte(0).putVar(100_000);
-    bytes.putRaw(new byte[100_000], 0, 100_000);
-    return ((List<?>) Contract.of(Shelves.class).method("all").decode(bytes.toBytes())).size();
+    BoundService library = Services.bind(Library.class);
+    Store unused =
+        group -> {
+          throw new UnsupportedOperationException();
+        };
+    byte[] command =
+        library.contract().method("count").encode("k", Collections.nCopies(100_000, Set.of()));
+    return new ReloadingService(library).open(unused).read(command).length;
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The readers of collections have no checks",
-      withExceptions = AssertionError.class)
   void aDroppedCallEndsWhileItsArgumentsAreDecoded() throws Exception {
     assertEquals("the call has been dropped", outcomeWhenDroppedBefore("decodeManySets()"));
   }

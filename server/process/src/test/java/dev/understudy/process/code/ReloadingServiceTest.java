@@ -1,12 +1,12 @@
 package dev.understudy.process.code;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.understudy.api.Store;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.OutdatedClasses;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.TypedMethod;
@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** A node's service outlives a static initialiser that fails for a passing reason. */
@@ -110,15 +109,14 @@ public class ReloadingServiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A read that fails does not have a heap state loaded anew",
-      withExceptions = AssertionError.class)
-  void aHeapServicesLaterReadsGetTheNewClasses() throws IOException {
-    StateMachine partition = host("OnHeap").open(UNUSED);
+  void aHeapServicesNextReadAsksForANewInstance() throws IOException {
+    Service service = host("OnHeap");
+    StateMachine partition = service.open(UNUSED);
     TROUBLE.set(ReloadingServiceTest::findTheHeapFull);
     assertThrows(OutOfMemoryError.class, () -> count(partition, "k"));
 
-    assertDoesNotThrow(() -> count(partition, "k"));
+    assertThrows(OutdatedClasses.class, () -> count(partition, "k"));
+    assertEquals(3, count(service.open(UNUSED), "k"));
   }
 
   @Test

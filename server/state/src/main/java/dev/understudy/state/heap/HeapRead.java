@@ -2,6 +2,7 @@ package dev.understudy.state.heap;
 
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.service.Dropped;
+import dev.understudy.service.OutdatedClasses;
 import dev.understudy.state.PartitionState.Answer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,11 @@ final class HeapRead extends HeapJob {
   @Override
   public void finish() {
     Throwable failure = failure();
-    if (isCurrent() && failure != null) {
+    if (isCurrent() && failure instanceof OutdatedClasses) {
+      // A state that is loaded anew, from a checkpoint or a copy, gets the new classes.
+      calls.onUnreadable(String.valueOf(failure.getMessage()), 0);
+      answer.accept(Status.OVERLOADED, NOTHING);
+    } else if (isCurrent() && failure != null) {
       calls.shared.warn(name() + " was dropped: it " + describe(failure));
       answer.accept(Status.OK, Dropped.result(call() + " " + causeOf(failure)));
     } else if (isCurrent() && result != null) {
