@@ -16,6 +16,6 @@
 
 **Cost.** Static fields begin anew, and the old classes stay while their threads run. So the pause between reloads doubles.
 
-**Still open.** A heap partition whose reads alone need the class keeps dropping them, as a run on real processes showed. Moving its state inside a read would race with later writes if that read were dropped.
+**Reads of a heap service** kept their broken class at first, since only a failed write had the state loaded anew. Moving the state inside the read would race with later writes if that read were dropped. So a read that meets a class which has been mended since stops its replica (`OutdatedClasses`), which then gets a new instance as any stopped one does, and the client repeats the read. That costs an alarm and a handover.
 
-**Test.** `ReloadingServiceTest`, in which that case is expected to fail.
+**Tests.** `ReloadingServiceTest`, and `HeapReplicasTest.aReadThatNeedsNewClassesIsAnsweredByANewInstance`.

@@ -6,6 +6,6 @@
 
 **Cause.** By the code: the readers of collections have no check of the leash, so a dropped call goes on decoding.
 
-**Not fixed, and not tried.** The readers are protocol code, which may not look at threads, so the check would have to be handed to them. A limit on items would refuse calls that the released manual allows.
+**Fix.** The readers are protocol code, which may not look at threads, so the node hands them the check (`BoundService.checkedBy`). A limit on items would have refused calls that the released manual allows.
 
-**Test.** `LeashedLoaderTest.aDroppedCallEndsWhileItsArgumentsAreDecoded` is expected to fail.
+**Test.** `LeashedLoaderTest.aDroppedCallEndsWhileItsArgumentsAreDecoded`.

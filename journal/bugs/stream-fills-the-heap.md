@@ -6,12 +6,12 @@
 
 **Cause.** A dropped call ends at a check in the service's own classes, and this pipeline runs none of them. The node could only leave.
 
-**Fix.** The class loader adds a check to each stream that a service generates: ranges, `iterate`, `generate`, random numbers and dates. Other streams are as long as something that already exists.
+**Fix.** The class loader adds a check to each stream that a service generates: ranges, `iterate`, `generate`, random numbers and dates. Other streams are as long as something that already exists. A caller's text can still grow 25 times when it is taken apart, so `chars`, `lines` and `String.split` of a long text got the check later.
 
 **Rejected.** `Thread.stop` is gone in Java 20. Checks in the JDK's own collections would need an agent, and would tax the whole node.
 
 **Cost.** One more stage in such streams. It was not measured.
 
-**Not covered.** Other loops of the JDK, such as `String.split` on a vast text, and the part of a parallel stream that runs on other threads. A node whose heap they fill still leaves and names the call.
+**Not covered.** Other loops of the JDK, such as a copy of `nCopies` or `Pattern.split`, and the part of a parallel stream that runs on other threads. A node whose heap they fill still leaves and names the call.
 
-**Tests.** `LeashedLoaderTest.aDroppedCallEndsInAStreamThatRunsNoneOfItsCode`. `aDroppedCallEndsInAnyLoopOfTheJdk` is expected to fail.
+**Tests.** `LeashedLoaderTest.aDroppedCallEndsInAStreamOrASplitThatRunsNoneOfItsCode`. `aDroppedCallEndsInAnyLoopOfTheJdk` is expected to fail.

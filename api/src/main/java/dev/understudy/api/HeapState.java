@@ -16,8 +16,8 @@ public interface HeapState<S> {
 
   /**
    * Gives a new instance what {@link #save} returned. Its collections are mutable and its own.
-   * Spare instances may be loaded as a check, also with lists in another order, so it must change nothing
-   * but its instance.
+   * Spare instances may be loaded as a check, also with lists in another order, so it must change
+   * nothing but its instance.
    */
   void load(S state);
 }

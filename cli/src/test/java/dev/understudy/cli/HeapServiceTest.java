@@ -34,7 +34,14 @@ class HeapServiceTest {
           return sum;
         }
         public long balance(String key) { return balances.getOrDefault(key, 0L); }
-        public Map<String, Long> save() { return balances; }
+        public Map<String, Long> save() {
+          try {
+            Thread.sleep(balances.containsKey("slow") ? 1500 : 0);
+          } catch (InterruptedException dropped) {
+            throw new Error(dropped);
+          }
+          return balances;
+        }
         public void load(Map<String, Long> state) { balances = state; }
       }
       """;
@@ -55,25 +62,40 @@ class HeapServiceTest {
     return classes;
   }
 
+  private String start(Path directory, Path classes) throws Exception {
+    return run(
+            "cluster",
+            "up",
+            "--dir",
+            directory,
+            "--managers=1",
+            "--partitions=3",
+            "--small",
+            "--set=call_time=1s",
+            "--service=Impl",
+            "--classpath",
+            classes)
+        .exits(0);
+  }
+
+  @Test
+  void theSaveAfterAWriteDoesNotCountAgainstItsTime() throws Exception {
+    Path directory = scratch.resolve("cluster");
+    try {
+      String address = start(directory, build(0));
+
+      assertEquals("100", run("call", "--cluster", address, "deposit", "slow", 100).exits(0));
+    } finally {
+      run("cluster", "down", "--dir", directory).exits(0);
+    }
+  }
+
   @Test
   void badCallsFailAloneAndAnUpgradeChangesNoBalance() throws Exception {
     Path old = build(0);
     Path directory = scratch.resolve("cluster");
     try {
-      String address =
-          run(
-                  "cluster",
-                  "up",
-                  "--dir",
-                  directory,
-                  "--managers=1",
-                  "--partitions=3",
-                  "--small",
-                  "--set=call_time=1s",
-                  "--service=Impl",
-                  "--classpath",
-                  old)
-              .exits(0);
+      String address = start(directory, old);
       assertEquals("100", run("call", "--cluster", address, "deposit", "ann", 100).exits(0));
       run("call", "--cluster", address, "deposit", "ann", 777).refuses(1, "ran for over 1000 ms");
       run("call", "--cluster", address, "deposit", "ann", 666).refuses(1, "it changed nothing");

@@ -174,8 +174,7 @@ final class Fingerprint {
         int count = in.getCount();
         List<Integer> bounds = new ArrayList<>(List.of(in.position()));
         for (int left = count; left > 0; left--) {
-          place.parts.forEach(
-              part -> rewrite(part, places, arrange, in));
+          place.parts.forEach(part -> rewrite(part, places, arrange, in));
           bounds.add(in.position());
         }
         if (isChosen) {

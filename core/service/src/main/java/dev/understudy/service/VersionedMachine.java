@@ -209,9 +209,9 @@ public final class VersionedMachine implements StateMachine {
   }
 
   /**
-   * Follows a load. If the instance now saves something else, that is loaded in its turn.
-   * That turns a queue back which {@code load} has reversed, and it cannot harm a right
-   * service, such as one that lists a hash table, so nobody need know which of them it is.
+   * Follows a load. If the instance now saves something else, that is loaded in its turn. That
+   * turns a queue back which {@code load} has reversed, and it cannot harm a right service, such as
+   * one that lists a hash table, so nobody need know which of them it is.
    *
    * @return whether the content is that of the saved state
    */

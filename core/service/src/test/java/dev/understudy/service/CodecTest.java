@@ -9,10 +9,14 @@ import dev.understudy.api.Key;
 import dev.understudy.api.ServiceException;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
+import java.math.BigDecimal;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CodecTest {
   record Before(long cents, List<String> tags) {}
@@ -69,6 +73,35 @@ class CodecTest {
     Object row = call("store", new After(5, List.of("a"), Optional.of("ann")));
 
     assertEquals(new Before(5, List.of("a")), call("readOld", row));
+  }
+
+  interface Prices {
+    @Write
+    int addToADecodedSet(@Key String key, BigDecimal price);
+  }
+
+  record Offers(Store store, Codec<Set<BigDecimal>> codec) implements Prices {
+    @Override
+    public int addToADecodedSet(String key, BigDecimal price) {
+      Set<BigDecimal> prices =
+          codec.decode(codec.encode(new HashSet<>(List.of(new BigDecimal("1.5")))));
+      prices.add(price);
+      return prices.size();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Equal values must have equal bytes, so these cannot say that it was a hash table",
+      withExceptions = AssertionError.class)
+  void aDecodedSetKeepsApartTheDecimalsThatTheEncodedOneWould() {
+    BoundService offers = Services.bind(Offers.class);
+    TypedMethod add = offers.contract().method("addToADecodedSet");
+
+    byte[] result =
+        offers.open(BindingTest.NO_STORE).write(add.encode("k", new BigDecimal("1.50")), 0, 0);
+
+    assertEquals(2, add.decode(result));
   }
 
   @Test

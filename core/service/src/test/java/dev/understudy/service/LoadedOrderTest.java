@@ -227,7 +227,14 @@ class LoadedOrderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(classes = {Backwards.class, QueuesBackwards.class, NumberingBackwards.class, Table.class, ByConstant.class})
+  @ValueSource(
+      classes = {
+        Backwards.class,
+        QueuesBackwards.class,
+        NumberingBackwards.class,
+        Table.class,
+        ByConstant.class
+      })
   void aLoadedStateHasTheOrderThatWasSaved(Class<?> code) throws IOException {
     VersionedMachine first = written(code, "aaqqqbcc1");
     ByteArrayOutputStream saved = new ByteArrayOutputStream();

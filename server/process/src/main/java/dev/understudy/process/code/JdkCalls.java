@@ -15,7 +15,18 @@ final class JdkCalls extends MethodVisitor {
   /** Their streams can be of any length, and need run none of the service's code. */
   private static final Set<String> SOURCES =
       Set.of(
-          "range", "rangeClosed", "iterate", "generate", "ints", "longs", "doubles", "datesUntil", "chars", "codePoints", "lines", "splitAsStream");
+          "range",
+          "rangeClosed",
+          "iterate",
+          "generate",
+          "ints",
+          "longs",
+          "doubles",
+          "datesUntil",
+          "chars",
+          "codePoints",
+          "lines",
+          "splitAsStream");
 
   private static final String LOOKUP = "java/lang/invoke/MethodHandles$Lookup";
   private static final Set<String> HANDLE_SOURCES =

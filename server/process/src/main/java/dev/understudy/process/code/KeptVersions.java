@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.ProviderNotFoundException;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -26,8 +27,8 @@ import java.util.stream.Stream;
  * are loaded at their first use, when a deployment may have replaced the jar.
  *
  * <p>{@code versions/NAME} holds the entries of the class path, as 0, 1 and so on. Its file {@code
- * class.txt} names the service's class, and is written last. {@code versions/first.txt} names the
- * version for what the first release logged.
+ * class.txt} names the service's class. It is made as {@code versions/draft}. {@code
+ * versions/first.txt} names the version for what the first release logged.
  */
 public final class KeptVersions {
   private static final String CLASS = "class.txt";
@@ -74,30 +75,45 @@ public final class KeptVersions {
       return new LeashedLoader(classpath);
     }
     KeptVersions versions = new KeptVersions(nodeDirectory, Map.of());
-    long version = versions.keep(className, all);
-    if (!versions.isIntact(version)) {
-      throw new IOException("the files on --classpath changed while they were copied: start again");
-    }
-    return LeashedLoader.confinedTo(versions.entriesOf(version));
+    return LeashedLoader.confinedTo(versions.entriesOf(versions.keep(className, all)));
   }
 
   private static boolean liesInside(Path nodeDirectory, Path entry) {
     return nodeDirectory.toAbsolutePath().normalize().startsWith(entry.normalize());
   }
 
+  /** A copy is named by what it holds, since a folder's files may change while they are read. */
   private long keep(String className, List<Path> classpath) throws IOException {
-    long version = Classpath.version(className, classpath);
-    if (isIntact(version)) {
-      return version;
+    long seen = Classpath.version(className, classpath);
+    if (isIntact(seen)) {
+      return seen;
     }
-    Path home = homeOf(version);
-    if (DurableFiles.exists(home)) {
-      try (Stream<Path> remains = Files.walk(home)) {
+    Path draft = directory.resolve("draft");
+    deleteTree(draft);
+    copy(classpath, draft);
+    write(draft.resolve(CLASS), className.getBytes(UTF_8));
+    long version = Classpath.version(className, entriesIn(draft));
+    if (isIntact(version)) {
+      deleteTree(draft);
+    } else {
+      deleteTree(homeOf(version));
+      Files.move(draft, homeOf(version), StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.sync(directory);
+    }
+    return version;
+  }
+
+  private static void deleteTree(Path root) throws IOException {
+    if (DurableFiles.exists(root)) {
+      try (Stream<Path> remains = Files.walk(root)) {
         for (Path each : remains.sorted(Comparator.reverseOrder()).toList()) {
           Files.delete(each);
         }
       }
     }
+  }
+
+  private static void copy(List<Path> classpath, Path home) throws IOException {
     for (int i = 0; i < classpath.size(); i++) {
       Path source = classpath.get(i);
       Path target = home.resolve(Integer.toString(i));
@@ -110,8 +126,6 @@ public final class KeptVersions {
         write(target, Files.readAllBytes(source));
       }
     }
-    write(home.resolve(CLASS), className.getBytes(UTF_8));
-    return version;
   }
 
   private static void write(Path file, byte[] contents) throws IOException {
@@ -180,8 +194,12 @@ public final class KeptVersions {
   }
 
   private List<Path> entriesOf(long version) {
+    return entriesIn(homeOf(version));
+  }
+
+  private static List<Path> entriesIn(Path home) {
     return Stream.iterate(0, number -> number + 1)
-        .map(number -> homeOf(version).resolve(number.toString()))
+        .map(number -> home.resolve(number.toString()))
         .takeWhile(DurableFiles::exists)
         .toList();
   }

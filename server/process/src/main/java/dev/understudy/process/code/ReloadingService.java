@@ -134,6 +134,11 @@ public final class ReloadingService implements Service {
       }
     }
 
+    /** A service may leave its thread's flag set, and the next call there is anybody's. */
+    private static void forgetInterrupt() {
+      var unused = Thread.interrupted();
+    }
+
     /** A heap service's fields are its state, so it keeps its classes until that is loaded anew. */
     private StateMachine latest() {
       Loaded now = usesStore() ? mended() : loaded;
@@ -156,6 +161,8 @@ public final class ReloadingService implements Service {
       } catch (Error error) {
         loaded.onError(error);
         throw error;
+      } finally {
+        forgetInterrupt();
       }
     }
 
@@ -169,6 +176,8 @@ public final class ReloadingService implements Service {
           throw new OutdatedClasses(error);
         }
         throw error;
+      } finally {
+        forgetInterrupt();
       }
     }
 
@@ -189,6 +198,8 @@ public final class ReloadingService implements Service {
       } catch (Error error) {
         loaded.onError(error);
         throw error;
+      } finally {
+        forgetInterrupt();
       }
     }
 
@@ -199,6 +210,8 @@ public final class ReloadingService implements Service {
       } catch (Error error) {
         loaded.onError(error);
         throw error;
+      } finally {
+        forgetInterrupt();
       }
     }
   }

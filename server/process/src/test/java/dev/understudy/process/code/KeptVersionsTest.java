@@ -14,6 +14,8 @@ import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class KeptVersionsTest {
@@ -60,6 +62,18 @@ class KeptVersionsTest {
     Path jar = jarNaming("lib\\x.jar", root);
 
     assertEquals(List.of(jar), Classpath.withReferenced(List.of(jar)));
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFolderIsCopiedThoughOneOfItsFilesChangesMeanwhile(@TempDir Path root) throws IOException {
+    Path app = Files.createDirectory(root.resolve("app"));
+    Files.writeString(app.resolve("fee"), "1");
+    Files.createSymbolicLink(app.resolve("log"), Path.of("/proc/sys/kernel/random/uuid"));
+
+    try (LeashedLoader kept = KeptVersions.copyOf(root.resolve("node"), "Bank", List.of(app))) {
+      assertNotNull(kept.getResource("fee"));
+    }
   }
 
   private static Path jarNaming(String classPath, Path root) throws IOException {

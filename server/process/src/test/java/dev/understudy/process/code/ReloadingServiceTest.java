@@ -1,6 +1,7 @@
 package dev.understudy.process.code;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.understudy.api.Store;
@@ -117,6 +118,16 @@ public class ReloadingServiceTest {
 
     assertThrows(OutdatedClasses.class, () -> count(partition, "k"));
     assertEquals(3, count(service.open(UNUSED), "k"));
+  }
+
+  @Test
+  void aCallsInterruptDoesNotReachTheNext() throws IOException {
+    StateMachine partition = host("OnHeap").open(UNUSED);
+    TROUBLE.set(() -> Thread.currentThread().interrupt());
+
+    count(partition, "k");
+
+    assertFalse(Thread.interrupted());
   }
 
   @Test

@@ -418,13 +418,19 @@ public final class HeapCalls implements Rerun {
 
     @Override
     protected long memoryBytes() {
-      return hasEndedWell() ? Long.MAX_VALUE : super.memoryBytes();
+      return hasEndedWell() || pass.isTryingToSave() ? Long.MAX_VALUE : super.memoryBytes();
     }
 
     /** It is not endless, since a replica whose state differs may never get through. */
     @Override
     protected int patience() {
-      return hasEndedWell() ? retries.patience(entry.index()) : 1;
+      return hasEndedWell() || pass.isTryingToSave() ? retries.patience(entry.index()) : 1;
+    }
+
+    /** The saves beside a write are no work of its own. */
+    @Override
+    protected int part() {
+      return pass.trialSteps();
     }
 
     @Override

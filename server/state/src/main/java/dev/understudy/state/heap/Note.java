@@ -75,8 +75,8 @@ public sealed interface Note {
   record Held(int chargedBytes) implements Note {}
 
   /**
-   * A held write from a release that ran it without the arguments that its version lacked, and
-   * that returned no half of a surrogate pair.
+   * A held write from a release that ran it without the arguments that its version lacked, and that
+   * returned no half of a surrogate pair.
    */
   record EarlierHeld() implements Note {}
 

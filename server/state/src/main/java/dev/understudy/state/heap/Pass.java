@@ -35,6 +35,8 @@ final class Pass {
   /** Whether the state was tried after its last change. */
   private boolean isKnownSavable;
 
+  private volatile int trialSteps;
+
   /** Once set, by any thread, no more work begins. */
   volatile boolean ended;
 
@@ -110,12 +112,12 @@ final class Pass {
     boolean mustStaySavable =
         chargedBytes > 0
             && savedBytes() <= MOST_GROWTH * chargedBytes
-            && (isKnownSavable || instance.tryToSave() == null);
+            && (isKnownSavable || tryToSave() == null);
     byte[] result = machine.apply(entry);
     Status status = machine.status();
     Write write = entry.write();
     if (write != null) {
-      Throwable unsaved = mustStaySavable ? instance.tryToSave() : null;
+      Throwable unsaved = mustStaySavable ? tryToSave() : null;
       if (unsaved != null && mayBeDropped) {
         throw new Breach("left a state that cannot be saved: " + unsaved);
       }
@@ -134,6 +136,23 @@ final class Pass {
     boolean switched =
         note instanceof Note.Use use && skipReason == null && use(use, entry.index());
     return new Outcome(status, result, 0, null, switched, ledger.takeOrderAlarm(), null);
+  }
+
+  private @Nullable Throwable tryToSave() {
+    int before = trialSteps;
+    trialSteps = before + 1;
+    Throwable unsaved = instance.tryToSave();
+    trialSteps = before + 2;
+    return unsaved;
+  }
+
+  /** How often a save beside a write has begun or ended. Any thread may ask. */
+  int trialSteps() {
+    return trialSteps;
+  }
+
+  boolean isTryingToSave() {
+    return trialSteps % 2 != 0;
   }
 
   /** It is 0 unless the state is to be saved after that entry's write. */

@@ -19,6 +19,11 @@ public final class SaveBudget {
 
   private static final int PAUSE_PER_SLOW_SAVE = 10;
 
+  /** Until one has been timed. A save that has been allowed cannot be called off. */
+  private static final int MOST_UNTIMED_SAVES = 4;
+
+  private int untimedSaves;
+  private boolean isTimed;
   private long paidUntilNanos = Long.MIN_VALUE;
 
   /** Between two saves, while the last was slow. Otherwise 0. */
@@ -30,6 +35,7 @@ public final class SaveBudget {
   void onSaved(long tookNanos, long nanos) {
     pauseNanos = tookNanos > SLOW_NANOS ? PAUSE_PER_SLOW_SAVE * tookNanos : 0;
     pausedSinceNanos = nanos;
+    isTimed = true;
   }
 
   /** Returns how many bytes were charged for saving such a state, or 0 if it may not be saved. */
@@ -37,12 +43,14 @@ public final class SaveBudget {
     int charge = Math.max(stateBytes, SMALLEST_CHARGE_BYTES);
     long until = Math.max(paidUntilNanos, nanos - SAVED_UP_NANOS) + charge * NANOS_PER_BYTE;
     if (stateBytes > LARGEST_STATE_BYTES
+        || (!isTimed && untimedSaves == MOST_UNTIMED_SAVES)
         || until > nanos
         || nanos - pausedSinceNanos < pauseNanos) {
       return 0;
     }
     pausedSinceNanos = nanos;
     paidUntilNanos = until;
+    untimedSaves += isTimed ? 0 : 1;
     return charge;
   }
 }

@@ -66,6 +66,11 @@ public abstract class Invocation {
     return true;
   }
 
+  /** Counts the parts of its work that have ended. Each part has the limits to itself. */
+  protected int part() {
+    return 0;
+  }
+
   /** What it may allocate once it runs aside. It is asked on the loop. */
   protected abstract long memoryBytes();
 

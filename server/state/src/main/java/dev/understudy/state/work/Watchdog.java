@@ -60,9 +60,10 @@ final class Watchdog {
   private static final class Aside {
     final Running running;
     final LeftThread thread;
-    final long allocatedAtStart;
     final double heapShareAtStart;
     Stage stage = Stage.RUNNING;
+    int part;
+    long allocatedAtStart;
     long ranNanos;
     long revokedNanos;
     long stuckInStateNanos;
@@ -72,8 +73,21 @@ final class Watchdog {
       this.running = running;
       this.thread = thread;
       allocatedAtStart = thread.allocatedBytes();
+      part = running.call().part();
       this.ranNanos = ranNanos;
       this.heapShareAtStart = heapShareAtStart;
+    }
+
+    /** Returns whether the call has come to another part, whose counts then begin. */
+    boolean hasMovedOn() {
+      int now = running.call().part();
+      if (now == part) {
+        return false;
+      }
+      part = now;
+      ranNanos = 0;
+      allocatedAtStart = thread.allocatedBytes();
+      return true;
     }
 
     long allocatedBytes() {
@@ -142,7 +156,8 @@ final class Watchdog {
       each.stuckInStateNanos = stuck ? each.stuckInStateNanos + TICK_NANOS : 0;
       each.entries = call.entries;
       String why = reasonToRevoke(each, heapShare);
-      if (why != null && call.tryRevoke(why)) {
+      // The limits may have been those of the next part, so this is asked after them.
+      if (!each.hasMovedOn() && why != null && call.tryRevoke(why)) {
         each.stage = Stage.REVOKED;
         each.stuckInStateNanos = 0;
         each.thread.pull();

@@ -16,6 +16,8 @@ class SaveBudgetTest {
 
   @Test
   void itAllowsFourMegabytesASecondAndSavesUpForOne() {
+    budget.onSaved(0, 0);
+
     assertEquals(400, savesAt(0, 10_000));
     assertEquals(200, savesAt(SECOND / 2, 10_000));
     assertEquals(400, savesAt(60 * SECOND, 10_000));
@@ -23,8 +25,16 @@ class SaveBudgetTest {
 
   @Test
   void aTinyStateIsNotFreeAndALargeOneIsNeverSaved() {
+    budget.onSaved(0, 0);
+
     assertEquals(0, savesAt(0, 1_100_000));
     assertEquals(3906, savesAt(0, 0));
+  }
+
+  @Test
+  void fewSavesAreAllowedUntilOneHasBeenTimed() {
+    assertEquals(4, savesAt(0, 0));
+    assertEquals(0, savesAt(60 * SECOND, 0));
   }
 
   @Test
