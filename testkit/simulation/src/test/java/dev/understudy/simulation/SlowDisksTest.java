@@ -65,6 +65,22 @@ class SlowDisksTest {
     run(CLUSTER.formatted(200, "'node:1'", syncMillis, 700));
   }
 
+  /** Too quick to count as stopped, so only the managers can set its loops aside. */
+  @Test
+  void everyLoopOfASlowMachineIsSetAside() {
+    try (Story story = new Story(1, "fleet.partitions", 12, "fleet.loops", 3)) {
+      story.cluster.nodes.get(1).loops.forEach(loop -> loop.drive().slow(Duration.ofMillis(100)));
+      for (int user = 0; user < 800; user++) {
+        story.client.send("append", "user" + user, "steady");
+        story.run(Duration.ofMillis(10));
+      }
+
+      for (int user = 0; user < 100; user++) {
+        assertEquals(2, story.config("user" + user).members().size());
+      }
+    }
+  }
+
   @Test
   void oneThatIsSlowAndTheOnlySecondMachineIsKept() {
     String cluster = CLUSTER.replace("nodes = 6", "nodes = 3").replace("16s", "30s");

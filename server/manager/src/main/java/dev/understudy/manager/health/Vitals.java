@@ -1,5 +1,7 @@
 package dev.understudy.manager.health;
 
+import dev.understudy.protocol.NodeIds;
+import java.util.List;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
@@ -132,7 +134,7 @@ public final class Vitals {
         fleet.judge(view, Health.UP, Event.Kind.NODE_BACK, "is tried again after being slow");
       }
     } else if (report.strain().isAtLeast(Strain.Level.HOLDS_UP)
-        && hasRoomForSlow()
+        && hasRoomForSlow(view)
         && fleet.strains().gainsByAbsence(view)) {
       agenda.reached("manager: a saturated node is set aside");
       slowness.strike(view.node());
@@ -142,7 +144,7 @@ public final class Vitals {
       view.slowSinceNanos = 0;
     } else if (view.slowSinceNanos == 0) {
       view.slowSinceNanos = agenda.now();
-    } else if (agenda.now() - view.slowSinceNanos >= SLOW_FOR_NANOS && hasRoomForSlow()) {
+    } else if (agenda.now() - view.slowSinceNanos >= SLOW_FOR_NANOS && hasRoomForSlow(view)) {
       agenda.reached("manager: a slow disk is set aside");
       slowness.strike(view.node());
       String reason =
@@ -166,8 +168,14 @@ public final class Vitals {
     return times.length == 0 ? Long.MAX_VALUE : times[times.length / 2];
   }
 
-  private boolean hasRoomForSlow() {
-    long slow = fleet.views().stream().filter(view -> view.health() == Health.SLOW).count();
-    return slow < Math.max(1, fleet.views().size() / SLOW_SHARE);
+  /** A machine's loops share its disk, so the first that is set aside makes room for the rest. */
+  private boolean hasRoomForSlow(NodeView view) {
+    List<Integer> slowMachines =
+        fleet.views().stream()
+            .filter(each -> each.health() == Health.SLOW)
+            .map(each -> NodeIds.machine(each.node()))
+            .toList();
+    return slowMachines.size() < Math.max(1, fleet.views().size() / SLOW_SHARE)
+        || slowMachines.contains(NodeIds.machine(view.node()));
   }
 }
