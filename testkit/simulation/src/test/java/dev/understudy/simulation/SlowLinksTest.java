@@ -62,6 +62,20 @@ class SlowLinksTest {
     }
   }
 
+  /** Leases lapse. Under a stream of such writes, a read that is refused never gets its round. */
+  @Test
+  void aReadIsKeptWhileItsHeartbeatWaitsBehindALargeWrite() {
+    try (Story story = new Story(1)) {
+      StoryClient.Probe reader = story.client.probe(story.primary());
+      story.nodes().forEach(node -> node.limitNetwork(10));
+      story.client.sendAppend(kilobytes(4000));
+      story.awaitEvent(Seen.received(CallMessage.WriteRequest.class));
+      story.run(ofSeconds(1));
+
+      assertEquals(CallMessage.Status.OK, reader.ask());
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLargeResultCrossesSlowLinksOnce(boolean relayed) {

@@ -173,6 +173,11 @@ final class Followers implements Iterable<Follower> {
     return false;
   }
 
+  /** See {@link Link#stillCarries}. */
+  boolean stillCarry(long sentNanos) {
+    return Arrays.stream(all).anyMatch(follower -> follower.isRequired() && follower.link.stillCarries(sentNanos));
+  }
+
   boolean areRequiredWell() {
     return Arrays.stream(all)
         .allMatch(follower -> !follower.isRequired() || follower.link.isWell());

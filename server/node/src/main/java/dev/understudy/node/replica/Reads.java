@@ -100,9 +100,12 @@ final class Reads {
     return true;
   }
 
-  /** Refuses reads that have waited too long, so that a stuck partition frees its share. */
+  /**
+   * Refuses reads that have waited too long, so that a stuck partition frees its share. One whose
+   * heartbeat is moving up a queue stays, as a repeat would begin at the end of that.
+   */
   void expire(long nowNanos) {
-    while (!waiting.isEmpty() && nowNanos - waiting.element().takenNanos > PATIENCE_NANOS) {
+    while (!waiting.isEmpty() && nowNanos - waiting.element().takenNanos > PATIENCE_NANOS && !primary.followers.stillCarry(waiting.element().takenNanos)) {
       Taken read = waiting.remove();
       primary.share.giveBack(read.weight);
       read.caller.refuseForNow(read.request.tag());
