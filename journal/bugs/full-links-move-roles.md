@@ -16,9 +16,12 @@ The managers made cuts, verdicts and new terms of it. Each new term sent the sam
 
 **Tried first.** Withholding the complaint only while most links are congested: it came as soon as the first had drained. Treating a backup as the only one whenever the other's link was congested too: one write at 4 Mbit/s then caused 82 configurations.
 
+**The fix uncovered another bug,** on real processes, with seven such writes to one partition: a read waited 17.8 s. Leases lapse on a congested link, so a read needs a heartbeat's round. It was refused after 3 s, and its repeat began at the end of the queue.
+A read now stays while its heartbeat is moving up that queue. The longest small call then took 7.0 to 12.7 s in four runs, against 6.4 to 7.1 s in three runs of `d465ae8c`.
+
 **What remains.** Writes wait for their bytes. One of 4 MB takes 25 s at 4 Mbit/s: 8 s to the primary, and 16 s to two backups. In that seed's scenario 12 runs of 20 still break P4, as a connection carries about half of what is offered.
 Where only a few of a node's links are full for over 9 s, it still takes the peer to be slow.
 
 **Cost.** Among links that are all slow, a far slower backup is dropped after 9 s and not 3. One that is slow while most of its primary's links are congested is not dropped.
 
-**Tests.** `SlowLinksTest.writesThatFillEveryLinkMoveNoRole`, and `aBackupThatIsFarSlowerThanOtherSlowLinksIsLeftOut` for the limit of the excuse.
+**Tests.** `SlowLinksTest.writesThatFillEveryLinkMoveNoRole`, `aReadIsKeptWhileItsHeartbeatWaitsBehindALargeWrite`, and `aBackupThatIsFarSlowerThanOtherSlowLinksIsLeftOut` for the limit of the excuse.

@@ -4,7 +4,7 @@
 
 **Cause.** Greetings and heartbeats are small. Each new connection worked until its first large write, so the other machine was neither usable nor absent.
 
-**Fix.** Nodes pad their greetings to each other to 2,000 bytes. No connection opens over such a path, and every rule for a cut applies. In 32 emulated runs, one way and both, writes waited 8 to 9 s.
+**Fix.** Nodes pad their greetings to each other to 2,000 bytes. No connection opens over such a path, and every rule for a cut applies. In 32 emulated runs, one way and both, writes waited 8 to 9 s. On real processes, with packets of over 1,400 bytes dropped for 45 s, the longest wait fell from 44.6 to 8.0 s.
 
 **Tried first.** Only the survey sent a large message. The link then still passed for healed at each new connection, its complaints came and went, and half the runs waited 15 s or for good.
 

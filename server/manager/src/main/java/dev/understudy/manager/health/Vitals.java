@@ -1,15 +1,15 @@
 package dev.understudy.manager.health;
 
-import dev.understudy.protocol.NodeIds;
-import java.util.List;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Strain;
+import java.util.List;
 import java.util.Objects;
 
 /**

@@ -175,7 +175,8 @@ final class Followers implements Iterable<Follower> {
 
   /** See {@link Link#stillCarries}. */
   boolean stillCarry(long sentNanos) {
-    return Arrays.stream(all).anyMatch(follower -> follower.isRequired() && follower.link.stillCarries(sentNanos));
+    return Arrays.stream(all)
+        .anyMatch(follower -> follower.isRequired() && follower.link.stillCarries(sentNanos));
   }
 
   boolean areRequiredWell() {

@@ -105,7 +105,9 @@ final class Reads {
    * heartbeat is moving up a queue stays, as a repeat would begin at the end of that.
    */
   void expire(long nowNanos) {
-    while (!waiting.isEmpty() && nowNanos - waiting.element().takenNanos > PATIENCE_NANOS && !primary.followers.stillCarry(waiting.element().takenNanos)) {
+    while (!waiting.isEmpty()
+        && nowNanos - waiting.element().takenNanos > PATIENCE_NANOS
+        && !primary.followers.stillCarry(waiting.element().takenNanos)) {
       Taken read = waiting.remove();
       primary.share.giveBack(read.weight);
       read.caller.refuseForNow(read.request.tag());
