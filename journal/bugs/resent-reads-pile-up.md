@@ -8,4 +8,6 @@
 
 **Rejected.** Merging the copies at the node, which would have helped released clients. A relay renumbers calls, so two callers' reads could have shared one result that is too old for the later.
 
-**Test.** `ClientTest.aReadThatTakesLongIsSentOnlyOnce`.
+**A regression.** At first the timer looked only at a partition's oldest call, so a slow read put off the repeat of a forgotten write behind it. A reading of the change found that. It now looks at the oldest write.
+
+**Tests.** `ClientTest.aReadThatTakesLongIsSentOnlyOnce` and `aForgottenWriteIsSentAgainThoughASlowReadIsAheadOfIt`.

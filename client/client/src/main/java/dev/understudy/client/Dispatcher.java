@@ -123,8 +123,9 @@ final class Dispatcher implements NodeConnection.Listener {
         lane.onTimeout();
         giveUp(lane.oldest(), "timed out at partition " + lane.partition + ": " + cause);
       }
-      if (!lane.isEmpty()) {
-        resendIfForgotten(lane, now);
+      Call write = lane.oldestWrite();
+      if (write != null) {
+        resendIfForgotten(write, now);
       }
       if (lane.isWaiting(now) && !closed) {
         advance(lane, now);
@@ -177,12 +178,11 @@ final class Dispatcher implements NodeConnection.Listener {
     links.sendSoon(link);
   }
 
-  private void resendIfForgotten(Lane lane, long now) {
-    Call oldest = lane.oldest();
+  private void resendIfForgotten(Call oldest, long now) {
+    Lane lane = oldest.lane;
     NodeConnection link = oldest.link;
     // A link that is leaving would send nothing again, and close before the answer came.
     if (link != null
-        && oldest.id != null
         && !link.isLeaving()
         && now - oldest.sentNanos >= links.pace.beyondUsual(RESEND_AFTER_NANOS)
         && link.isDrained()

@@ -1,6 +1,7 @@
 package dev.understudy.client;
 
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,15 @@ final class Lane {
 
   Call oldest() {
     return Objects.requireNonNull(oldest);
+  }
+
+  /** The oldest write, or null if no write awaits an answer. */
+  @Nullable Call oldestWrite() {
+    Call call = writesInFlight == 0 ? null : oldest;
+    while (call != null && call.id == null) {
+      call = call.newer;
+    }
+    return call;
   }
 
   /** Calls that have timed out count too, or a short time-out would keep every wait short. */
@@ -218,20 +228,19 @@ final class Lane {
    * @param undelivered whether their attempts are known not to have arrived
    */
   void recall(boolean undelivered) {
-    turn = null;
-    for (Call call = oldest; call != null && inFlight > 0; call = call.newer) {
-      if (call.link != null) {
-        call.doubts -= undelivered ? 1 : 0;
-        hold(call);
-      }
-    }
+    recall(call -> true, undelivered);
   }
 
   /** Takes back only the writes. A node knows those again by their ids, but runs every read. */
   void recallWrites() {
+    recall(call -> call.id != null, false);
+  }
+
+  private void recall(Predicate<Call> wanted, boolean undelivered) {
     turn = null;
-    for (Call call = oldest; call != null && writesInFlight > 0; call = call.newer) {
-      if (call.link != null && call.id != null) {
+    for (Call call = oldest; call != null && inFlight > 0; call = call.newer) {
+      if (call.link != null && wanted.test(call)) {
+        call.doubts -= undelivered ? 1 : 0;
         hold(call);
       }
     }

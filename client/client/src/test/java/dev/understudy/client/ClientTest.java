@@ -370,6 +370,19 @@ class ClientTest {
     assertEquals(1, reads[0]);
   }
 
+  @Test
+  void aForgottenWriteIsSentAgainThoughASlowReadIsAheadOfIt() {
+    Client client = cluster.connect(ClientSettings.DEFAULTS);
+    primary.script = request -> primary.requests <= 2 ? null : Status.OK;
+    client.read("k", COMMAND, record);
+    client.write("k", COMMAND, record);
+
+    world.runFor(ofSeconds(5));
+
+    assertEquals(List.of(Outcome.OK), outcomes);
+    assertEquals(3, primary.requests);
+  }
+
   private void keepWriting(Client client, int key, int[] answers) {
     client.write(
         "key" + key,
