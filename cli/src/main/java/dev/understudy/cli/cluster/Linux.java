@@ -5,7 +5,6 @@ import dev.understudy.cli.support.Failure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -63,8 +62,8 @@ public final class Linux {
   /** Runs a program to its end, and fails with its output if it does. */
   public static void run(String... command) {
     try {
-      Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-      String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      Process process = ChildArguments.builder(List.of(command)).redirectErrorStream(true).start();
+      String output = new String(process.getInputStream().readAllBytes(), ChildArguments.OF_LOCALE);
       if (process.onExit().join().exitValue() != 0) {
         throw new Failure(String.join(" ", command) + " failed: " + output.strip());
       }
@@ -85,7 +84,7 @@ public final class Linux {
   private static String read(long pid, String name) {
     try {
       return new String(
-          Files.readAllBytes(Path.of("/proc", Long.toString(pid), name)), StandardCharsets.UTF_8);
+          Files.readAllBytes(Path.of("/proc", Long.toString(pid), name)), ChildArguments.OF_LOCALE);
     } catch (IOException ended) {
       return "";
     }

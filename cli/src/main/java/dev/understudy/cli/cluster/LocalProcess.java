@@ -9,7 +9,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,11 +86,10 @@ public final class LocalProcess {
    * pid is on record.
    */
   void start(List<String> command, boolean tethered) throws IOException {
-    requireTextArrives(command, Charset.forName(System.getProperty("native.encoding")));
     Files.createDirectories(log().getParent());
     logStart = Files.exists(log()) ? Files.size(log()) : 0;
     ProcessBuilder builder =
-        new ProcessBuilder(
+        ChildArguments.builder(
                 tethered ? command : Stream.concat(HELD.stream(), command.stream()).toList())
             .redirectOutput(Redirect.appendTo(log().toFile()))
             .redirectErrorStream(true);
@@ -100,17 +98,6 @@ public final class LocalProcess {
     Process started = builder.start();
     pid = started.pid();
     child = started;
-  }
-
-  /** Java 17 hands a process its arguments in UTF-8, and that reads them as the locale says. */
-  static void requireTextArrives(List<String> command, Charset ofLocale) {
-    for (String word : command) {
-      if (!new String(word.getBytes(StandardCharsets.UTF_8), ofLocale).equals(word)) {
-        throw new Failure(
-            "a server cannot be given \"%s\" in a %s locale: set LC_ALL to one such as C.UTF-8"
-                .formatted(word, ofLocale));
-      }
-    }
   }
 
   void release() throws IOException {

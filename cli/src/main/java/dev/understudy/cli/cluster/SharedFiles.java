@@ -1,12 +1,16 @@
 package dev.understudy.cli.cluster;
 
+import dev.understudy.cli.support.Failure;
 import dev.understudy.process.options.StoreKind;
 import dev.understudy.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.rocksdb.util.Environment;
@@ -20,9 +24,19 @@ final class SharedFiles {
     List<String> options = new ArrayList<>();
     Path shared = Files.createDirectories(root.resolve("shared"));
     if (launch.store() == StoreKind.DISK) {
+      requireRocksDbFinds(root.toString(), ChildArguments.OF_LOCALE);
       options.add("-Djava.library.path=" + extractRocksDb(shared));
     }
     return options;
+  }
+
+  /** It spells paths in UTF-8, whatever the locale. */
+  static void requireRocksDbFinds(String path, Charset ofLocale) {
+    if (!Arrays.equals(path.getBytes(ofLocale), path.getBytes(StandardCharsets.UTF_8))) {
+      throw new Failure(
+          "the disk store cannot open %s in a %s locale: choose a path in ASCII"
+              .formatted(path, ofLocale));
+    }
   }
 
   /** Left to itself, each process would unpack this into /tmp, and leave it there when killed. */

@@ -41,8 +41,9 @@ public final class OtherBuild extends URLClassLoader {
           "the class path names " + entry + ", which does not exist");
     }
     try {
-      // In the URL of a jar's file, "!/" is where the jar's own path ends.
-      return URI.create(entry.toUri().toString().replace("!", "%21")).toURL();
+      // In the URL of a jar's file, "!/" is where the jar's own path ends. Path.toUri would
+      // escape the locale's bytes, which a class loader reads as UTF-8.
+      return URI.create(entry.toFile().toURI().toString().replace("!", "%21")).toURL();
     } catch (MalformedURLException bad) {
       throw new IllegalArgumentException(entry + " is not a usable path", bad);
     }

@@ -51,7 +51,7 @@ public final class Classpath {
       for (StringTokenizer names = new StringTokenizer(named == null ? "" : named);
           names.hasMoreTokens(); ) {
         // As Java's own loader reads them: they need not be strict URIs, and a plus is no space.
-        String path = new URL(entry.toUri().toURL(), names.nextToken()).getPath();
+        String path = new URL(entry.toFile().toURI().toURL(), names.nextToken()).getPath();
         add(Path.of(URLDecoder.decode(path.replace("+", "%2B"), UTF_8)), all);
       }
     }
