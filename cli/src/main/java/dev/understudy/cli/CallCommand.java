@@ -125,22 +125,22 @@ final class CallCommand implements Callable<Integer> {
     byte[] command = method.encodeText(words.subList(1, words.size()));
     try {
       byte[] result = cluster.call(method, command, given).join();
-      return (method.knowsAllOf(result) ? method : latest(cluster, method)).plainResult(result);
+      return (method.knowsAllOf(result) ? method : latest(cluster, method, command, result)).plainResult(result);
     } catch (CompletionException failed) {
       throw failed.getCause() instanceof CallFailedException cause ? cause : failed;
     }
   }
 
   /** The schema may have come from a manager that has not heard of a new version. */
-  private Signature latest(Connection cluster, Signature method) {
+  private Signature latest(Connection cluster, Signature method, byte[] command, byte[] result) {
     CompletableFuture<Boolean> news = new CompletableFuture<>();
     cluster.refreshSchema(() -> news.complete(true));
-    if (!news.completeOnTimeout(false, 3, TimeUnit.SECONDS).join()) {
-      throw failure(
-          "unknown",
-          "the call ran, but its result has new parts, and no manager answers that could tell of a new version");
+    if (news.completeOnTimeout(false, 3, TimeUnit.SECONDS).join()) {
+      return Objects.requireNonNullElse(cluster.schema().counterpart(method), method);
     }
-    return Objects.requireNonNullElse(cluster.schema().counterpart(method), method);
+    return cluster.askPrimaryAbout(method, method.key(command), result).join().orElseThrow(() -> failure(
+          "unknown",
+          "the call ran, but its result has new parts, and no manager answers that could tell of a new version"));
   }
 
   private Failure failure(CallFailedException failed) {

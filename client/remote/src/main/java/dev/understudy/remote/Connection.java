@@ -14,6 +14,7 @@ import dev.understudy.service.Signature;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -134,6 +135,18 @@ public final class Connection implements AutoCloseable {
   /** Asks for the schema again. The task runs on the loop once a manager has answered. */
   public void refreshSchema(Runnable answered) {
     env.execute(() -> client.refreshSchema(answered));
+  }
+
+  /**
+   * Asks a key's primary for a version of the method that knows all of a result, which needs no
+   * manager. The future never fails, and is empty if the node does not answer or has no such one.
+   */
+  public CompletableFuture<Optional<Signature>> askPrimaryAbout(
+      Signature method, String key, byte[] result) {
+    return submit(new Submission<>(false, null, key, Schema.question(), Schema::decode))
+        .thenApply(
+            own -> Optional.ofNullable(own.counterpart(method)).filter(it -> it.knowsAllOf(result)))
+        .exceptionally(unanswered -> Optional.empty());
   }
 
   public RequestId newId() {

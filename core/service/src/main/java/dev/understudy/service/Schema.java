@@ -5,6 +5,7 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Shape.Kind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,8 +36,20 @@ public record Schema(
   /** Ends the versions, as none of them would be this but by a chance of 2^-64. */
   private static final long CODECS_FOLLOW = 0x31736365646f63L;
 
+  /** Too short to name a method. */
+  private static final byte[] QUESTION = {'?', 'm', 'e'};
+
   public Schema(String name, List<Signature> methods, Shape state, List<Choice> settings) {
     this(name, methods, state, settings, List.of(), null);
+  }
+
+  /** The command of a read that a node answers itself, with the schema of its own code. */
+  public static byte[] question() {
+    return QUESTION.clone();
+  }
+
+  public static boolean isQuestion(byte[] command) {
+    return Arrays.equals(command, QUESTION);
   }
 
   Schema withVersions(List<Long> kept) {

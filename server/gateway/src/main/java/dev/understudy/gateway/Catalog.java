@@ -10,6 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns commands such as {@code INBOX.APPEND alice hi} into calls to the hosted service. */
@@ -48,9 +50,20 @@ final class Catalog {
     return (schema.name() + "." + method).toUpperCase(Locale.ROOT);
   }
 
-  /** The latest version of that method. */
-  Signature latest(Signature method) {
-    return methods.getOrDefault(commandName(method.name()), method);
+  /**
+   * Calls back later with the version of a call's method by which to read a result that has new
+   * parts, or with nothing if neither a manager nor the primary can tell.
+   */
+  void findLatest(
+      Signature method, String key, byte[] result, Consumer<Optional<Signature>> then) {
+    news.await(
+        fresh -> {
+          if (fresh) {
+            then.accept(Optional.of(methods.getOrDefault(commandName(method.name()), method)));
+          } else {
+            var unused = cluster.askPrimaryAbout(method, key, result).thenAccept(then);
+          }
+        });
   }
 
   boolean takesChains() {

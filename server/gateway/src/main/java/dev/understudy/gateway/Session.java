@@ -370,7 +370,7 @@ final class Session extends ChannelInboundHandlerAdapter
     exchange.invocation = null;
     exchange.reply = hasRoom ? new Replies.Result(call.method(), result) : RESULT_DROPPED;
     if (hasRoom && !known) {
-      readAfterNews(exchange, call.method());
+      readAfterNews(exchange, call, result);
     }
     advance(call.key());
     if (goesStraightOut && known) {
@@ -380,15 +380,18 @@ final class Session extends ChannelInboundHandlerAdapter
   }
 
   /** The result may have parts that a new version of the service has added. */
-  private void readAfterNews(Exchange exchange, Signature method) {
+  private void readAfterNews(Exchange exchange, Catalog.Invocation call, byte[] encoded) {
     exchange.awaitsNews = true;
-    catalog.news.await(
-        fresh -> {
+    catalog.findLatest(
+        call.method(),
+        call.key(),
+        encoded,
+        latest -> {
           exchange.awaitsNews = false;
-          if (exchange.reply instanceof Replies.Result result) {
+          if (exchange.reply instanceof Replies.Result) {
             exchange.reply =
-                fresh
-                    ? new Replies.Result(catalog.latest(method), result.encoded())
+                latest.isPresent()
+                    ? new Replies.Result(latest.get(), encoded)
                     : new Replies.Failure(
                         "UNKNOWN", "the command ran, but its result has new parts, and " + NO_NEWS);
           }

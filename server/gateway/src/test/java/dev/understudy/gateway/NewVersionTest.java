@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NewVersionTest extends GatewayFixture {
   static final class Later {
@@ -49,13 +48,11 @@ class NewVersionTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a manager without a leader cannot tell whether the upgrade has ended",
-      withExceptions = AssertionError.class)
   void anUpgradedNodesResultsAreGivenWhileTheManagersHaveNoLeader() throws Exception {
     cluster.script = NewVersionTest::returnLaterPage;
+    cluster.restartNodeWith(Later.Docs.class);
     cluster.managerHasLeader = false;
-    assertStarts("[title, t", connect().ask("DOCS.GET d"));
+    assertEquals("[title, t, author, a]", connect().ask("DOCS.GET d"));
   }
 
   @Test

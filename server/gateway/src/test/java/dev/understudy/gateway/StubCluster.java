@@ -58,6 +58,7 @@ final class StubCluster implements AutoCloseable {
   private final Map<Long, Long> latestTags = new HashMap<>();
 
   private volatile Schema schema;
+  private volatile Schema nodesSchema;
 
   /** A call as the node got it. */
   final class Call {
@@ -102,6 +103,7 @@ final class StubCluster implements AutoCloseable {
 
   StubCluster(Class<?> service, Shape state) throws IOException {
     schema = schemaOf(service, state);
+    nodesSchema = schema;
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       address = new Address("127.0.0.1", free.getLocalPort());
     }
@@ -122,6 +124,11 @@ final class StubCluster implements AutoCloseable {
 
   void upgradeTo(Class<?> service) {
     schema = schemaOf(service, schema.state());
+  }
+
+  /** The node runs it, but the manager has not enabled it. */
+  void restartNodeWith(Class<?> service) {
+    nodesSchema = schemaOf(service, schema.state());
   }
 
   Call nextCall() throws InterruptedException {
@@ -181,6 +188,9 @@ final class StubCluster implements AutoCloseable {
       } else if (message instanceof CallMessage.WriteRequest write && isNew(write)) {
         script.accept(
             new Call(channel, write.tag(), write.write().command(), write.write().client()));
+      } else if (message instanceof CallMessage.ReadRequest read
+          && Schema.isQuestion(read.command())) {
+        channel.send(new CallMessage.Response(read.tag(), Status.OK, nodesSchema.encode()));
       } else if (message instanceof CallMessage.ReadRequest read && isNew(read)) {
         script.accept(new Call(channel, read.tag(), read.command(), 0));
       }

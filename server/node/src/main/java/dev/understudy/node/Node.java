@@ -222,7 +222,7 @@ public final class Node {
       partitions = partitionCount;
       parts.clock().onTick(options.timing().tickNanos());
       replicas = new Replicas(parts, bootNanos, version, provenBoots, this::onRouteChanged);
-      calls = new Calls(parts, replicas, service.gate(schema, partitions));
+      calls = new Calls(parts, replicas, service.schema(), service.gate(schema, partitions));
       LogCalls.accept(parts, replicas, service.usesStore(), description, () -> schema);
       if (service.usesStore()) {
         RestoreCalls.accept(parts.switchboard(), replicas);

@@ -11,6 +11,7 @@ import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.service.Glance;
+import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -39,11 +40,13 @@ public final class Calls {
   private final Replicas replicas;
   private final Locator locator;
   private final Relay relay;
+  private final byte[] ownSchema;
   private final List<ClientConnection> muted = new ArrayList<>();
   private @Nullable CallMeter meter;
   private Service.Gate gate;
 
-  public Calls(NodeParts parts, Replicas replicas, Service.Gate gate) {
+  public Calls(NodeParts parts, Replicas replicas, byte[] ownSchema, Service.Gate gate) {
+    this.ownSchema = ownSchema;
     this.parts = parts;
     this.replicas = replicas;
     this.gate = gate;
@@ -71,6 +74,10 @@ public final class Calls {
   }
 
   private void onRequest(Caller caller, Request request) {
+    if (request instanceof CallMessage.ReadRequest read && Schema.isQuestion(read.command())) {
+      caller.answer(request.tag(), Status.OK, ownSchema);
+      return;
+    }
     String objection = objectionTo(request);
     if (objection != null) {
       caller.answer(request.tag(), Status.INVALID, objection.getBytes(StandardCharsets.UTF_8));

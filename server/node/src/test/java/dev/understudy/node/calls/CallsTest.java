@@ -1,6 +1,7 @@
 package dev.understudy.node.calls;
 
 import static java.time.Duration.ofMillis;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.emulator.Machine;
@@ -23,6 +24,7 @@ import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.NodeState;
+import dev.understudy.service.Schema;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.Test;
 /** A node with no replicas, whose runtime can call a client overdue, as no emulated one does. */
 class CallsTest {
   private static final int SHARE_BYTES = 1000;
+  private static final byte[] OWN_SCHEMA = {1, 2, 3};
 
   private final World world = new World(1);
   private final Machine node = world.add("node");
@@ -42,6 +45,7 @@ class CallsTest {
   private final Channel<CallMessage> channel;
   private IntConsumer overdueListener = shareBytes -> {};
   private boolean overdue;
+  private byte[] lastBody = {};
 
   CallsTest() {
     Environment plain = node.start();
@@ -60,6 +64,7 @@ class CallsTest {
     new Calls(
         parts,
         new Replicas(parts, 1, 1, List.of(), partition -> {}),
+        OWN_SCHEMA,
         (command, write, home) -> null);
     channel =
         new Switchboard(clientEnv, 0, Member.NOBODY)
@@ -80,6 +85,14 @@ class CallsTest {
     overdue = true;
     assertEquals(List.of(false, true), whichAreRefused(20_000, 20_000));
     assertEquals(List.of(false), whichAreRefused(20_000));
+  }
+
+  @Test
+  void aNodeTellsTheSchemaOfItsOwnCode() {
+    clientEnv.schedule(
+        0, () -> channel.send(new CallMessage.ReadRequest(1, 0, false, Schema.question())));
+    world.await(() -> crowded.size() == 1, ofMillis(100));
+    assertArrayEquals(OWN_SCHEMA, lastBody);
   }
 
   private List<Boolean> whichAreRefused(int... sizes) {
@@ -151,6 +164,7 @@ class CallsTest {
   private final class Answers implements Channel.Handler<CallMessage> {
     @Override
     public void onMessage(Channel<CallMessage> from, CallMessage message) {
+      lastBody = ((CallMessage.Response) message).body();
       crowded.add(((CallMessage.Response) message).isCrowded());
     }
 
