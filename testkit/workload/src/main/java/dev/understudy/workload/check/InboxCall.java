@@ -44,8 +44,10 @@ final class InboxCall {
   /** The call cannot have run once a higher id than this existed. */
   int lastFittingId = Integer.MAX_VALUE;
 
-  /** The id of the latest append that its client had sent, this call included. */
-  long sentAfterId;
+  /** By {@link Turns}, it ran once the first of these ids existed, and before the second did. */
+  long turnFromId = Long.MAX_VALUE;
+
+  long turnUntilId;
 
   /** For a delete: the lists that show its message, and so came first. */
   List<InboxCall> shownBy = List.of();

@@ -43,17 +43,13 @@ final class InboxFacts {
   InboxFacts(List<InboxCall> calls, int keep) throws Contradiction {
     this.keep = keep;
     List<InboxCall> allAppends = new ArrayList<>();
-    Map<Integer, Long> lastIdOfClient = new HashMap<>();
     for (InboxCall call : calls) {
-      if (call.op == Op.APPEND && call.answered()) {
-        lastIdOfClient.put(call.client, call.result);
-      }
-      call.sentAfterId = lastIdOfClient.getOrDefault(call.client, 0L);
       List<InboxCall> kind =
           call.op == Op.APPEND ? allAppends : call.answered() ? answered : unanswered;
       call.number = kind.size();
       kind.add(call);
     }
+    Turns.guess(calls);
     appends = new InboxCall[allAppends.size() + 1];
     earliest = new long[appends.length];
     latest = new long[appends.length + 1];

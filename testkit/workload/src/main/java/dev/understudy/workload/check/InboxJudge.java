@@ -44,16 +44,13 @@ final class InboxJudge implements Judge {
       }
       new InboxBounds(facts).check();
       long work = SPARE_WORK + 2000L * calls.size();
-      if (search(facts, Guide.HASTE, work).run() == OrderSearch.Verdict.ORDERED) {
-        return null;
+      for (Guide shortcut : List.of(Guide.TURNS, Guide.HASTE)) {
+        if (search(facts, shortcut, work).run() == OrderSearch.Verdict.ORDERED) {
+          return null;
+        }
       }
       OrderSearch<InboxPrefix> exact = search(facts, Guide.ANSWERS, work);
-      OrderSearch.Verdict verdict = exact.run();
-      if (verdict == OrderSearch.Verdict.UNDECIDED
-          && search(facts, Guide.SENDERS, work).run() == OrderSearch.Verdict.ORDERED) {
-        return null;
-      }
-      return Finding.of(verdict, () -> requests.get(exact.furthest().mostUrgent().source));
+      return Finding.of(exact.run(), () -> requests.get(exact.furthest().mostUrgent().source));
     } catch (Contradiction found) {
       return Finding.of(
           String.valueOf(found.getMessage()),

@@ -40,8 +40,11 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
      */
     HASTE,
     ANSWERS,
-    /** A client's calls mostly run in the order sent, and its appends' ids tell when. */
-    SENDERS
+    /**
+     * Only orders in which each answered write keeps to its {@link Turns turn}. They are few however
+     * many calls are open, and a dead end proves nothing.
+     */
+    TURNS
   }
 
   /** The empty inbox. */
@@ -70,7 +73,7 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
     writesHash = shorter.writesHash;
     haste =
         shorter.haste
-            + (guide == Guide.SENDERS
+            + (guide == Guide.TURNS
                 ? Math.max(0, turnOf(write) - 2L * newest)
                 : ((double) writeEnd - shorter.deadline()) / (writeEnd == Timeline.OPEN ? 1e9 : 1));
     switch (write.op) {
@@ -103,7 +106,7 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
     }
     for (int i = placed.next(0, deadline); i >= 0; i = placed.next(i + 1, deadline)) {
       InboxCall call = facts.answered.get(i);
-      if (mayWrite(call) && fits(call)) {
+      if (mayWrite(call) && (guide != Guide.TURNS || newest >= call.turnFromId) && fits(call)) {
         options.add(option(call, call.end));
       }
     }
@@ -145,7 +148,7 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
   private Option<InboxPrefix> option(InboxCall write, long end) {
     return new Option<>(
         write.start,
-        guide == Guide.SENDERS ? turnOf(write) : end,
+        guide == Guide.TURNS ? turnOf(write) : end,
         () -> {
           InboxPrefix longer = new InboxPrefix(this, write, end);
           return longer.doomed ? null : longer;
@@ -154,7 +157,7 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
 
   /** Odd for the next append, and even between two. */
   private long turnOf(InboxCall write) {
-    return write.op == Op.APPEND ? 2L * newest + 1 : 2 * write.sentAfterId;
+    return write.op == Op.APPEND ? 2L * newest + 1 : 2 * write.turnFromId;
   }
 
   private void append() {
@@ -224,7 +227,7 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
   }
 
   private boolean isMissed(InboxCall call) {
-    if (newest > call.lastFittingId) {
+    if (newest > call.lastFittingId || hasLostItsTurn(call)) {
       return true;
     }
     if (call.op != Op.DELETE && call.result > 0 && call.result > call.lastFittingId - readUpTo) {
@@ -240,6 +243,13 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
       }
     }
     return call.mayHaveDeleted() && call.argument <= droppedUpTo;
+  }
+
+  /** A read has none: after a failover it runs again, behind the writes that followed it. */
+  private boolean hasLostItsTurn(InboxCall call) {
+    return guide == Guide.TURNS
+        && newest >= call.turnUntilId
+        && (call.op == Op.DELETE || call.op == Op.MARK_READ);
   }
 
   /** False for a call that changes nothing, here or at any later point. */

@@ -26,6 +26,9 @@ final class Histories {
   /** An answer takes up to this long. */
   int jitter = 3000;
 
+  /** If set, a client gets its answers in order, in batches this far apart, and at least as late. */
+  int batch;
+
   /** So many requests, in the middle of the history, are held up and then run in any order. */
   int stalled;
 
@@ -83,7 +86,7 @@ final class Histories {
       if (step == twice) {
         result = method.plainResult(inbox.write(command, 0, 0));
       }
-      long end = timed.runs + random.nextInt(jitter + 1);
+      long end = batch == 0 ? timed.runs + random.nextInt(jitter + 1) : batchedAnswer(timed.runs, client);
       if (known && op.equals("append")) {
         seen.get(client).put(end, (Long) result);
       }
@@ -102,6 +105,11 @@ final class Histories {
     }
     history.add(readBack(service, inbox, history));
     return history;
+  }
+
+  private long batchedAnswer(long runs, int client) {
+    long shift = (long) batch * client / clients;
+    return ((runs + shift) / batch + 2) * batch - shift + (runs + shift) % batch / 1000;
   }
 
   /** A planted fault needs an append to spoil, or a list that shows it. */

@@ -26,6 +26,10 @@ class InboxJudgeTest {
 
   @Test
   void agreesWithTheInboxClassItselfOnHistoriesWithOneChange() {
+    assertAgreesOnHistoriesWithOneChange();
+  }
+
+  private void assertAgreesOnHistoriesWithOneChange() {
     int rejected = 0;
     for (int seed = 0; seed < 6000; seed++) {
       Random random = new Random(seed);
@@ -106,6 +110,29 @@ class InboxJudgeTest {
     for (int seed = 0; seed < 10; seed++) {
       assertNull(new InboxJudge(histories.keep).judge(histories.make(seed)), "seed " + seed);
     }
+  }
+
+  /** As the busiest key of a real cluster at its peak: the order of the answers says little. */
+  @Test
+  void ordersAKeyWithHundredsOfPipelinedRequestsThatAreAnsweredInBatches() {
+    pipeline();
+    for (int seed = 0; seed < 3; seed++) {
+      assertNull(new InboxJudge(histories.keep).judge(histories.make(seed)), "seed " + seed);
+    }
+  }
+
+  @Test
+  void agreesWithTheInboxClassItselfOnPipelinedHistoriesWithOneChange() {
+    pipeline();
+    histories.batch = 3000;
+    assertAgreesOnHistoriesWithOneChange();
+  }
+
+  private void pipeline() {
+    histories.requests = 20_000;
+    histories.clients = 2;
+    histories.delay = 0;
+    histories.batch = 300_000;
   }
 
   private void overlap() {
