@@ -38,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class HostTroubleTest {
   @TempDir private Path scratch;
-  private final int port = FreePorts.firstOf(2);
+  private final int port = FreePorts.firstOf(3);
 
   private Run manager(String script) throws IOException {
     return Run.inShell(
@@ -94,6 +94,46 @@ class HostTroubleTest {
       }
       for (int i = 0; i < 10; i++) {
         assertTrue(isGreeted(env, Hello.Purpose.OPERATIONS));
+      }
+    }
+  }
+
+  @Test
+  void aCrowdAtTheGatewayLeavesDescriptorsForDialling() throws Exception {
+    List<Socket> crowd = new ArrayList<>();
+    try (Run manager = manager("exec \"$@\"").awaitOutput("is ready");
+        Run node =
+            Run.start(
+                scratch,
+                "node",
+                "--id=0",
+                "--rack=0",
+                "--store=memory",
+                "--dir=" + scratch.resolve("node"),
+                "--port=" + (port + 1),
+                "--managers=127.0.0.1:" + port)) {
+      manager.awaitOutput("laid out");
+      try (Run gateway =
+          Run.inShell(
+                  "ulimit -n 400; exec \"$@\"",
+                  scratch,
+                  "gateway",
+                  "--loops=1",
+                  "--cluster=127.0.0.1:" + port,
+                  "--port=" + (port + 2))
+              .awaitOutput("Serving")) {
+        for (int reply = '+'; reply == '+'; ) {
+          assertTrue(new File("/proc/" + gateway.process().pid() + "/fd").list().length < 350);
+          Socket client = new Socket(InetAddress.getLoopbackAddress(), port + 2);
+          crowd.add(client);
+          client.getOutputStream().write("PING\r\n".getBytes(StandardCharsets.UTF_8));
+          reply = client.getInputStream().read();
+        }
+        assertTrue(crowd.size() > 50 && node.process().isAlive());
+      }
+    } finally {
+      for (Socket socket : crowd) {
+        socket.close();
       }
     }
   }

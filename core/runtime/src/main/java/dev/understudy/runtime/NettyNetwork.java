@@ -54,7 +54,7 @@ final class NettyNetwork implements Network {
         options
             .security()
             .bindable(Objects.requireNonNull(options.listen(), "this loop has no address"));
-    Admission admission = new Admission(options.maxConnections(), Admission.descriptorLimit());
+    Admission admission = new Admission(options.maxConnections());
     new ServerBootstrap()
         .group(loop.netty())
         .channel(EpollServerSocketChannel.class)

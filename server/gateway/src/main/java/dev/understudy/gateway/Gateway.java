@@ -2,6 +2,7 @@ package dev.understudy.gateway;
 
 import dev.understudy.env.Address;
 import dev.understudy.remote.Connection;
+import dev.understudy.runtime.Descriptors;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.SetupException;
 import dev.understudy.runtime.Tls;
@@ -137,11 +138,18 @@ public final class Gateway implements AutoCloseable {
 
   /** Deals accepted connections to the loops in turn. */
   private final class Dealer extends ChannelInboundHandlerAdapter {
+    private final Descriptors descriptors = new Descriptors();
     private int next;
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       EpollSocketChannel channel = (EpollSocketChannel) accepted;
+      int descriptor = channel.fd().intValue();
+      if (descriptors.isScarce(descriptor, connections.size())) {
+        // Telling it why would hold the descriptor for as long as a TLS handshake may take.
+        channel.unsafe().closeForcibly();
+        return;
+      }
       Loop loop = loops.get(next);
       next = (next + 1) % loops.size();
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
@@ -150,7 +158,8 @@ public final class Gateway implements AutoCloseable {
       if (tls != null) {
         channel.pipeline().addLast(tls.accept(channel, () -> shutOut(channel)));
       }
-      boolean admitted = connections.size() < limits.connections();
+      boolean scarce = descriptors.isScarceForClient(descriptor, connections.size());
+      boolean admitted = connections.size() < limits.connections() && !scarce;
       if (admitted) {
         connections.add(channel);
         CommandAssembler assembler = new CommandAssembler(loop.budget(), channel);
@@ -170,15 +179,15 @@ public final class Gateway implements AutoCloseable {
           .addListener(
               registered -> {
                 if (!admitted) {
-                  turnAway(channel);
+                  turnAway(channel, scarce ? ": " + Descriptors.TOO_FEW : "");
                 }
               });
     }
   }
 
-  private static void turnAway(Channel channel) {
+  private static void turnAway(Channel channel, String detail) {
     ByteBuf out = channel.alloc().buffer();
-    Replies.write(Replies.Failure.usage("max number of clients reached"), false, out);
+    Replies.write(Replies.Failure.usage("max number of clients reached" + detail), false, out);
     channel.writeAndFlush(out).addListener(ChannelFutureListener.CLOSE);
   }
 }

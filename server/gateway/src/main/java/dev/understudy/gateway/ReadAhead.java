@@ -13,7 +13,7 @@ final class ReadAhead {
 
   private static final long IDLE_TURN_NANOS = 1_000_000_000L;
 
-  /** A connection that holds less is not what has filled the room. */
+  /** A connection that holds less is not what has filled the room, and waits for its turn. */
   private static final long MODEST_BYTES = 1 << 20;
 
   private final Environment env;
@@ -79,7 +79,7 @@ final class ReadAhead {
   /** A slow reader leaves the socket unwritable for long, but the kernel sees it take bytes. */
   private void look(long waitingBytes) {
     looking = false;
-    if (waitingBytes >= MODEST_BYTES
+    if ((waitingBytes >= MODEST_BYTES || budget.readingAhead == this)
         && channel.isActive()
         && env.nanos() - movedNanos >= deafness.toNanos()
         && channel.tcpInfo().lastDataSent() >= deafness.toMillis()) {

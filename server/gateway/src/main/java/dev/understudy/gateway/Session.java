@@ -50,6 +50,9 @@ final class Session extends ChannelInboundHandlerAdapter
   /** What a command has taken from the budget covers a result of about this size too. */
   private static final int SMALL_RESULT_BYTES = 128;
 
+  /** A command that has run keeps this much, or waiting replies would fill the room. */
+  private static final int FINISHED_COMMAND_BYTES = 2 * SMALL_RESULT_BYTES;
+
   /** A chain logs a read's result, so one that is likely to be larger waits for its turn. */
   private static final int CHAINED_RESULT_BYTES = 64 << 10;
 
@@ -106,6 +109,10 @@ final class Session extends ChannelInboundHandlerAdapter
   private final class Exchange implements KeyQueue.Member {
     final long position = started();
     final int bytes;
+
+    /** What it holds of the room for commands. */
+    int roomBytes;
+
     int expectedResultBytes;
     int resultBytes;
     boolean resp3;
@@ -120,6 +127,7 @@ final class Session extends ChannelInboundHandlerAdapter
 
     Exchange(int bytes) {
       this.bytes = bytes;
+      roomBytes = bytes;
     }
 
     @Override
@@ -368,6 +376,9 @@ final class Session extends ChannelInboundHandlerAdapter
     }
     Objects.requireNonNull(queues.get(call.key())).onDone(exchange);
     exchange.invocation = null;
+    int freedBytes = Math.max(0, exchange.roomBytes - FINISHED_COMMAND_BYTES);
+    exchange.roomBytes -= freedBytes;
+    budget.commands.giveBack(freedBytes);
     exchange.reply = hasRoom ? new Replies.Result(call.method(), result) : RESULT_DROPPED;
     if (hasRoom && !known) {
       readAfterNews(exchange, call, result);
@@ -520,7 +531,7 @@ final class Session extends ChannelInboundHandlerAdapter
       answered++;
       Replies.write(done.reply, done.resp3, out);
       pipelinedBytes -= done.bytes + done.expectedResultBytes;
-      budget.commands.giveBack(done.bytes);
+      budget.commands.giveBack(done.roomBytes);
       release(done);
     }
     int bytes = out.readableBytes();

@@ -24,7 +24,11 @@ abstract class GatewayFixture {
   }
 
   RespClient connect() throws IOException {
-    clients.add(new RespClient(gateway));
+    return connect(gateway);
+  }
+
+  RespClient connect(Gateway to) throws IOException {
+    clients.add(new RespClient(to));
     return clients.get(clients.size() - 1);
   }
 

@@ -95,6 +95,42 @@ class LongPipelineTest extends GatewayFixture {
     }
   }
 
+  /** Those of many pipelines that wait for their turn would together fill the room. */
+  @Test
+  void commandsThatHaveRunLeaveRoomThoughTheirRepliesWait() throws Exception {
+    Gateway roomy = cluster.startGateway(ROOM_BYTES);
+    String large = "*3\r\n$8\r\nDOCS.PUT\r\n$1\r\nl\r\n$4000000\r\n" + "x".repeat(4_000_000);
+    for (int i = 0; i < 17; i++) {
+      connect(roomy).send("DOCS.PUT unanswered x", large);
+      cluster.nextCall();
+      cluster.nextCall().returns("");
+    }
+    echo();
+    RespClient client = connect(roomy);
+    write(client, 5000);
+
+    assertEquals(5000, Collections.frequency(client.read(5000), REPLY));
+  }
+
+  @Test
+  void oneForWhichOthersNeverMakeRoomIsEndedToo() throws IOException {
+    echo();
+    Gateway crowded =
+        cluster.startGateway(
+            new Gateway.Limits(99, ROOM_BYTES / 2, Resending.NEEDS_IDS, Duration.ofSeconds(2)));
+    for (int i = 0; i < 9; i++) {
+      RespClient stalled = connect(crowded);
+      stalled.sendRaw("PING\r\n*2\r\n$4\r\nECHO\r\n$4194000\r\nx");
+      assertEquals("+PONG", stalled.read());
+    }
+    RespClient client = connect(crowded);
+    write(client, 5000);
+
+    List<String> replies = client.readAll();
+
+    assertStarts("-UNKNOWN the client reads no replies", replies.get(replies.size() - 1));
+  }
+
   private static void write(RespClient client, int commands) {
     try {
       for (int i = 0; i < commands; i++) {

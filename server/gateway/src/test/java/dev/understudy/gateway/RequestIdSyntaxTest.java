@@ -60,8 +60,16 @@ class RequestIdSyntaxTest extends GatewayFixture {
     assertEquals("[d, x] once", client.ask("DOCS.PUT d x ID " + id));
   }
 
+  /** Its client for several endpoints resends, and gives the same name as the plain one. */
+  @Test
+  void jedisNeedsIds() throws IOException {
+    RespClient client = connect();
+    client.ask("CLIENT SETINFO LIB-NAME jedis");
+    assertStarts("-ERR this library may send commands again", client.ask("DOCS.PUT d x"));
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"COMMAND DOCS", "CLIENT SETINFO LIB-NAME jedis"})
+  @ValueSource(strings = {"COMMAND DOCS", "CLIENT SETINFO LIB-NAME node-redis"})
   void aPersonOrALibraryThatSendsOnceNeedsNone(String introduction) throws IOException {
     RespClient client = connect();
     client.send("HELLO 2", introduction, "HELLO 2");
