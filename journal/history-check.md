@@ -60,7 +60,9 @@ Two of the others have 500 to 900 requests open on an inbox that keeps 3 or 20 m
 on which all three searches give up. A hint only narrows a write's time to one instant within it, so an order found that way is still a proof. That decided
 all three.
 
-The table's last two rows are the limit. There, only the bounds that need no search apply. They find lost, doubled and stale results, but could miss a count that is off by one
+That last search has since become the first, and [tries nothing but each client's own order](bugs/hot-key-left-undecided.md), which decides the busiest keys of real runs.
+
+The table's last two rows, whose clients keep no order, are the limit. There, only the bounds that need no search apply. They find lost, doubled and stale results, but could miss a count that is off by one
 within the overlap. A report says so in a line that begins `UNDECIDED`, and exploration of the inbox fails on it. Failing every such run
 would have broken users' tests, as the search over their own classes has a far smaller reach.
 

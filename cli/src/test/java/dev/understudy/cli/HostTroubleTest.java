@@ -99,6 +99,24 @@ class HostTroubleTest {
   }
 
   @Test
+  void aCrowdAtTheMetricsPortLeavesDescriptorsForFiles() throws Exception {
+    String script = "ulimit -n 280; exec \"$@\" --http-port=" + (port + 1);
+    List<Socket> crowd = new ArrayList<>();
+    try (Run manager = manager(script).awaitOutput("is ready")) {
+      while (crowd.size() < 250) {
+        crowd.add(new Socket(InetAddress.getLoopbackAddress(), port + 1));
+      }
+      assertEquals(-1, crowd.get(249).getInputStream().read());
+      int open = new File("/proc/" + manager.process().pid() + "/fd").list().length;
+      assertTrue(open > 150 && open < 260, open + " descriptors");
+    } finally {
+      for (Socket socket : crowd) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void aCrowdAtTheGatewayLeavesDescriptorsForDialling() throws Exception {
     List<Socket> crowd = new ArrayList<>();
     try (Run manager = manager("exec \"$@\"").awaitOutput("is ready");

@@ -27,8 +27,11 @@ final class Budget {
   /** The connections that are in the middle of a command, those that began first in front. */
   final Set<CommandAssembler> halfSent = new LinkedHashSet<>();
 
-  /** The one connection that may read on though its client takes no replies. */
-  @Nullable ReadAhead readingAhead;
+  /** What all connections have read and not started. */
+  long readAheadBytes;
+
+  /** The one that held the most of that when it last asked. */
+  @Nullable ReadAhead furthestAhead;
 
   private final Map<Integer, Integer> recentResultBytes = new HashMap<>();
 
@@ -84,8 +87,8 @@ final class Budget {
       return limit;
     }
 
-    boolean isUnderHalf() {
-      return used < limit / 2;
+    long free() {
+      return limit - used;
     }
 
     boolean take(long bytes) {

@@ -85,11 +85,21 @@ final class FailedKeys {
   void onFailure(Catalog.Invocation call, long position) {
     troubled = true;
     onRefused(call, position);
-    if (chars > MOST_CHARS) {
+    allClosed |= chars > MOST_CHARS;
+    watch();
+  }
+
+  /** Ends the connection, but not while its client may have a backlog behind a failure. */
+  void drainSoon() {
+    if (isEmpty()) {
       pipeline.drain();
     } else {
-      watch();
+      onFailureOfAnyKey();
     }
+  }
+
+  private boolean isEmpty() {
+    return byKey.isEmpty() && !allClosed;
   }
 
   /** A command has failed whose key cannot be told, so it may be any. */
@@ -143,7 +153,7 @@ final class FailedKeys {
         () -> {
           boolean calm = !troubled && pipeline.answered() >= startedBefore;
           troubled = false;
-          if (byKey.isEmpty() && !allClosed) {
+          if (isEmpty()) {
             watching = false;
           } else if (calm || checksLeft == 1) {
             pipeline.drain();

@@ -11,18 +11,14 @@ import java.time.Duration;
 final class ReadAhead {
   private static final long LOOK_AGAIN_NANOS = 100_000_000L;
 
-  private static final long IDLE_TURN_NANOS = 1_000_000_000L;
-
-  /** A connection that holds less is not what has filled the room, and waits for its turn. */
-  private static final long MODEST_BYTES = 1 << 20;
-
   private final Environment env;
   private final EpollSocketChannel channel;
   private final Budget budget;
   private final Duration deafness;
   private final Reader reader;
-  private long movedNanos;
-  private long askedNanos;
+  private long heldBytes;
+  private long waitingSinceNanos;
+  private boolean waiting;
   private boolean looking;
 
   /** The connection that it reads for. */
@@ -46,42 +42,48 @@ final class ReadAhead {
     this.reader = reader;
   }
 
-  /** Whether to read although no reply can be sent, with so many bytes of commands waiting. */
-  boolean goesOn(long waitingBytes) {
-    if (takeTurn() && budget.commands.isUnderHalf()) {
-      movedNanos = env.nanos();
-      return true;
-    }
-    if (!looking) {
+  /**
+   * Whether to read although no reply can be sent.
+   *
+   * @param unstartedBytes of the commands that the connection has read ahead
+   * @param wanted whether it takes commands, and its client takes no replies
+   */
+  boolean goesOn(long unstartedBytes, boolean wanted) {
+    budget.readAheadBytes += unstartedBytes - heldBytes;
+    heldBytes = unstartedBytes;
+    boolean goesOn = wanted && hasRoom();
+    waitingSinceNanos = waiting ? waitingSinceNanos : env.nanos();
+    waiting = wanted && !goesOn;
+    if (waiting && !looking) {
       looking = true;
-      env.schedule(LOOK_AGAIN_NANOS, () -> look(waitingBytes));
+      env.schedule(LOOK_AGAIN_NANOS, this::look);
     }
-    return false;
+    return goesOn;
   }
 
-  /** The client takes replies, so another may have the turn. */
-  void stop() {
-    if (budget.readingAhead == this) {
-      budget.readingAhead = null;
+  /**
+   * Pipelines that shared the room evenly might each get only a part in, and none could end. So the
+   * one that holds the most gets half, all others together an eighth, and a quarter stays free.
+   */
+  private boolean hasRoom() {
+    ReadAhead furthest = budget.furthestAhead;
+    if (furthest == null || heldBytes >= furthest.heldBytes) {
+      furthest = this;
+      budget.furthestAhead = this;
     }
-  }
-
-  /** Pipelines that shared the room might each get only a part in, and none could end. */
-  private boolean takeTurn() {
-    askedNanos = env.nanos();
-    ReadAhead holder = budget.readingAhead;
-    if (holder == null || askedNanos - holder.askedNanos > IDLE_TURN_NANOS) {
-      budget.readingAhead = this;
-    }
-    return budget.readingAhead == this;
+    long room = budget.commands.limit();
+    return budget.commands.free() > room / 4
+        && (furthest == this
+            ? heldBytes < room / 2
+            : budget.readAheadBytes - furthest.heldBytes < room / 8);
   }
 
   /** A slow reader leaves the socket unwritable for long, but the kernel sees it take bytes. */
-  private void look(long waitingBytes) {
+  private void look() {
     looking = false;
-    if ((waitingBytes >= MODEST_BYTES || budget.readingAhead == this)
+    if (waiting
         && channel.isActive()
-        && env.nanos() - movedNanos >= deafness.toNanos()
+        && env.nanos() - waitingSinceNanos >= deafness.toNanos()
         && channel.tcpInfo().lastDataSent() >= deafness.toMillis()) {
       reader.onDeadlock();
     } else {

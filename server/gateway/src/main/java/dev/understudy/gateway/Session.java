@@ -102,6 +102,12 @@ final class Session extends ChannelInboundHandlerAdapter
   /** Null while the connection takes commands. */
   private @Nullable Farewell farewell;
 
+  private boolean droppedCommands;
+
+  /** Set at a failure that the client must not hear of. It gets no reply from there on. */
+  private boolean mute;
+
+  private boolean mutedACall;
   private boolean finished;
   private @Nullable Object lastWords;
 
@@ -120,7 +126,12 @@ final class Session extends ChannelInboundHandlerAdapter
     /** A read whose result found no room. It runs again once its reply can go straight out. */
     boolean postponed;
 
+    boolean called;
     long calledNanos;
+
+    /** Whether nothing may take effect behind it on its key. */
+    boolean failed;
+
     boolean awaitsNews;
     Catalog.@Nullable Invocation invocation;
     @Nullable Object reply;
@@ -150,6 +161,7 @@ final class Session extends ChannelInboundHandlerAdapter
     void refuse(String reason) {
       reply = Replies.Failure.notRun(Objects.requireNonNull(invocation).id() != null, reason);
       invocation = null;
+      failed = true;
     }
   }
 
@@ -184,6 +196,7 @@ final class Session extends ChannelInboundHandlerAdapter
   public void channelRead(ChannelHandlerContext context, Object message) {
     Command command = (Command) message;
     if (farewell != null) {
+      droppedCommands = true;
       budget.commands.giveBack(command.bytes());
     } else {
       pipelines |= !queues.isEmpty() || !unstarted.isEmpty();
@@ -202,10 +215,7 @@ final class Session extends ChannelInboundHandlerAdapter
     if (!hasRoom()) {
       failedKeys.onBacklog();
     }
-    if (takesReplies()) {
-      readAhead.stop();
-    }
-    boolean ahead = farewell == null && !takesReplies() && readAhead.goesOn(unstartedBytes);
+    boolean ahead = readAhead.goesOn(unstartedBytes, farewell == null && !takesReplies());
     channel.config().setAutoRead(hasRoom() || ahead || farewell != null);
   }
 
@@ -217,9 +227,12 @@ final class Session extends ChannelInboundHandlerAdapter
   /** The client can then finish writing, and read a reply to every command that has run. */
   @Override
   public void onDeadlock() {
-    String reason = "the client reads no replies, and has sent more than the gateway can hold";
+    drainBecause("the client reads no replies, and has sent more than the gateway can hold");
+  }
+
+  /** An error would stand for one command, and a library would resend the rest without it. */
+  private void drainBecause(@Nullable String reason) {
     cluster.environment().log(Environment.Level.WARN, "ends a connection: " + reason);
-    end(Replies.Failure.notRun(true, reason));
     drain();
   }
 
@@ -254,6 +267,7 @@ final class Session extends ChannelInboundHandlerAdapter
       }
       if (mayBeNew && !newsCame && Catalog.mayHaveId(command)) {
         exchange.reply = Replies.Failure.notRun(true, bad.getMessage() + ", and " + NO_NEWS);
+        exchange.failed = true;
         failedKeys.onFailureOfAnyKey();
       } else {
         exchange.reply = Replies.Failure.usage(bad.getMessage());
@@ -310,6 +324,7 @@ final class Session extends ChannelInboundHandlerAdapter
   /** No command that it leaves unanswered has had an effect, so the client may send those again. */
   @Override
   public void drain() {
+    droppedCommands |= !unstarted.isEmpty();
     unstarted.forEach(dropped -> budget.commands.giveBack(dropped.bytes()));
     unstarted.clear();
     unstartedBytes = 0;
@@ -318,7 +333,7 @@ final class Session extends ChannelInboundHandlerAdapter
 
   /** As {@link #drain}, in a time that no queue on a key can lengthen. */
   void stop() {
-    drain();
+    failedKeys.drainSoon();
     Runnable refuseTheRest =
         () -> {
           startsNoMore = true;
@@ -331,13 +346,19 @@ final class Session extends ChannelInboundHandlerAdapter
   /** Resets the connection if it is still owed a reply. */
   void cutOff() {
     if (channel.isOpen() && (farewell == null || !farewell.isAllWritten())) {
-      channel.config().setOption(ChannelOption.SO_LINGER, 0);
-      reject("its replies could not be sent in time");
+      reset("its replies could not be sent in time");
     }
+  }
+
+  /** An orderly end would say that the unanswered commands did not run. */
+  private void reset(String reason) {
+    channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    reject(reason);
   }
 
   private void call(Exchange exchange, @Nullable Chain chain) {
     Catalog.Invocation call = Objects.requireNonNull(exchange.invocation);
+    exchange.called = true;
     exchange.calledNanos = cluster.environment().nanos();
     // Commands behind a chained read may have run by the time that it could run again.
     boolean repeatable = chain == null && !call.method().write();
@@ -416,6 +437,7 @@ final class Session extends ChannelInboundHandlerAdapter
     queue.onDone(exchange);
     queue.refuseWaiting(this::refuseBehindFailure);
     exchange.invocation = null;
+    exchange.failed = true;
     exchange.reply =
         outcome == Outcome.REFUSED
             ? Replies.Failure.notRun(call.id() != null, reason)
@@ -529,7 +551,11 @@ final class Session extends ChannelInboundHandlerAdapter
     while (hasReplyDue() && out.readableBytes() < BATCH_BYTES) {
       Exchange done = exchanges.remove();
       answered++;
-      Replies.write(done.reply, done.resp3, out);
+      mute |= done.failed && leavesCommandsUnanswered();
+      mutedACall |= mute && done.called;
+      if (!mute) {
+        Replies.write(done.reply, done.resp3, out);
+      }
       pipelinedBytes -= done.bytes + done.expectedResultBytes;
       budget.commands.giveBack(done.roomBytes);
       release(done);
@@ -541,10 +567,22 @@ final class Session extends ChannelInboundHandlerAdapter
     }
   }
 
+  /**
+   * A library sends those again, and they would take effect behind a failed one. Without a reply to
+   * that one either, it begins there.
+   */
+  private boolean leavesCommandsUnanswered() {
+    return farewell != null && (droppedCommands || farewell.hasDroppedInput() || !assembler.isBetweenCommands());
+  }
+
   private void finish(Farewell ending) {
     finished = true;
+    if (mutedACall && channel.isOpen()) {
+      reset("a command failed while later ones were being dropped");
+      return;
+    }
     ByteBuf out = channel.alloc().buffer();
-    if (lastWords != null) {
+    if (lastWords != null && !mute) {
       Replies.write(lastWords, housekeeping.speaksResp3(), out);
     }
     channel.writeAndFlush(out).addListener(written -> ending.onAllWritten());
@@ -591,7 +629,7 @@ final class Session extends ChannelInboundHandlerAdapter
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof CommandAssembler.NoRoomException) {
-      end(Replies.Failure.notRun(true, cause.getMessage()));
+      drainBecause(cause.getMessage());
     } else if (cause instanceof DecoderException) {
       String reason = Objects.requireNonNullElse(cause.getCause(), cause).getMessage();
       end(Replies.Failure.usage("Protocol error: " + reason));

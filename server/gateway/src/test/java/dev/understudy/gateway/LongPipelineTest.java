@@ -1,6 +1,7 @@
 package dev.understudy.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -89,9 +91,9 @@ class LongPipelineTest extends GatewayFixture {
 
       List<String> replies = client.readAll();
 
-      assertStarts("-UNKNOWN the client reads no replies", replies.get(replies.size() - 1));
+      assertTrue(ran.get() > 0 && ran.get() < 10_000);
       assertEquals(ran.get(), Collections.frequency(replies, REPLY));
-      assertEquals(ran.get() + 1, replies.size());
+      assertEquals(ran.get(), replies.size());
     }
   }
 
@@ -100,7 +102,7 @@ class LongPipelineTest extends GatewayFixture {
   void commandsThatHaveRunLeaveRoomThoughTheirRepliesWait() throws Exception {
     Gateway roomy = cluster.startGateway(ROOM_BYTES);
     String large = "*3\r\n$8\r\nDOCS.PUT\r\n$1\r\nl\r\n$4000000\r\n" + "x".repeat(4_000_000);
-    for (int i = 0; i < 17; i++) {
+    for (int i = 0; i < 26; i++) {
       connect(roomy).send("DOCS.PUT unanswered x", large);
       cluster.nextCall();
       cluster.nextCall().returns("");
@@ -118,7 +120,7 @@ class LongPipelineTest extends GatewayFixture {
     Gateway crowded =
         cluster.startGateway(
             new Gateway.Limits(99, ROOM_BYTES / 2, Resending.NEEDS_IDS, Duration.ofSeconds(2)));
-    for (int i = 0; i < 9; i++) {
+    for (int i = 0; i < 13; i++) {
       RespClient stalled = connect(crowded);
       stalled.sendRaw("PING\r\n*2\r\n$4\r\nECHO\r\n$4194000\r\nx");
       assertEquals("+PONG", stalled.read());
@@ -128,7 +130,46 @@ class LongPipelineTest extends GatewayFixture {
 
     List<String> replies = client.readAll();
 
-    assertStarts("-UNKNOWN the client reads no replies", replies.get(replies.size() - 1));
+    assertTrue(replies.size() < 5000);
+    assertEquals(replies.size(), Collections.frequency(replies, REPLY));
+  }
+
+  @Test
+  void aClientThatReadsNothingButSendsALittleHoldsUpNoOther() throws Exception {
+    echo();
+    Gateway roomy = cluster.startGateway(ROOM_BYTES);
+    RespClient deaf = connect(roomy);
+    write(deaf, 1000);
+    RespClient client = connect(roomy);
+
+    CompletableFuture<Void> written = CompletableFuture.runAsync(() -> write(client, 5000));
+    while (!written.isDone()) {
+      deaf.send("PING");
+      Thread.sleep(100);
+    }
+
+    assertEquals(5000, Collections.frequency(client.read(5000), REPLY));
+  }
+
+  @Test
+  void aPauseInOneDoesNotSplitTheRoom() throws Exception {
+    echo();
+    Gateway roomy = cluster.startGateway(ROOM_BYTES);
+    RespClient first = connect(roomy);
+    RespClient second = connect(roomy);
+    write(first, 2500);
+    FutureTask<List<String>> answered =
+        new FutureTask<>(
+            () -> {
+              write(second, 6500);
+              return second.read(6500);
+            });
+    new Thread(answered).start();
+    Thread.sleep(3000);
+    write(first, 4000);
+
+    assertEquals(6500, Collections.frequency(first.read(6500), REPLY));
+    assertEquals(6500, Collections.frequency(answered.get(), REPLY));
   }
 
   private static void write(RespClient client, int commands) {

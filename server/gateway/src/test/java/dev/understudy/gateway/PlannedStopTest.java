@@ -57,6 +57,49 @@ class PlannedStopTest extends GatewayFixture {
     assertTrue(stop.join());
   }
 
+  /** A library would send the unanswered one again, and it would run behind one that never did. */
+  @Test
+  void noFailureIsFollowedByACommandWithoutAReply() throws Exception {
+    RespClient client = connect();
+    client.send("DOCS.PUT d 1", "DOCS.PUT d 2");
+    StubCluster.Call open = cluster.nextCall();
+    CompletableFuture<Boolean> stop = stop(Duration.ofMinutes(1));
+    Thread.sleep(5000);
+    client.send("DOCS.PUT d 3");
+    Thread.sleep(500);
+    open.returns("one");
+    assertEquals(List.of("one"), client.readAll());
+    assertTrue(stop.join());
+  }
+
+  @Test
+  void theEndIsNotOrderlyIfACommandThatRanLosesItsReplyWithAFailure() throws Exception {
+    RespClient client = connect();
+    client.send("DOCS.PUT d 1", "DOCS.PUT other x", "QUIT", "DOCS.PUT d 2");
+    StubCluster.Call failing = cluster.nextCall();
+    cluster.nextCall().returns("ran");
+    Thread.sleep(500);
+    failing.refuse();
+    assertEquals(List.of("reset"), client.readAll());
+  }
+
+  @Test
+  void commandsBehindAFailureThatWasToldAreRefusedAndNotDropped() throws Exception {
+    RespClient client = connect();
+    client.send("DOCS.PUT d 1", "DOCS.PUT other x");
+    cluster.nextCall().refuse();
+    StubCluster.Call open = cluster.nextCall();
+    assertStarts("-REFUSED", client.read());
+    CompletableFuture<Boolean> stop = stop(Duration.ofMinutes(1));
+    Thread.sleep(500);
+    client.send("DOCS.PUT d 2");
+    Thread.sleep(500);
+    open.returns("ran");
+    assertEquals("ran", client.read());
+    assertStarts("-REFUSED", client.read());
+    assertTrue(stop.join());
+  }
+
   @Test
   void aConnectionThatIsStillOwedAReplyDoesNotEndInOrder() throws Exception {
     RespClient client = connect();

@@ -97,6 +97,7 @@ class SharedRoomTest extends GatewayFixture {
     Thread.sleep(1500);
     String text = "x".repeat(5000);
     assertEquals("[d, " + text + "]", connect().ask("DOCS.PUT d " + text));
-    assertStarts("-UNKNOWN the gateway holds too many bytes", stalled.get(0).read());
+    // An error would let a library send the commands behind this one again without it.
+    assertEquals(List.of(), stalled.get(0).readAll());
   }
 }

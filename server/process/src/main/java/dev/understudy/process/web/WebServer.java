@@ -3,6 +3,7 @@ package dev.understudy.process.web;
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
 import dev.understudy.env.Timer;
+import dev.understudy.runtime.Descriptors;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.Ports;
 import dev.understudy.runtime.RealEnvironment;
@@ -19,6 +20,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -52,6 +54,7 @@ public final class WebServer implements AutoCloseable {
   private final RealEnvironment loop;
   private final Security security;
   private final Site site;
+  private final Descriptors descriptors = new Descriptors();
   private int connections;
 
   /** Answers GET requests. It must not block. */
@@ -79,9 +82,9 @@ public final class WebServer implements AutoCloseable {
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(
-                new ChannelInitializer<Channel>() {
+                new ChannelInitializer<EpollSocketChannel>() {
                   @Override
-                  protected void initChannel(Channel channel) {
+                  protected void initChannel(EpollSocketChannel channel) {
                     server.accept(channel);
                   }
                 })
@@ -94,10 +97,11 @@ public final class WebServer implements AutoCloseable {
     return server;
   }
 
-  private void accept(Channel channel) {
+  private void accept(EpollSocketChannel channel) {
+    boolean unwanted = ++connections > MAX_CONNECTIONS || descriptors.isScarce(channel.fd().intValue(), connections);
     Timer limit =
         loop.schedule(
-            ++connections > MAX_CONNECTIONS ? 0 : TimeUnit.SECONDS.toNanos(CONNECTION_SECONDS),
+            unwanted ? 0 : TimeUnit.SECONDS.toNanos(CONNECTION_SECONDS),
             () -> hangUp(channel));
     channel
         .closeFuture()
