@@ -12,8 +12,12 @@ import org.jspecify.annotations.Nullable;
  * before it goes alone. Those that gather meanwhile go together as a chain, which later ones join.
  */
 final class KeyQueue<T extends KeyQueue.Member> {
+  /** A chain logs their results, whose size is only a guess until the first ones have come. */
+  private static final int MOST_OPEN_READS = 128;
+
   private final ArrayDeque<T> waiting = new ArrayDeque<>(2);
   private int open;
+  private int openReads;
   private int writes;
 
   /** What the open commands are in, or null if no other may join them. */
@@ -42,10 +46,11 @@ final class KeyQueue<T extends KeyQueue.Member> {
       boolean fits = writes > 0 && next.fitsInChain();
       if (open == 0) {
         chain = fits && waiting.size() > 1 ? newChain.get() : null;
-      } else if (chain == null || !fits) {
+      } else if (chain == null || !fits || (!next.writes() && openReads >= MOST_OPEN_READS)) {
         return true;
       }
       open++;
+      openReads += next.writes() ? 0 : 1;
       call.accept(waiting.remove(), chain);
     }
     return true;
@@ -53,6 +58,7 @@ final class KeyQueue<T extends KeyQueue.Member> {
 
   void onDone(T command) {
     open--;
+    openReads -= command.writes() ? 0 : 1;
     writes -= command.writes() ? 1 : 0;
   }
 
