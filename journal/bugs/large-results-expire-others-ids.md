@@ -8,6 +8,6 @@
 
 **Not built.** Making writes wait for room. One client with a fast clock could fill the table with ids that cannot be evicted, and stop all other writers.
 
-**Still open.** A retry of the large write itself gets no result. About 200,000 small ids in one partition, or a node's heap, still shorten the window for all.
+**Still open.** A retry of the large write itself gets no result. Keeping it needs results on the disk, in every replica, checkpoint and copy; running the write again would apply it twice. About 200,000 small ids in one partition, or a node's heap, still shorten the window for all.
 
 **Test.** `PartitionIdsTest.largeResultsGoBeforeAnyIdDoes`; `aLargeResultLastsTheWholeWindow` is expected to fail.

@@ -16,4 +16,5 @@ A command gives its room back once it has run, and any connection that has waite
 
 **Cost.** Clients that read late can fill three quarters of that room, and other long pipelines then wait for them.
 
-**Test.** `LongPipelineTest`.
+**Test.** `LongPipelineTest`. `severalAtOnceAreAnsweredInTurn` hangs if a connection does not look for room again. `severalThatBeginTogetherDoNotSplitTheRoom` at first passed with the room shared evenly,
+so its pipelines are now longer, and it hangs then. The four later cases were each seen to hang without their fix.

@@ -17,6 +17,9 @@ They differ only in a packet whose fate no surviving process has seen. So rememb
 The only way out is to refuse every write without an id from a client that gives no name. We did not take it: it would fail the first example in the manual, and every script, plain socket and
 redis-py 4 at its defaults, none of which resends, to protect a program that has turned retries on without ids. The promises already name such writes as an exception.
 
+A second reading looked for a partial remedy. A gateway that survives knows when a client left before its reply, and could answer the next equal write from that host with `UNKNOWN`.
+That misses a killed gateway, which is the case that was found, and a second gateway. It would also fail other programs' writes from that host. It was not built.
+
 **Cost.** `redis-cli -3 COMMAND` and nameless libraries that open in these ways without resending need ids too, or `--allow-writes-without-id`.
 
 **Test.** `RequestIdSyntaxTest`, where `aLibraryThatSaysNothingAndResendsAppliesAWriteOnce` is expected to fail.

@@ -6,4 +6,4 @@
 
 **Fix.** Both now follow the manual. A string does not: a message that says "null" must stay one, and released programs rely on that. The manual now says so.
 
-**Test.** `BindingTest.nullLeavesOutOptionalBytesAndConstants`.
+**Test.** `BindingTest.nullLeavesOutOptionalBytesAndConstants`, which fails with either half of the fix undone.

@@ -55,6 +55,7 @@ class LongPipelineTest extends GatewayFixture {
     }
   }
 
+  /** Each nearly fills the room, so that the kernel cannot take what an even share leaves over. */
   @Test
   void severalThatBeginTogetherDoNotSplitTheRoom() throws Exception {
     echo();
@@ -62,14 +63,14 @@ class LongPipelineTest extends GatewayFixture {
     Callable<Integer> pipeline =
         () -> {
           try (RespClient client = new RespClient(roomy)) {
-            write(client, 4000);
-            return Collections.frequency(client.read(4000), REPLY);
+            write(client, 6500);
+            return Collections.frequency(client.read(6500), REPLY);
           }
         };
     ExecutorService threads = Executors.newCachedThreadPool();
     try {
       for (Future<Integer> answered : threads.invokeAll(Collections.nCopies(4, pipeline))) {
-        assertEquals(4000, answered.get());
+        assertEquals(6500, answered.get());
       }
     } finally {
       threads.shutdownNow();
