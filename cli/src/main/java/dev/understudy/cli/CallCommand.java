@@ -125,7 +125,8 @@ final class CallCommand implements Callable<Integer> {
     byte[] command = method.encodeText(words.subList(1, words.size()));
     try {
       byte[] result = cluster.call(method, command, given).join();
-      return (method.knowsAllOf(result) ? method : latest(cluster, method, command, result)).plainResult(result);
+      return (method.knowsAllOf(result) ? method : latest(cluster, method, command, result))
+          .plainResult(result);
     } catch (CompletionException failed) {
       throw failed.getCause() instanceof CallFailedException cause ? cause : failed;
     }
@@ -138,9 +139,14 @@ final class CallCommand implements Callable<Integer> {
     if (news.completeOnTimeout(false, 3, TimeUnit.SECONDS).join()) {
       return Objects.requireNonNullElse(cluster.schema().counterpart(method), method);
     }
-    return cluster.askPrimaryAbout(method, method.key(command), result).join().orElseThrow(() -> failure(
-          "unknown",
-          "the call ran, but its result has new parts, and no manager answers that could tell of a new version"));
+    return cluster
+        .askPrimaryAbout(method, method.key(command), result)
+        .join()
+        .orElseThrow(
+            () ->
+                failure(
+                    "unknown",
+                    "the call ran, but its result has new parts, and no manager answers that could tell of a new version"));
   }
 
   private Failure failure(CallFailedException failed) {

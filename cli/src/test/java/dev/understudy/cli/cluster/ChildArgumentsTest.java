@@ -23,7 +23,8 @@ class ChildArgumentsTest {
         List.of("greeting=grüß", "ü1", "", "a\\cb\\n\\0101\\", "ß\n\n", "-ü * $HOME `x` '\" %s");
 
     Process echo =
-        ChildArguments.builder(Stream.concat(Stream.of("printf", "%s|"), words.stream()).toList(), charset)
+        ChildArguments.builder(
+                Stream.concat(Stream.of("printf", "%s|"), words.stream()).toList(), charset)
             .start();
 
     assertEquals(
@@ -33,7 +34,8 @@ class ChildArgumentsTest {
   /** Such text can come from a file, and would otherwise arrive as question marks. */
   @Test
   void textThatTheLocaleLacksIsRefused() {
-    Failure refusal = assertThrows(Failure.class, () -> ChildArguments.builder(List.of("日本"), ISO_8859_1));
+    Failure refusal =
+        assertThrows(Failure.class, () -> ChildArguments.builder(List.of("日本"), ISO_8859_1));
 
     assertTrue(String.valueOf(refusal.getMessage()).contains("LC_ALL"));
   }

@@ -4,7 +4,8 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
 /**
- * Says when an accepted connection would leave a process too few descriptors for files and dialling.
+ * Says when an accepted connection would leave a process too few descriptors for files and
+ * dialling.
  *
  * <p>Linux gives out the lowest free descriptor. So a connection's own number shows how many the
  * whole process is using, and refusing the high numbers keeps those free. A few connections need

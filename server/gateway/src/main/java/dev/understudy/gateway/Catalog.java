@@ -54,8 +54,7 @@ final class Catalog {
    * Calls back later with the version of a call's method by which to read a result that has new
    * parts, or with nothing if neither a manager nor the primary can tell.
    */
-  void findLatest(
-      Signature method, String key, byte[] result, Consumer<Optional<Signature>> then) {
+  void findLatest(Signature method, String key, byte[] result, Consumer<Optional<Signature>> then) {
     news.await(
         fresh -> {
           if (fresh) {

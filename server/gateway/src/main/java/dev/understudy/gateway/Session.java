@@ -572,7 +572,8 @@ final class Session extends ChannelInboundHandlerAdapter
    * that one either, it begins there.
    */
   private boolean leavesCommandsUnanswered() {
-    return farewell != null && (droppedCommands || farewell.hasDroppedInput() || !assembler.isBetweenCommands());
+    return farewell != null
+        && (droppedCommands || farewell.hasDroppedInput() || !assembler.isBetweenCommands());
   }
 
   private void finish(Farewell ending) {

@@ -98,11 +98,12 @@ public final class WebServer implements AutoCloseable {
   }
 
   private void accept(EpollSocketChannel channel) {
-    boolean unwanted = ++connections > MAX_CONNECTIONS || descriptors.isScarce(channel.fd().intValue(), connections);
+    boolean unwanted =
+        ++connections > MAX_CONNECTIONS
+            || descriptors.isScarce(channel.fd().intValue(), connections);
     Timer limit =
         loop.schedule(
-            unwanted ? 0 : TimeUnit.SECONDS.toNanos(CONNECTION_SECONDS),
-            () -> hangUp(channel));
+            unwanted ? 0 : TimeUnit.SECONDS.toNanos(CONNECTION_SECONDS), () -> hangUp(channel));
     channel
         .closeFuture()
         .addListener(

@@ -41,8 +41,8 @@ final class InboxPrefix extends Prefix<InboxPrefix> {
     HASTE,
     ANSWERS,
     /**
-     * Only orders in which each answered write keeps to its {@link Turns turn}. They are few however
-     * many calls are open, and a dead end proves nothing.
+     * Only orders in which each answered write keeps to its {@link Turns turn}. They are few
+     * however many calls are open, and a dead end proves nothing.
      */
     TURNS
   }

@@ -8,16 +8,17 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
- * Guesses between which appends each call ran. A client's calls run in the order in which
- * it sent them, or if some were refused and sent again, in the order in which they were answered.
- * Nothing promises that, so it only tells a search where to look.
+ * Guesses between which appends each call ran. A client's calls run in the order in which it sent
+ * them, or if some were refused and sent again, in the order in which they were answered. Nothing
+ * promises that, so it only tells a search where to look.
  */
 final class Turns {
   private Turns() {}
 
   /** Sets the turns of the calls. */
   static void guess(List<InboxCall> calls) {
-    Map<Integer, List<InboxCall>> byClient = calls.stream().collect(Collectors.groupingBy(call -> call.client));
+    Map<Integer, List<InboxCall>> byClient =
+        calls.stream().collect(Collectors.groupingBy(call -> call.client));
     for (List<InboxCall> own : byClient.values()) {
       widen(own, call -> call.start, call -> call.end);
       widen(own, call -> call.end, call -> call.start);

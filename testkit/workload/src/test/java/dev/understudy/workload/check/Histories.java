@@ -26,7 +26,9 @@ final class Histories {
   /** An answer takes up to this long. */
   int jitter = 3000;
 
-  /** If set, a client gets its answers in order, in batches this far apart, and at least as late. */
+  /**
+   * If set, a client gets its answers in order, in batches this far apart, and at least as late.
+   */
   int batch;
 
   /** So many requests, in the middle of the history, are held up and then run in any order. */
@@ -86,7 +88,8 @@ final class Histories {
       if (step == twice) {
         result = method.plainResult(inbox.write(command, 0, 0));
       }
-      long end = batch == 0 ? timed.runs + random.nextInt(jitter + 1) : batchedAnswer(timed.runs, client);
+      long end =
+          batch == 0 ? timed.runs + random.nextInt(jitter + 1) : batchedAnswer(timed.runs, client);
       if (known && op.equals("append")) {
         seen.get(client).put(end, (Long) result);
       }
