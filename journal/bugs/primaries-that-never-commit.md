@@ -10,7 +10,7 @@
 | 60320729, 60314293 | [Late votes](late-votes-were-thrown-away.md) | | |
 | 60501036 | Two of three managers were wiped. Their leader lasts for up to 4.8 s, and refuses a rebuild meanwhile. The emulated operator believed that after 3 s, and never asked again. | The operator now asks for 6 s. | None: the product is unchanged. |
 | 62408193 | With syncs of 0.9 s, a wiped manager was not yet a voter after 5 s, when a second was frozen. One intact manager of three must wait. The P4 check takes any manager for caught up after 5 s. | None. The check is wrong here, and was left as strict as it is. | |
-| 61821822 | All managers were wiped, and one was away during the rebuild. It got no seat, so the loss of a second stopped the group. The command says so, but the emulated operator does not add it. | The coordinator goes on calling the listed addresses, and seats whoever answers. If it has restarted or does not lead by then, `add-manager` is still needed. | `RebuildTest.aManagerThatMissedTheRebuildIsSeatedWhenItReturns` |
+| 61821822 | All managers were wiped, and one was away during the rebuild. It got no seat, so the loss of a second stopped the group. The command says so, but the emulated operator does not add it. | [The leader goes on calling the listed addresses](manager-that-missed-a-rebuild.md), and seats whoever answers. | `RebuildTest.aManagerThatMissedTheRebuildIsSeatedWhenItReturns` |
 | 61321814 | One partition took 250 requests a second of up to 3 KB over links with 4% loss and 60 ms of delay, beside two full copies. Writes committed throughout, but queued for 27 s. | Open, with the other cases of [packet loss](../packet-loss.md). | |
 
 Two more back-offs came to light on the way.

@@ -2,6 +2,7 @@ package dev.understudy.manager;
 
 import dev.understudy.env.Environment;
 import dev.understudy.manager.decide.Planner;
+import dev.understudy.manager.group.Stragglers;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.Judges;
 import dev.understudy.manager.health.NodeView;
@@ -40,6 +41,7 @@ final class Leadership implements NodeLinks.Listener {
   private final Departures departures;
   private final Operations operations;
   private final StatusQueue statuses;
+  private final Stragglers stragglers;
   private @Nullable Charter charter;
 
   Leadership(
@@ -62,6 +64,7 @@ final class Leadership implements NodeLinks.Listener {
     departures = new Departures(state, agenda, fleet);
     operations = new Operations(state, agenda, fleet, planner, raft);
     statuses = new StatusQueue(agenda, status);
+    stragglers = new Stragglers(env, options.address(), raft, state, planner::onSeated);
     agenda.note(
         Event.Kind.MANAGER_ELECTED,
         options.id(),
@@ -141,6 +144,7 @@ final class Leadership implements NodeLinks.Listener {
   }
 
   void end() {
+    stragglers.close();
     agenda.end();
     planner.end();
   }

@@ -70,8 +70,9 @@ class RebuildTest {
     }
   }
 
-  @Test
-  void aManagerThatMissedTheRebuildIsSeatedWhenItReturns() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aManagerThatMissedTheRebuildIsSeatedWhenItReturns(boolean othersRestart) {
     try (Story story = new Story(1)) {
       story.client.append("before");
       wipeManagers(story, 3);
@@ -79,6 +80,11 @@ class RebuildTest {
       story.cluster.managers.get(2).hold(Machine::wipe);
       story.run(ofSeconds(3));
       new Command(story).run(true);
+      for (int id = 0; othersRestart && id < 2; id++) {
+        story.cluster.managers.get(id).hold(Machine::kill);
+        story.cluster.managers.get(id).release();
+        story.run(ofSeconds(3));
+      }
       story.cluster.managers.get(2).release();
       story.run(ofSeconds(15));
       story.cluster.managers.get(story.cluster.managerLeader()).hold(Machine::kill);

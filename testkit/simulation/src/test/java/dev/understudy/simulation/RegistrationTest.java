@@ -106,12 +106,16 @@ public class RegistrationTest {
   }
 
   private void startLoop(Machine machine, int id, int loops, Class<?> service) {
+    startLoop(machine, machine, id, loops, service);
+  }
+
+  private void startLoop(Machine machine, Machine named, int id, int loops, Class<?> service) {
     NodeOptions options =
         new NodeOptions(
             id,
             loops,
             NodeIds.machine(id),
-            machine.address(),
+            named.address(),
             addresses,
             Timing.DEFAULTS,
             LogSettings.DEFAULTS,
@@ -175,11 +179,12 @@ public class RegistrationTest {
     assertTrue(reason.contains("refused this node") && reason.contains("get"), reason);
   }
 
-  @Test
-  void aSecondProcessWithARunningNodesNumberIsRefusedAndCostsNothing() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondProcessWithARunningNodesNumberIsRefusedAndCostsNothing(boolean sameHostName) {
     startCluster(0);
     Machine impostor = world.add("impostor", 0);
-    startNode(impostor, 0, First.class);
+    startLoop(impostor, sameHostName ? nodes.get(0) : impostor, 0, 1, First.class);
     world.runFor(Duration.ofSeconds(5));
     assertTrue(String.valueOf(impostor.haltReason()).contains("already running"));
     assertEquals(0, running.get(0).status().reconfigurations());

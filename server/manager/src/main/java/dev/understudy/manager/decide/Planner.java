@@ -1,5 +1,6 @@
 package dev.understudy.manager.decide;
 
+import dev.understudy.env.Address;
 import dev.understudy.env.Work;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.Policy;
@@ -302,6 +303,10 @@ public final class Planner {
           round.mustCommit = true;
           round.afterCommit.add(then);
         });
+  }
+
+  public void onSeated(List<Address> managers) {
+    submit(round -> round.batch.seatedManagers.addAll(managers));
   }
 
   /** Goes on from a configuration that a node holds, if the managers have forgotten it. */

@@ -31,6 +31,9 @@ final class Registrar {
   private static final int MAX_DRAFTS = 2_000;
   private static final long RECHECK_NANOS = 250_000_000L;
 
+  /** What a process sent before it died may arrive for so long after its successor's words. */
+  private static final long LAST_WORDS_NANOS = 1_000_000_000L;
+
   /** A member that has restarted more often than this since it was named is merely doubted. */
   private static final int MAX_PROVEN_BOOTS = 16;
 
@@ -55,7 +58,12 @@ final class Registrar {
   }
 
   void enqueue(NodeLink link, ReportMessage.Register form) {
-    waiting.put(link.life().node(), new Application(link, form, facts.agenda.now()));
+    Application earlier = waiting.get(link.life().node());
+    long sinceNanos =
+        earlier != null && earlier.link().life().equals(link.life())
+            ? earlier.sinceNanos()
+            : facts.agenda.now();
+    waiting.put(link.life().node(), new Application(link, form, sinceNanos));
     facts.agenda.wake();
   }
 
@@ -91,8 +99,8 @@ final class Registrar {
       return true;
     }
     String objection = Schemas.objection(form.schema(), enabledSchema(round));
-    if (objection == null && view != null && mayBeImpostor(view, application)) {
-      if (!fleet.wasHeardSince(view, application.sinceNanos())) {
+    if (objection == null && view != null && mayStillRun(view)) {
+      if (!fleet.wasHeardSince(view, application.sinceNanos() + LAST_WORDS_NANOS)) {
         fleet.probe(view);
         facts.agenda.after(RECHECK_NANOS, facts.agenda::wake);
         return false;
@@ -129,11 +137,12 @@ final class Registrar {
     round.afterCommit.add(() -> replies.onRegistered(link, List.copyOf(told)));
   }
 
-  /** A second process with a running node's number would otherwise wipe out that node's copies. */
-  private boolean mayBeImpostor(NodeView view, Application application) {
-    return !view.record().address().equals(application.form().address())
-        && fleet.link(view) != null
-        && !fleet.isMute(view);
+  /**
+   * A second process with a running node's number would otherwise wipe out that node's copies. The
+   * same address proves nothing, since a host's name may have passed to another machine.
+   */
+  private boolean mayStillRun(NodeView view) {
+    return fleet.link(view) != null && !fleet.isMute(view);
   }
 
   private void register(

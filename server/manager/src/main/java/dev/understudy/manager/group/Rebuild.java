@@ -334,7 +334,9 @@ final class Rebuild {
       phase = Phase.FOUNDED;
       ledNanos = env.nanos();
       reply = progress("the other managers are joining");
-      raft.refound(asked.cluster, epoch, learners(), batch.encode());
+      List<Seat> learners = learners();
+      batch.unseatedManagers.addAll(unseatedBeside(learners));
+      raft.refound(asked.cluster, epoch, learners, batch.encode());
     }
   }
 
@@ -424,13 +426,17 @@ final class Rebuild {
     }
   }
 
+  private List<Address> unseatedBeside(List<Seat> seats) {
+    return managers.stream()
+        .filter(address -> !address.equals(self.address()))
+        .filter(address -> seats.stream().noneMatch(seat -> seat.address().equals(address)))
+        .toList();
+  }
+
   private void awaitVoters() {
     List<Seat> seats = raft.seats();
     List<Integer> present = muster.answers().stream().map(Enlisted::id).toList();
-    List<Address> unseated =
-        managers.stream()
-            .filter(address -> seats.stream().noneMatch(seat -> seat.address().equals(address)))
-            .toList();
+    List<Address> unseated = unseatedBeside(seats);
     if (raft.epoch() != epoch || raft.leader() == null || seats.isEmpty()) {
       if (env.nanos() - ledNanos > 2 * ANSWER_NANOS && groupHasFailed.getAsBoolean()) {
         end(progress("the new group has failed too, so the rebuild begins again"));
@@ -438,13 +444,8 @@ final class Rebuild {
       return;
     }
     ledNanos = env.nanos();
-    // A blank manager that starts late is known to nobody by its number until it answers.
-    List<Enlisted> late =
-        muster.answers().stream().filter(each -> unseated.contains(each.address())).toList();
-    late.forEach(each -> raft.add(each.id(), each.address()));
     if ((unseated.isEmpty() || env.nanos() - roundNanos > LATE_NANOS)
         && seats.stream().allMatch(seat -> seat.voter() || !present.contains(seat.id()))) {
-      new Stragglers(self, unseated).call();
       long voters = seats.stream().filter(Seat::voter).count();
       end(
           done(
@@ -453,9 +454,7 @@ final class Rebuild {
                   + " of them vote"
                   + (unseated.isEmpty()
                       ? ""
-                      : ". None answers at "
-                          + unseated
-                          + ": start it, and if `status` does not list it then, run `understudy add-manager`")));
+                      : ". None answers at " + unseated + ": it joins when it is started")));
     }
   }
 

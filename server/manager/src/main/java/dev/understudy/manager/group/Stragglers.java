@@ -1,44 +1,70 @@
 package dev.understudy.manager.group;
 
 import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.manager.state.ClusterState;
 import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.raft.Raft;
-import java.util.ArrayList;
+import dev.understudy.raft.Seat;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * Seats the listed managers that a rebuild went on without, when they answer. Until then nobody
- * knows their numbers. It lasts for as long as the coordinator runs, and acts while that leads.
+ * Has the leader seat the listed managers that a rebuild went on without, when they answer. Until
+ * then nobody knows their numbers.
  */
-final class Stragglers {
+public final class Stragglers {
   private static final long CALL_EVERY_NANOS = 500_000_000L;
 
-  private final Coordinator self;
-  private final long epoch;
-  private final List<Address> unseated;
+  private final Environment env;
+  private final Address self;
+  private final Raft raft;
+  private final ClusterState state;
+  private final Consumer<List<Address>> onSeated;
   private final Muster muster;
+  private boolean closed;
 
-  Stragglers(Coordinator self, List<Address> unseated) {
+  /**
+   * Starts calling.
+   *
+   * @param onSeated commits that these are awaited no more, so that one may be removed for good
+   */
+  public Stragglers(
+      Environment env,
+      Address self,
+      Raft raft,
+      ClusterState state,
+      Consumer<List<Address>> onSeated) {
+    this.env = env;
     this.self = self;
-    this.epoch = self.raft().epoch();
-    this.unseated = new ArrayList<>(unseated);
-    this.muster = new Muster(self.env(), unseated);
+    this.raft = raft;
+    this.state = state;
+    this.onSeated = onSeated;
+    muster = new Muster(env, state.unseatedManagers());
+    call();
   }
 
-  void call() {
-    Raft raft = self.raft();
-    raft.seats().forEach(seat -> unseated.remove(seat.address()));
-    if (unseated.isEmpty() || raft.epoch() != epoch) {
-      muster.close();
+  public void close() {
+    closed = true;
+    muster.close();
+  }
+
+  private void call() {
+    List<Address> unseated = state.unseatedManagers();
+    if (closed || unseated.isEmpty()) {
+      close();
       return;
     }
-    self.env().schedule(CALL_EVERY_NANOS, this::call);
-    if (raft.isLeader()) {
-      muster.call(new RebuildMessage.Enlist(self.address(), false, 0));
-      muster.answers().stream()
-          .filter(each -> unseated.contains(each.address()))
-          .filter(each -> each.cluster() == 0 || each.cluster() == raft.cluster())
-          .forEach(each -> raft.add(each.id(), each.address()));
+    env.schedule(CALL_EVERY_NANOS, this::call);
+    List<Address> seated =
+        raft.seats().stream().map(Seat::address).filter(unseated::contains).toList();
+    if (!seated.isEmpty()) {
+      onSeated.accept(seated);
     }
+    muster.call(new RebuildMessage.Enlist(self, false, 0));
+    muster.answers().stream()
+        .filter(each -> unseated.contains(each.address()))
+        .filter(each -> each.cluster() == 0 || each.cluster() == raft.cluster())
+        .forEach(each -> raft.add(each.id(), each.address()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.understudy.manager.state;
 
+import dev.understudy.env.Address;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.index.NodeMap;
 import dev.understudy.manager.index.PartitionSet;
@@ -43,6 +44,7 @@ public final class ClusterState {
   final Map<Integer, NodeRecord> removed = new TreeMap<>();
 
   private final Map<Integer, List<KnownDisk>> replacedDisks = new TreeMap<>();
+  private final List<Address> unseatedManagers = new ArrayList<>();
   private final Doubts doubts = new Doubts();
   private final ArrayDeque<Event> history = new ArrayDeque<>();
   private final PartitionSet unsettled = new PartitionSet();
@@ -122,6 +124,8 @@ public final class ClusterState {
     batch.configs.forEach(config -> putConfig(stamped(config)));
     batch.removedNodes.forEach(this::removeNode);
     batch.replacedDisks.forEach(this::keep);
+    unseatedManagers.addAll(batch.unseatedManagers);
+    unseatedManagers.removeAll(batch.seatedManagers);
     if (batch.savedDoubts != null) {
       doubts.restore(batch.savedDoubts);
     }
@@ -200,6 +204,11 @@ public final class ClusterState {
 
   public List<KnownDisk> replacedDisks() {
     return replacedDisks.values().stream().flatMap(List::stream).toList();
+  }
+
+  /** See {@link Outcomes#unseatedManagers}. */
+  public List<Address> unseatedManagers() {
+    return List.copyOf(unseatedManagers);
   }
 
   public Doubts doubts() {

@@ -1,5 +1,6 @@
 package dev.understudy.manager.state;
 
+import dev.understudy.env.Address;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
@@ -61,6 +62,13 @@ public final class Outcomes {
 
   Doubts.@Nullable Saved savedDoubts;
   public final List<KnownDisk> replacedDisks = new ArrayList<>();
+
+  /** The managers that a rebuild has listed without knowing their numbers. */
+  public final List<Address> unseatedManagers = new ArrayList<>();
+
+  /** Those of them that have got a seat since. */
+  public final List<Address> seatedManagers = new ArrayList<>();
+
   @Nullable Totals totals;
 
   /**
@@ -86,7 +94,9 @@ public final class Outcomes {
       List<Member> endedUnheard,
       boolean doubtsConfirmed,
       Doubts.@Nullable Saved savedDoubts,
-      List<KnownDisk> replacedDisks) {
+      List<KnownDisk> replacedDisks,
+      List<Address> unseatedManagers,
+      List<Address> seatedManagers) {
     static final Codec<Rest> CODEC = Records.codec(Rest.class);
   }
 
@@ -115,6 +125,7 @@ public final class Outcomes {
         && layout == null
         && versionFloor == 0
         && heard.isEmpty()
+        && seatedManagers.isEmpty()
         && !doubtsConfirmed
         && enabledSchema.length == 0
         && nodes.isEmpty()
@@ -149,7 +160,9 @@ public final class Outcomes {
             List.copyOf(endedUnheard),
             doubtsConfirmed,
             savedDoubts,
-            replacedDisks),
+            replacedDisks,
+            unseatedManagers,
+            seatedManagers),
         out);
     return out.toBytes();
   }
@@ -173,6 +186,8 @@ public final class Outcomes {
       batch.doubtsConfirmed = rest.doubtsConfirmed();
       batch.savedDoubts = rest.savedDoubts();
       batch.replacedDisks.addAll(rest.replacedDisks());
+      batch.unseatedManagers.addAll(rest.unseatedManagers());
+      batch.seatedManagers.addAll(rest.seatedManagers());
     }
     return batch;
   }

@@ -26,6 +26,7 @@ public final class Snapshot implements Iterator<byte[]> {
     first.savedDoubts = state.doubts().save();
     first.doubtsConfirmed = state.doubts().areConfirmed();
     first.replacedDisks.addAll(state.replacedDisks());
+    first.unseatedManagers.addAll(state.unseatedManagers());
     chunks.add(() -> first);
     addNodes(List.copyOf(state.entries()));
     addConfigs(
