@@ -27,15 +27,6 @@ public record LogSummary(List<Run> runs, long lastIndex) {
     return runs.get(runs.size() - 1).term();
   }
 
-  /** No later term has an entry here but its opening. What lies below the base may be a write. */
-  public long lastWrittenTerm() {
-    int run = runs.size() - 1;
-    while (run > 0 && endOf(run) == runs.get(run).firstIndex()) {
-      run--;
-    }
-    return runs.get(run).term();
-  }
-
   /** The term at an index from the base through the last. */
   public long termAt(long index) {
     int run = runs.size() - 1;
@@ -81,7 +72,8 @@ public record LogSummary(List<Run> runs, long lastIndex) {
     return -1;
   }
 
-  private long endOf(int run) {
+  /** The last index of the run with that number. */
+  public long endOf(int run) {
     return run + 1 < runs.size() ? runs.get(run + 1).firstIndex() - 1 : lastIndex;
   }
 }

@@ -16,8 +16,12 @@ import dev.understudy.env.Environment.Level;
 import dev.understudy.node.link.PeerMessage.Ack;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Services;
 import dev.understudy.simulation.trace.Step;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -455,6 +459,38 @@ class OldDiskTest {
       story.start(writeOffLater(story));
       story.run(ofSeconds(10));
       assertEquals(SAVED, story.client.bodies());
+    }
+  }
+
+  /** The image ends before its last write's sample, so the next term logs that unasked. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHeapPartitionGoesBackUnlessACallerHasWrittenSince(boolean writes) {
+    BoundService purse = Services.bind(HeapReplicasTest.Plain.class);
+    try (HeapRig rig = new HeapRig(purse, purse)) {
+      rig.call("deposit", "key", 1);
+      rig.run(3);
+      Runnable mend = rig.world.cut(rig.nodes, List.of(rig.manager));
+      rig.call("deposit", "key", 10);
+      Drive.Snapshot image = rig.nodes.get(0).drive().snapshot();
+      rig.call("deposit", "key", 100);
+      rig.run(2);
+      rig.nodes.forEach(Machine::powerLoss);
+      rig.nodes.get(0).rollback(image);
+      mend.run();
+      rig.start(0, purse);
+      rig.run(10);
+      rig.ask(new WriteOff(List.of(1, 2), List.of(), false, true), Progress.class);
+      rig.run(10);
+      assertEquals(11L, rig.call("balance", "key"));
+      if (writes) {
+        rig.call("deposit", "key", 1000);
+      }
+      rig.start(1, purse);
+      rig.start(2, purse);
+      rig.run(20);
+
+      assertEquals(writes ? 1011L : 111L, rig.call("balance", "key"));
     }
   }
 

@@ -247,7 +247,7 @@ public sealed interface ReportMessage {
   /**
    * Where a node's log of a partition ends, and whether it has the state to go with it.
    *
-   * @param writtenTerm see {@link dev.understudy.protocol.LogSummary#lastWrittenTerm}
+   * @param writtenTerm no later term has a caller's write in its log
    * @param stored the configuration that it keeps with the log
    */
   record Holding(

@@ -46,6 +46,7 @@ public final class ManagerSession implements Managers {
   private final FirstJoin firstJoin;
   private final Recollection recollection;
   private final HeardVersion heard;
+  private final WrittenTerms writtenTerms;
   private final Map<Integer, Address> addresses = new HashMap<>();
   private final List<Runnable> leavers = new ArrayList<>();
   private Era era = Era.FIRST;
@@ -77,6 +78,7 @@ public final class ManagerSession implements Managers {
     recollection =
         new Recollection(env, log, identity, node, group, this::ping, this::askToBeInvited);
     heard = new HeardVersion(env);
+    writtenTerms = new WrittenTerms(log);
     firstJoin = new FirstJoin(env, managers, group, this::askToBeInvited);
     confirmations = new Confirmations(env, group);
     surveyor = new Surveyor(env, switchboard);
@@ -356,7 +358,7 @@ public final class ManagerSession implements Managers {
         end != null,
         end == null ? 0 : end.term(),
         end == null ? 0 : end.index(),
-        log.partition(partition).summary().lastWrittenTerm(),
+        writtenTerms.of(partition),
         note.length == 0 ? null : StoredConfig.fromBytes(note).config());
   }
 
