@@ -418,6 +418,45 @@ class OldDiskTest {
   }
 
   @Test
+  void aTailThatCannotBeReadDoesNotCountAsSaved() {
+    try (Story story =
+        Story.withSmallLog(
+            1, "memory", "4KB", "fleet.replicas", 2, "fleet.racks", 2, "fleet.nodes", 2)) {
+      int intact = story.primary();
+      int old = story.backups().get(0);
+      story.client.append("before");
+      story.stop(old, Machine::powerLoss);
+      for (String body : List.of("after it", "x".repeat(1500), "y".repeat(1500))) {
+        story.client.sendAppend(body);
+        story.run(ofMillis(10));
+      }
+      story.stop(intact, Machine::powerLoss);
+      story.start(old);
+      story.run(ofSeconds(30));
+      new StoryOperator(story).writeOff(intact);
+      story.run(ofSeconds(5));
+      story.client.append("since the write-off");
+
+      Drive drive = story.node(intact).drive();
+      for (String name : drive.list().keySet()) {
+        int at = new String(drive.read(name), StandardCharsets.ISO_8859_1).indexOf("after it");
+        if (at >= 0) {
+          drive.failSector(name, at);
+        }
+      }
+      story.start(intact);
+      story.run(ofSeconds(10));
+      assertEquals(1, story.count(logged(Level.WARN, "cannot save")));
+      story.stop(intact, Machine::kill);
+      drive.heal();
+      story.start(intact);
+      story.awaitWhole(2);
+      story.stop(intact, Machine::powerLoss);
+      assertHasKeptTheLastWrite(story);
+    }
+  }
+
+  @Test
   void nodesThatAreWrittenOffAfterABlackoutRejoinWithTailsThatNobodyWasPromised() {
     try (Story story = new Story(1)) {
       story.client.append("saved");
