@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
 final class BackupCommands {
   private BackupCommands() {}
 
-  private abstract static class Transfer implements Callable<Integer> {
+  abstract static class Transfer implements Callable<Integer> {
     @Mixin private ClusterOptions options = new ClusterOptions();
 
     @Option(

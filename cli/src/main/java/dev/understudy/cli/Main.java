@@ -176,7 +176,8 @@ public final class Main {
     }
     if (cause instanceof IOException) {
       System.err.println("understudy: " + describe(cause));
-      return 2;
+      // These run long after their paths were accepted, so a disk that fails is no bad input.
+      return command.getCommand() instanceof BackupCommands.Transfer && !isBadPath(cause) ? 1 : 2;
     }
     if (cause instanceof Failure) {
       System.err.println("understudy: " + cause.getMessage());
@@ -184,6 +185,12 @@ public final class Main {
       cause.printStackTrace(System.err);
     }
     return 1;
+  }
+
+  private static boolean isBadPath(Throwable failure) {
+    return failure instanceof NoSuchFileException
+        || failure instanceof AccessDeniedException
+        || failure instanceof FileAlreadyExistsException;
   }
 
   /** The messages of these three are only a path. */

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup is one history, with the service that wrote it, and no worse one replaces it. */
 @Timeout(600)
@@ -81,6 +82,61 @@ class BackupHistoryTest {
   }
 
   @Test
+  void aWriteThatIsArchivedOnlyAfterAnUpgradeIsStillTheEarlierVersions() throws Exception {
+    assertRestoresAWriteThatWasArchivedLate(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a term's primary can tell which version it runs",
+      withExceptions = AssertionError.class)
+  void soIsOneOfATermThatTheArchiveMissedWhole() throws Exception {
+    assertRestoresAWriteThatWasArchivedLate(true);
+  }
+
+  private void assertRestoresAWriteThatWasArchivedLate(boolean inANewTerm) throws Exception {
+    Path first = Run.compile(scratch, SERVICE.replace("METHOD", ""));
+    Path second =
+        Run.compile(scratch, SERVICE.replace("METHOD", "@Write void gild(@Key String key);"));
+    source.up("--service=Impl", "--classpath", first);
+    Instant beforeUpgrade;
+    try (Run archiving = archive()) {
+      awaitArchived(archiving);
+      archiving.signal("STOP");
+      if (inANewTerm) {
+        source.down();
+        source.up("--service=Impl", "--classpath", first);
+      }
+      source.run("call", "mark", "ann").exits(0);
+      beforeUpgrade = Instant.now();
+      source.down();
+      source.up("--service=Impl", "--classpath", second).run("call", "gild", "ann").exits(0);
+      archiving.signal("CONT");
+      awaitArchived(archiving);
+    }
+
+    target.up("--service=Impl", "--classpath", first);
+    target.run("restore", "--from", backup).refuses(2, "gild");
+    target.run("restore", "--from", backup, "--at", beforeUpgrade).exits(0);
+    assertTrue(target.run("export").exits(0).contains("\"value\":\"AA==\""));
+  }
+
+  @Test
+  void aDiskThatTakesNoMoreIsAFailureAndLeavesTheLastBackup() throws Exception {
+    source.up().run("call", "append", "ann", "kept").exits(0);
+    source.run("backup", "--to", backup).exits(0);
+    source.run("call", "append", "ann", "later").exits(0);
+    for (int partition = 0; partition < 2; partition++) {
+      Files.createSymbolicLink(
+          backup.resolve("incoming/draft-" + partition), Path.of("/dev/full"));
+    }
+
+    source.run("backup", "--to", backup).refuses(1, "No space left");
+    target.up().run("restore", "--from", backup).exits(0);
+    assertEquals(List.of("kept"), target.inbox("ann"));
+  }
+
+  @Test
   void anArchiveNeedsTheServiceThatWroteWhatIsRestored() throws Exception {
     Path first = Run.compile(scratch, SERVICE.replace("METHOD", ""));
     Path second =
@@ -90,8 +146,6 @@ class BackupHistoryTest {
     try (Run archiving = archive()) {
       source.run("call", "mark", "ann").exits(0);
       beforeUpgrade = Instant.now();
-      // An entry that the archive gets only after the upgrade counts as the new version's.
-      awaitArchived(archiving);
       source.down();
       source.up("--service=Impl", "--classpath", second).run("call", "gild", "ann").exits(0);
       awaitArchived(archiving);

@@ -98,6 +98,11 @@ record Run(Process process, Path out, Path err) implements AutoCloseable {
     return this;
   }
 
+  void signal(String name) throws IOException, InterruptedException {
+    String kill = "kill -" + name + " " + process.pid();
+    assertEquals(0, new ProcessBuilder("bash", "-c", kill).start().waitFor());
+  }
+
   private String output() throws IOException {
     return Files.readString(err) + Files.readString(out);
   }

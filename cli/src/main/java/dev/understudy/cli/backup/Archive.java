@@ -43,7 +43,7 @@ final class Archive {
    *
    * @param afterMillis by its clock, none of the writes had been acknowledged before this
    * @param byMillis by its clock, all had been logged by this
-   * @param schema the service's from here on. In the file it is empty unless it has changed.
+   * @param schema one that covers the run. In the file it is empty if it is the last run's.
    */
   record Arrival(long afterMillis, long byMillis, byte[] schema) {}
 

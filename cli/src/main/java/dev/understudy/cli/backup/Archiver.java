@@ -197,13 +197,13 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
 
   /** After a failed write, the end stays where it was. */
   @Override
-  public void onEntries(int partition, Entries run, byte[] enabledSchema) {
+  public void onEntries(int partition, Entries run, byte[] covering) {
     if (failure == null) {
       lineages.get(partition).add(run);
       compare(partition);
     }
     byte[] before = schema;
-    schema = Manifest.newerSchema(before, enabledSchema);
+    schema = covering;
     byte[] block =
         Archive.block(
             new Archive.Run(partition, run),

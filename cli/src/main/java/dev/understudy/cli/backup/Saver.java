@@ -52,6 +52,7 @@ public final class Saver {
    * @param archiving for how long to go on archiving the log afterwards, if at all
    */
   public Report save(boolean resume, @Nullable Duration archiving) throws IOException {
+    DurableFiles.createDirectories(directory.incoming());
     try (Fetcher fetcher = new Fetcher(partitions, directory.incoming(), atOnce, sweep)) {
       Predecessor predecessor = new Predecessor(partitions, directory, sweep);
       boolean resumed = resume && DurableFiles.exists(directory.unfinished());

@@ -223,7 +223,7 @@ public final class Node {
       parts.clock().onTick(options.timing().tickNanos());
       replicas = new Replicas(parts, bootNanos, version, provenBoots, this::onRouteChanged);
       calls = new Calls(parts, replicas, service.schema(), service.gate(schema, partitions));
-      LogCalls.accept(parts, replicas, service.usesStore(), description, () -> schema);
+      LogCalls.accept(parts, replicas, service, description, () -> schema);
       if (service.usesStore()) {
         RestoreCalls.accept(parts.switchboard(), replicas);
       }

@@ -15,6 +15,9 @@ import dev.understudy.protocol.wire.Hello;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.service.Schemas;
+import dev.understudy.service.Service;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -25,31 +28,35 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
   private static final byte[] EMPTY_READ = RestoreStep.bare(0, 0, false).encode();
 
   private final NodeLog logs;
+  private final byte[] ownSchema;
   private final Replicas replicas;
   private final boolean usesStore;
   private final String description;
   private final Supplier<byte[]> enabledSchema;
+  private byte[] comparedSchema = {};
+  private boolean isAllEnabled;
 
   private LogCalls(
       NodeLog logs,
       Replicas replicas,
-      boolean usesStore,
+      Service service,
       String description,
       Supplier<byte[]> enabledSchema) {
     this.enabledSchema = enabledSchema;
     this.logs = logs;
     this.replicas = replicas;
-    this.usesStore = usesStore;
+    usesStore = service.usesStore();
+    ownSchema = service.schema();
     this.description = description;
   }
 
   public static void accept(
       NodeParts parts,
       Replicas replicas,
-      boolean usesStore,
+      Service service,
       String description,
       Supplier<byte[]> enabledSchema) {
-    LogCalls calls = new LogCalls(parts.log(), replicas, usesStore, description, enabledSchema);
+    LogCalls calls = new LogCalls(parts.log(), replicas, service, description, enabledSchema);
     parts.switchboard().accept(Hello.Purpose.LOGS, LogMessage.CODEC, () -> calls);
   }
 
@@ -118,7 +125,7 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
     } else if (after >= committed) {
       from.send(
           ask.ofPrimary()
-              ? new LogMessage.Found(tag, committed, List.of(), new byte[0])
+              ? found(ask, committed, List.of())
               : new LogMessage.NotNow(tag));
     } else {
       Position end = new Position(committed, log.termAt(committed));
@@ -132,9 +139,27 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
             from.send(
                 kept.isEmpty()
                     ? new LogMessage.NotNow(tag)
-                    : new LogMessage.Found(tag, committed, Entries.of(kept), enabledSchema.get()));
+                    : found(ask, committed, kept));
           });
     }
+  }
+
+  /** A term ends with its primary's process, so it never runs more than that one's code has. */
+  private LogMessage found(LogMessage.Ask ask, long committed, List<Entry> entries) {
+    byte[] enabled = enabledSchema.get();
+    if (!Arrays.equals(enabled, comparedSchema)) {
+      comparedSchema = enabled;
+      isAllEnabled = Schemas.objection(enabled, ownSchema) == null;
+    }
+    Config config = replicas.configOf(ask.partition());
+    boolean covers = isAllEnabled && config != null && config.primary().equals(logs.self());
+    long coveredTerm = covers ? config.term() : 0;
+    return new LogMessage.Found(ask.tag(), committed, Entries.of(entries), enabled, coveredTerm);
+  }
+
+  @Override
+  public void onOpen(Channel<LogMessage> opened, Hello hello) {
+    opened.sendPieces();
   }
 
   @Override

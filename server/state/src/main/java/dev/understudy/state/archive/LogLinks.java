@@ -31,7 +31,8 @@ public final class LogLinks {
     this.switchboard = switchboard;
   }
 
-  /** The question is made from its tag. Without an answer in time, the answer is NotNow. */
+  /** The question is made from its tag. Without an answer in time, the answer is NotNow. Time in
+   * which a long answer is arriving does not count. */
   public void ask(
       Address node,
       LongFunction<LogMessage> question,
@@ -48,29 +49,45 @@ public final class LogLinks {
     private final Channel<LogMessage> channel;
     private final Map<Long, Open> open = new TreeMap<>();
     private long answers;
+    private long pieces;
 
     Link(Address node) {
       this.node = node;
       channel = switchboard.connect(node, Hello.Purpose.LOGS, LogMessage.CODEC, this);
+      channel.receivePieces();
     }
 
     void sendMore() {
       while (open.size() < OPEN_AT_ONCE && !waiting.isEmpty()) {
         Question next = waiting.remove();
-        long tag = next.message.tag();
-        long answersBefore = answers;
-        Timer timer = env.schedule(next.patienceNanos, () -> onOverdue(tag, answersBefore));
-        open.put(tag, new Open(next, timer));
+        await(next);
         channel.send(next.message);
       }
     }
 
-    private void onOverdue(long tag, long answersBefore) {
-      if (answers == answersBefore) {
+    private void await(Question question) {
+      long answersBefore = answers;
+      long piecesBefore = pieces;
+      Timer timer =
+          env.schedule(
+              question.patienceNanos, () -> onOverdue(question, answersBefore, piecesBefore));
+      open.put(question.message.tag(), new Open(question, timer));
+    }
+
+    private void onOverdue(Question question, long answersBefore, long piecesBefore) {
+      if (pieces != piecesBefore) {
+        // Its answer may be the one that is arriving, or behind that.
+        await(question);
+      } else if (answers == answersBefore) {
         end();
       } else {
-        settle(new LogMessage.NotNow(tag));
+        settle(new LogMessage.NotNow(question.message.tag()));
       }
+    }
+
+    @Override
+    public void onPiece() {
+      pieces++;
     }
 
     @Override

@@ -26,9 +26,10 @@ public sealed interface LogMessage {
   /**
    * The next entries, which need not reach the commit point.
    *
-   * @param schema the enabled one, which covers them. It is empty if there are none.
+   * @param schema the enabled one, which covers them
+   * @param coveredTerm the schema also covers all that will ever be logged through this term
    */
-  record Found(long tag, long committedIndex, List<Entries> runs, byte[] schema)
+  record Found(long tag, long committedIndex, List<Entries> runs, byte[] schema, long coveredTerm)
       implements LogMessage {
     @Override
     public String toString() {

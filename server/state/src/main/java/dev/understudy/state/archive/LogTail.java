@@ -6,6 +6,8 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.machine.Position;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -15,8 +17,10 @@ import java.util.function.Consumer;
 public final class LogTail {
   private static final long BUSY_PAUSE_NANOS = 200_000_000;
   private static final long IDLE_PAUSE_NANOS = 1_000_000_000;
-  private static final long PATIENCE_NANOS = 1_000_000_000;
-  private static final long MOST_PATIENCE_NANOS = 30_000_000_000L;
+  private static final long ROUTE_PAUSE_NANOS = 1_000_000_000;
+
+  /** Giving up closes a link that other partitions share, with all that is on its way there. */
+  private static final long PATIENCE_NANOS = 10_000_000_000L;
 
   private final Environment env;
   private final LogLinks links;
@@ -62,9 +66,12 @@ public final class LogTail {
 
   private final class Cursor {
     private final int partition;
+
+    /** By term, the first schema that was known to cover every entry through that term. */
+    private final TreeMap<Long, byte[]> covers = new TreeMap<>();
+
     private Position at;
     private List<Address> members = List.of();
-    private long patienceNanos = PATIENCE_NANOS;
 
     /** Counts the questions that are settled or withdrawn. Only the next one's answer is used. */
     private long settled;
@@ -84,9 +91,6 @@ public final class LogTail {
     }
 
     private void onLocated(List<Address> found) {
-      if (!found.equals(members)) {
-        patienceNanos = PATIENCE_NANOS;
-      }
       members = found;
       if (found.isEmpty()) {
         retry();
@@ -95,10 +99,10 @@ public final class LogTail {
       }
     }
 
-    /** Patience that has grown for a slow link must not be spent on a node that is replaced. */
+    /** The patience that a slow link needs must not be spent on a node that is replaced. */
     private void watchRoute(long question, int member) {
       env.schedule(
-          2 * PATIENCE_NANOS,
+          ROUTE_PAUSE_NANOS,
           () -> {
             if (settled == question) {
               listener.locate(partition, found -> onRouteWhileWaiting(question, member, found));
@@ -126,21 +130,17 @@ public final class LogTail {
     /** A primary that has just had a full copy lacks older entries, which another may have. */
     private void ask(int member, boolean goneSoFar) {
       long askedMillis = env.wallMillis();
-      long askedNanos = env.nanos();
       long question = settled;
       watchRoute(question, member);
       links.ask(
           members.get(member),
           tag -> new LogMessage.Ask(tag, partition, at, member == 0),
-          patienceNanos,
+          PATIENCE_NANOS,
           answer -> {
             if (settled != question) {
               return;
             }
             settled++;
-            // Without this, a slow link would never carry a large entry.
-            long wanted = Math.max(patienceNanos / 2, 2 * (env.nanos() - askedNanos));
-            patienceNanos = Math.max(PATIENCE_NANOS, Math.min(MOST_PATIENCE_NANOS, wanted));
             boolean gone = goneSoFar && answer instanceof LogMessage.Gone;
             if (answer instanceof LogMessage.Found found) {
               onFound(found, member == 0, askedMillis);
@@ -158,10 +158,14 @@ public final class LogTail {
     }
 
     private void onFound(LogMessage.Found found, boolean fromPrimary, long askedMillis) {
+      covers.putIfAbsent(found.coveredTerm(), found.schema());
       for (Entries run : found.runs()) {
         at = new Position(run.lastIndex(), run.term());
-        listener.onEntries(partition, run, found.schema());
+        // The service may have been upgraded since the run was logged.
+        Map.Entry<Long, byte[]> cover = covers.ceilingEntry(run.term());
+        listener.onEntries(partition, run, cover == null ? found.schema() : cover.getValue());
       }
+      covers.headMap(at.term()).clear();
       if (fromPrimary && (goalIndex == Long.MAX_VALUE || at.index() >= found.committedIndex())) {
         goalIndex = found.committedIndex();
         goalMillis = askedMillis;
