@@ -86,8 +86,8 @@ final class Predecessor {
   private boolean requireHeld(int partition, Position end) {
     if (!partitions.trace(partition, end).holds()) {
       throw new Failure(
-          ("partition %d has lost entries, as after `recover`, and the backup in %s may be their"
-                  + " only copy. It was left as it is. Back up into another directory, or move this"
+          ("partition %d has lost entries, as after `recover`, or has restarted too often since to"
+                  + " tell. The backup in %s may be their only copy. It was left as it is. Back up into another directory, or move this"
                   + " one aside.")
               .formatted(partition, directory.path()));
     }

@@ -47,21 +47,19 @@ public record Config(
    * @param floor every member has synced the log through it, so every later term contains it
    * @param vouchers formers that may have acknowledged writes above the floor. A takeover that no
    *     sure member answers must hear them all, but their answers alone never suffice.
-   * @param doubtedOpenings the first entries of the latest terms that began on doubted logs, or on
-   *     that of a primary which had restarted
    * @param gaps where managers that had lost their memory went on from an earlier configuration
    * @param writtenOff voters without whose logs a term may have begun on doubted ones
    */
   public record Evidence(
       EntryId floor,
       List<Integer> vouchers,
-      List<EntryId> doubtedOpenings,
+      Openings openings,
       List<Gap> gaps,
       List<WrittenOff> writtenOff) {
     public static final Evidence NONE = new Evidence(EntryId.START, List.of(), List.of());
 
     public Evidence(EntryId floor, List<Integer> vouchers, List<EntryId> doubtedOpenings) {
-      this(floor, vouchers, doubtedOpenings, List.of(), List.of());
+      this(floor, vouchers, Openings.ofDoubted(doubtedOpenings), List.of(), List.of());
     }
 
     public boolean isWrittenOff(int node) {
@@ -177,16 +175,12 @@ public record Config(
     return count;
   }
 
-  /**
-   * Whether a log has committed entries that this history has lost, unasked. Every entry from a
-   * term's opening on is of that term or a later one.
-   */
+  /** Whether a log has committed entries that this history has lost, unasked. */
   public boolean hasLostWritesOf(LogSummary log, long commitIndex) {
     long index = Math.max(log.baseIndex(), Math.min(commitIndex, log.lastIndex()));
     long committedTerm = log.termAt(index);
     return committedTerm >= forcedAt
-        && evidence.doubtedOpenings().stream()
-            .anyMatch(opening -> opening.index() <= index && opening.term() > committedTerm);
+        && evidence.openings().exclude(new EntryId(committedTerm, index));
   }
 
   /**
@@ -197,7 +191,7 @@ public record Config(
     return log.lastTerm() >= forcedAt
         && evidence.writtenOff().stream()
             .filter(each -> each.node() == node)
-            .flatMap(each -> evidence.doubtedOpenings().stream().filter(each::precedes))
+            .flatMap(each -> evidence.openings().doubted().stream().filter(each::precedes))
             .anyMatch(
                 opening -> opening.index() <= log.lastIndex() && opening.term() > log.lastTerm());
   }

@@ -50,7 +50,7 @@ public record Proposal(
    *
    * @param floor the later of the primary's commit point and its opening entry
    * @param filling those of them that lack the state
-   * @param doubtedOpenings see {@link Config.Evidence}
+   * @param openings those that the managers have yet to record
    */
-  public record Basis(EntryId floor, List<Integer> filling, List<EntryId> doubtedOpenings) {}
+  public record Basis(EntryId floor, List<Integer> filling, Openings openings) {}
 }

@@ -24,6 +24,16 @@ class TracedPositionTest {
   @ParameterizedTest
   @CsvSource({"true, true", "false, true", "true, false", "false, false"})
   void anEntryBeforeTheLogIsHeldUnlessEverythingWentBackToImages(boolean cold, boolean restored) {
+    assertEquals(!restored, isHeldAfter(cold, restored, 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true, 40", "false, true, 12", "true, false, 20"})
+  void laterRestartsHideNoLoss(boolean cold, boolean restored, int restarts) {
+    assertEquals(!restored, isHeldAfter(cold, restored, restarts));
+  }
+
+  private static boolean isHeldAfter(boolean cold, boolean restored, int restarts) {
     try (Story story = Story.withSmallLog(1, "disk", "4KB")) {
       List<Host> hosts =
           Stream.concat(story.cluster.managers.stream(), story.cluster.nodes.stream()).toList();
@@ -42,9 +52,14 @@ class TracedPositionTest {
 
       hosts.forEach(Host::release);
       append(story, 400);
+      for (int restart = 0; restart < restarts; restart++) {
+        stop(story, hosts, cold);
+        hosts.forEach(Host::release);
+        append(story, 1);
+        story.run(ofSeconds(3));
+      }
       story.run(ofSeconds(5));
-
-      assertEquals(!restored, holds(story, saved));
+      return holds(story, saved);
     }
   }
 

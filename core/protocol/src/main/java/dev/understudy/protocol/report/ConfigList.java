@@ -4,6 +4,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Openings;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
@@ -29,6 +30,8 @@ public final class ConfigList {
   private static final int UNUSUAL = 2;
   private static final int HAS_GAPS = 4;
   private static final int HAS_WRITTEN_OFF = 8;
+  private static final int HAS_RESTARTS = 16;
+  private static final Codec<Restarts> RESTARTS = Records.codec(Restarts.class);
   private static final Codec<Config.WrittenOff> WRITTEN_OFF =
       Records.codec(Config.WrittenOff.class);
   private static final Codec<Config.Gap> GAP = Records.codec(Config.Gap.class);
@@ -52,7 +55,7 @@ public final class ConfigList {
           config.learners(),
           config.filling(),
           config.dismissed(),
-          config.evidence().doubtedOpenings(),
+          config.evidence().openings().doubted(),
           config.successor(),
           config.solo(),
           config.forcedAt());
@@ -67,6 +70,11 @@ public final class ConfigList {
           && solo == Config.Solo.FORBIDDEN
           && forcedAt == 0;
     }
+  }
+
+  /** The rest of {@link Openings}, which the first format lacks. */
+  private record Restarts(List<EntryId> openings, long forgottenTerm) {
+    static final Restarts NONE = new Restarts(List.of(), 0);
   }
 
   private ConfigList() {}
@@ -101,11 +109,14 @@ public final class ConfigList {
       Rarities rarities = Rarities.of(config);
       List<Config.Gap> gaps = config.evidence().gaps();
       List<Config.WrittenOff> writtenOff = config.evidence().writtenOff();
+      Openings openings = config.evidence().openings();
+      boolean hasRestarts = !openings.restarted().isEmpty() || openings.forgottenTerm() != 0;
       out.putByte(
           (config.released() ? RELEASED : 0)
               | (rarities.isNone() ? 0 : UNUSUAL)
               | (gaps.isEmpty() ? 0 : HAS_GAPS)
-              | (writtenOff.isEmpty() ? 0 : HAS_WRITTEN_OFF));
+              | (writtenOff.isEmpty() ? 0 : HAS_WRITTEN_OFF)
+ | (hasRestarts ? HAS_RESTARTS : 0));
       if (!rarities.isNone()) {
         RARITIES.encode(rarities, out);
       }
@@ -116,6 +127,9 @@ public final class ConfigList {
       if (!writtenOff.isEmpty()) {
         out.putVar(writtenOff.size());
         writtenOff.forEach(each -> WRITTEN_OFF.encode(each, out));
+      }
+      if (hasRestarts) {
+        RESTARTS.encode(new Restarts(openings.restarted(), openings.forgottenTerm()), out);
       }
     }
   }
@@ -162,6 +176,11 @@ public final class ConfigList {
     List<Config.Gap> gaps = (flags & HAS_GAPS) == 0 ? List.of() : list(in, () -> GAP.decode(in));
     List<Config.WrittenOff> writtenOff =
         (flags & HAS_WRITTEN_OFF) == 0 ? List.of() : list(in, () -> WRITTEN_OFF.decode(in));
+    Restarts restarts = (flags & HAS_RESTARTS) == 0 ? Restarts.NONE : RESTARTS.decode(in);
+    Openings openings =
+        (flags & (UNUSUAL | HAS_RESTARTS)) == 0
+            ? Openings.NONE
+            : new Openings(rare.doubtedOpenings, restarts.openings, restarts.forgottenTerm);
     return new Config(
         head.partition,
         head.version,
@@ -172,7 +191,7 @@ public final class ConfigList {
         head.formers,
         rare.filling,
         rare.dismissed,
-        new Config.Evidence(floor, vouchers, rare.doubtedOpenings, gaps, writtenOff),
+        new Config.Evidence(floor, vouchers, openings, gaps, writtenOff),
         (flags & RELEASED) != 0,
         rare.successor,
         rare.solo,

@@ -7,11 +7,13 @@ import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Invariant;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Openings;
 import dev.understudy.protocol.Proposal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -24,8 +26,6 @@ final class Draft {
    * state, while a spreading failure adds one stand-in after another.
    */
   private static final int MAX_FORMERS = 32;
-
-  private static final int MAX_DOUBTED_OPENINGS = 8;
 
   final int partition;
   final Config base;
@@ -45,7 +45,7 @@ final class Draft {
   private final List<Integer> vouchers;
   private final List<Member> displaced;
   private final List<Integer> lost = new ArrayList<>(0);
-  private List<EntryId> doubtedOpenings;
+  private Openings openings;
   private List<Config.Gap> gaps;
   private List<Config.WrittenOff> writtenOff;
   private EntryId floor;
@@ -65,7 +65,7 @@ final class Draft {
     filling = new ArrayList<>(base.filling());
     dismissed = new ArrayList<>(base.dismissed());
     vouchers = new ArrayList<>(base.evidence().vouchers());
-    doubtedOpenings = base.evidence().doubtedOpenings();
+    openings = base.evidence().openings();
     gaps = base.evidence().gaps();
     writtenOff = base.evidence().writtenOff();
     floor = base.evidence().floor();
@@ -173,19 +173,12 @@ final class Draft {
       }
     }
     floor = basis.floor();
-    if (!basis.doubtedOpenings().isEmpty()) {
-      List<EntryId> all =
-          Stream.concat(doubtedOpenings.stream(), basis.doubtedOpenings().stream())
-              .distinct()
-              .toList();
-      doubtedOpenings =
-          List.copyOf(all.subList(Math.max(0, all.size() - MAX_DOUBTED_OPENINGS), all.size()));
-    }
+    openings = openings.with(basis.openings());
     if (!writtenOff.isEmpty()) {
       writtenOff =
           writtenOff.stream()
               .filter(each -> members.stream().noneMatch(each::isOf))
-              .filter(each -> doubtedOpenings.stream().anyMatch(each::precedes))
+              .filter(each -> openings.doubted().stream().anyMatch(each::precedes))
               .toList();
     }
     if (solo != Config.Solo.PLANNED) {
@@ -223,7 +216,10 @@ final class Draft {
   /** Leaves no member sure but the last primary, which alone knew what its term had come to. */
   void doubtBackups() {
     if (!forced) {
-      members.replaceAll(each -> each.node() == base.primary().node() ? each : each.asDoubted());
+      UnaryOperator<Member> doubt =
+          each -> each.node() == base.primary().node() || each.isLost() ? each : each.asDoubted();
+      members.replaceAll(doubt);
+      displaced.replaceAll(doubt);
     }
   }
 
@@ -372,7 +368,7 @@ final class Draft {
         List.copyOf(formers),
         List.copyOf(filling),
         List.copyOf(dismissed),
-        new Config.Evidence(floor, List.copyOf(vouchers), doubtedOpenings, gaps, writtenOff),
+        new Config.Evidence(floor, List.copyOf(vouchers), openings, gaps, writtenOff),
         released,
         successor,
         solo,

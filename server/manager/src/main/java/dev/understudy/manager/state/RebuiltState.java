@@ -139,7 +139,7 @@ public final class RebuiltState {
     return new Config.Evidence(
         last.evidence().floor(),
         vouchers,
-        last.evidence().doubtedOpenings(),
+        last.evidence().openings(),
         gaps,
         last.evidence().writtenOff());
   }

@@ -22,6 +22,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Openings;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.Event;
@@ -135,7 +136,7 @@ class DecisionsTest {
               version,
               Proposal.Kind.MEMBERS,
               lives,
-              new Proposal.Basis(FLOOR, List.of(), List.of())));
+              new Proposal.Basis(FLOOR, List.of(), Openings.NONE)));
       assertEquals(decision, table.decide());
       assertTrue(table.state.config(0).version() > version, "a refusal must be final too");
     }
@@ -172,7 +173,7 @@ class DecisionsTest {
       table.propose(
           Proposal.Kind.MEMBERS,
           List.of(firstLife(0), firstLife(3)),
-          new Proposal.Basis(FLOOR, List.of(), List.of()));
+          new Proposal.Basis(FLOOR, List.of(), Openings.NONE));
       assertEquals("0 leads [0, 3], vouchers [1, 2], floor 10", table.decide());
       for (int former = 1; former <= 2; former++) {
         table.fleet.judge(table.fleet.view(former), Health.UP, Event.Kind.NODE_BACK, "is back");

@@ -363,7 +363,7 @@ final class Primary implements Role {
     // The record of a clean stop is a proof, but an image of everything carries it too.
     boolean restarted = replica.isMember() && !config.members().contains(replica.node.self);
     if (evidence == Standing.DOUBTED || restarted) {
-      proposer.onDoubtedOpening();
+      proposer.reportOpening(evidence);
     }
     followers.forEach(Follower::align);
     writes.onLeading();

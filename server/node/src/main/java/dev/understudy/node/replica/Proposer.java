@@ -4,6 +4,8 @@ import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Openings;
+import dev.understudy.protocol.Standing;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Proposal.Kind;
 import java.util.ArrayList;
@@ -39,7 +41,7 @@ final class Proposer {
   /** Drops asked for while short of a machine. The next candidate may be as slow, or the same. */
   private int fruitlessDrops;
 
-  private List<EntryId> doubtedOpenings = List.of();
+  private Openings unreported = Openings.NONE;
 
   Proposer(Primary primary) {
     this.primary = primary;
@@ -50,8 +52,8 @@ final class Proposer {
   void onConfigured() {
     Proposal settled = outstanding;
     outstanding = null;
-    if (replica.config().evidence().doubtedOpenings().containsAll(doubtedOpenings)) {
-      doubtedOpenings = List.of();
+    if (replica.config().evidence().openings().containsAll(unreported)) {
+      unreported = Openings.NONE;
     }
     if (settled != null) {
       previous = settled;
@@ -67,7 +69,7 @@ final class Proposer {
    * writes that it lacks. Terms since the floor may have begun likewise, and ended before they
    * could say so.
    */
-  void onDoubtedOpening() {
+  void reportOpening(Standing evidence) {
     long floorTerm = replica.config().evidence().floor().term();
     List<EntryId> openings =
         replica.log.summary().runs().stream()
@@ -75,13 +77,15 @@ final class Proposer {
             .filter(run -> run.term() > floorTerm)
             .map(run -> new EntryId(run.term(), run.firstIndex()))
             .toList();
-    doubtedOpenings =
+    List<EntryId> latest =
         openings.subList(Math.max(0, openings.size() - MAX_OPENINGS), openings.size());
+    unreported =
+        evidence == Standing.DOUBTED ? Openings.ofDoubted(latest) : Openings.ofRestarted(latest);
   }
 
   /** Whether the managers know all that this term has to tell them of its start. */
   boolean hasNothingToReport() {
-    return doubtedOpenings.isEmpty();
+    return unreported.isEmpty();
   }
 
   /** The life on that node that the outstanding proposal would make a member. */
@@ -194,7 +198,7 @@ final class Proposer {
         filled
             || !members.equals(config.members())
             || !config.evidence().vouchers().isEmpty()
-            || !doubtedOpenings.isEmpty()
+            || !unreported.isEmpty()
             || (config.solo() == Config.Solo.OFFERED && !Member.spanTwoMachines(members));
     if (!news || isPaused(Kind.MEMBERS, members)) {
       return;
@@ -205,7 +209,7 @@ final class Proposer {
             config.version(),
             Kind.MEMBERS,
             members,
-            new Proposal.Basis(floor, filling, doubtedOpenings));
+            new Proposal.Basis(floor, filling, unreported));
     // Commits already wait for a candidate, so its admission is not put off.
     boolean admits = members.stream().anyMatch(member -> config.member(member.node()) == null);
     if (!admits && outstanding.isRoutineFor(config)) {

@@ -456,7 +456,7 @@ final class Replica {
       sources.add(config.primary().node());
     }
     // Only a term that began on doubted logs can have left a former with another history.
-    if (member && config.evidence().doubtedOpenings().isEmpty()) {
+    if (member && config.evidence().openings().doubted().isEmpty()) {
       config.formers().stream()
           .filter(former -> !former.isLost() && !config.filling().contains(former.node()))
           .forEach(former -> sources.add(former.node()));

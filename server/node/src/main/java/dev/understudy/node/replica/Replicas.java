@@ -287,7 +287,7 @@ public final class Replicas implements Links.Listener {
     if (holdsForgottenHistory(config)) {
       onDiverged(config.partition(), true);
       return;
-    } else if (config.evidence().doubtedOpenings().isEmpty() && diverged.isEmpty()) {
+    } else if (config.evidence().openings().isEmpty() && diverged.isEmpty()) {
       return;
     }
     PartitionLog log = parts.log().partition(config.partition());

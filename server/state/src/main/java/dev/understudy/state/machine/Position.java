@@ -2,6 +2,7 @@ package dev.understudy.state.machine;
 
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.EntryId;
 
 /** The entry that a state has applied last. */
 public record Position(long index, long term) {
@@ -23,7 +24,6 @@ public record Position(long index, long term) {
     return index == 0
         || log.termAt(log.baseIndex()) == term
         || (config.forcedAt() <= term
-            && config.evidence().doubtedOpenings().stream()
-                .noneMatch(opening -> opening.index() <= index && opening.term() > term));
+            && !config.evidence().openings().mayExclude(new EntryId(term, index)));
   }
 }
