@@ -10,4 +10,4 @@
 
 **Cost.** If a link dies silently and its node stays the primary, the archive dials again after 10 s instead of 1 s.
 
-**Test.** `SlowArchiveTest`.
+**Test.** `ArchiveTest`.

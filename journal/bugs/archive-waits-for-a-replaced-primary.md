@@ -6,4 +6,6 @@
 
 **Fix.** While a question is open, the route is looked up every 2 s, and the question is withdrawn if its node has lost the role. Less patience would have starved slow links again.
 
+Patience has since become [a constant](archive-drops-what-is-arriving.md).
+
 **Test.** `LogTailTest`.

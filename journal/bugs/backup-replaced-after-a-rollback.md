@@ -6,8 +6,8 @@
 
 **Fix.** The opening of every term is recorded whose evidence is doubted or whose primary has restarted since it was named. The managers' leap cannot stand in for it, since the lost writes may be of the image's own term.
 
-**What is left.** A configuration keeps eight openings, so a backup that is older than eight such restarts is replaced unchecked.
+**What is left.** Later restarts could hide the opening: see [that bug](restarts-push-out-openings.md).
 
-**Cost.** Each such opening adds about 12 bytes to a configuration. A partition that has one takes full copies only from its members.
+**Cost.** Each such opening adds about 12 bytes to a configuration.
 
 **Test.** `TracedPositionTest`.

@@ -92,7 +92,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     }
   }
 
-  /** Whether some partition has given up entries that are in the archive. */
+  /** Whether some partition has given up entries since the archive began. */
   boolean hasForked() {
     return hasForked;
   }
@@ -233,7 +233,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     String why =
         switch (cause) {
           case TRIMMED -> " has dropped entries that were not yet archived";
-          case FORKED -> " has lost entries that were archived";
+          case FORKED -> " has given up entries, as after `recover`";
         };
     hasForked |= cause == LogTail.Break.FORKED;
     failure = new Failure("partition " + partition + why);

@@ -27,13 +27,15 @@ final class DataDirectory implements Storage {
   private static final int TRANSFER_BYTES = 1 << 20;
 
   private final Path path;
+  private final Object fileKey;
   private final FileChannel lock;
   private final TreeMap<String, Long> filesAtStart = new TreeMap<>();
   private final Set<FileChannel> openFiles = ConcurrentHashMap.newKeySet();
   private volatile boolean takesDirectWrites;
 
-  private DataDirectory(Path path, FileChannel lock) throws IOException {
+  private DataDirectory(Path path, Object fileKey, FileChannel lock) throws IOException {
     this.path = path;
+    this.fileKey = fileKey;
     this.lock = lock;
     try (var files = Files.newDirectoryStream(path)) {
       for (Path file : files) {
@@ -52,17 +54,37 @@ final class DataDirectory implements Storage {
   static DataDirectory lock(Path path) {
     try {
       DurableFiles.createDirectories(path);
+      Object fileKey = fileKeyOf(path);
       FileChannel lock = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
       if (lock.tryLock() == null) {
         lock.close();
         throw new SetupException("the data directory " + path + " is in use by another process");
       }
-      return new DataDirectory(path, lock);
+      return new DataDirectory(path, fileKey, lock);
     } catch (OverlappingFileLockException held) {
       throw new SetupException("the data directory " + path + " is in use by this process", held);
     } catch (IOException failure) {
       throw new SetupException("cannot use " + path + " as a data directory: " + failure, failure);
     }
+  }
+
+  private static Object fileKeyOf(Path path) throws IOException {
+    return Files.getAttribute(path, "fileKey");
+  }
+
+  /** Halts if the path has come to lead elsewhere. What is there was neither locked nor read. */
+  void requireInPlace() throws IOException {
+    if (!fileKeyOf(path).equals(fileKey)) {
+      throw new Halt(
+          path
+              + " is no longer the directory that this process started on, as when a volume is"
+              + " mounted late. Start it again.");
+    }
+  }
+
+  private Path resolve(String name) throws IOException {
+    requireInPlace();
+    return path.resolve(name);
   }
 
   @Override
@@ -72,17 +94,17 @@ final class DataDirectory implements Storage {
 
   @Override
   public Handle open(String name) throws IOException {
-    return new OpenFile(track(FileChannel.open(path.resolve(name), CREATE, READ, WRITE)));
+    return new OpenFile(track(FileChannel.open(resolve(name), CREATE, READ, WRITE)));
   }
 
   @Override
   public Handle openSequential(String name) throws IOException {
     // A refusal is not remembered, as a full disk gives one too.
-    if (!takesDirectWrites && !DirectFile.worksAt(path.resolve(PROBE))) {
+    if (!takesDirectWrites && !DirectFile.worksAt(resolve(PROBE))) {
       return open(name);
     }
     takesDirectWrites = true;
-    return new DirectFile(track(DirectFile.open(path.resolve(name))));
+    return new DirectFile(track(DirectFile.open(resolve(name))));
   }
 
   private FileChannel track(FileChannel channel) {
@@ -93,16 +115,17 @@ final class DataDirectory implements Storage {
 
   @Override
   public void rename(String from, String to) throws IOException {
-    Files.move(path.resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Override
   public void delete(String name) throws IOException {
-    Files.deleteIfExists(path.resolve(name));
+    Files.deleteIfExists(resolve(name));
   }
 
   @Override
   public void syncDirectory() throws IOException {
+    requireInPlace();
     DurableFiles.sync(path);
   }
 

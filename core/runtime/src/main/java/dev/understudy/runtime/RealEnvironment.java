@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * #call}; the methods of {@link Environment}, other than the clocks, are for the loop's own thread.
  */
 public final class RealEnvironment implements Environment, Executor, AutoCloseable {
+  private static final long WATCH_PAUSE_NANOS = 100_000_000;
+
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   final Loop loop;
   private final NettyNetwork network;
@@ -39,6 +42,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   private final String name;
   private final List<Worker> workers = new CopyOnWriteArrayList<>();
   private final ExecutorService bulkWorker;
+  private final ExecutorService watcher;
 
   private RealEnvironment(RuntimeOptions options, @Nullable Storage storage) {
     loop = new Loop(options.name(), options.onFatal());
@@ -47,6 +51,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     bootMemory = openBootMemory(options);
     name = options.name();
     bulkWorker = loop.newHelper("copies");
+    watcher = loop.newHelper("directory");
   }
 
   private MappedMemory openBootMemory(RuntimeOptions options) {
@@ -81,8 +86,25 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
       Ports.requireFree(options.security().bindable(listen));
     }
     Path directory = options.directory();
-    return new RealEnvironment(
-        options, directory == null ? null : wrapper.apply(DataDirectory.lock(directory)));
+    if (directory == null) {
+      return new RealEnvironment(options, null);
+    }
+    DataDirectory locked = DataDirectory.lock(directory);
+    RealEnvironment env = new RealEnvironment(options, wrapper.apply(locked));
+    env.watcher.execute(() -> env.loop.guard(() -> watch(locked)));
+    return env;
+  }
+
+  /** A disk store opens its files by path, without asking the directory. */
+  private static void watch(DataDirectory directory) {
+    while (!Thread.currentThread().isInterrupted()) {
+      try {
+        directory.requireInPlace();
+      } catch (IOException unknown) {
+        // Nothing can be written to a directory that cannot be looked at.
+      }
+      LockSupport.parkNanos(WATCH_PAUSE_NANOS);
+    }
   }
 
   /** Runs a task on the loop. Safe from any thread; a stopped loop drops it. */
@@ -220,6 +242,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     loop.close();
     workers.forEach(Worker::shutdown);
     bulkWorker.shutdown();
+    watcher.shutdownNow();
     network.close();
     bootMemory.close();
     if (disk != null) {

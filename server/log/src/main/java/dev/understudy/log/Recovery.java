@@ -20,6 +20,7 @@ final class Recovery {
   private final TreeMap<String, Long> files;
   private final ArrayDeque<String> unread = new ArrayDeque<>();
   private @Nullable Identity identity;
+  private @Nullable IOException identityFailure;
   private byte[] buffer = new byte[0];
 
   /**
@@ -52,13 +53,18 @@ final class Recovery {
   void start() {
     if (files.containsKey(Identity.FILE)) {
       DiskFile file = env.disk().open(Identity.FILE, Disk.Lane.BULK);
-      file.read(0, Identity.MAX_BYTES, this::onIdentity, failure -> halt(Identity.FILE, failure));
+      file.read(0, Identity.MAX_BYTES, this::onIdentity, this::onIdentityUnread);
       file.close();
     } else if (files.keySet().stream().anyMatch(name -> name.matches("(raft|manager).*"))) {
       refuse("it belongs to a manager");
     } else {
       env.atEndOfTurn(() -> readNext(new Scan(0)));
     }
+  }
+
+  private void onIdentityUnread(IOException failure) {
+    identityFailure = failure;
+    readNext(new Scan(0));
   }
 
   private void onIdentity(byte[] bytes) {
@@ -124,6 +130,13 @@ final class Recovery {
     if (manifest != null && !isOurs(manifest.self().node())) {
       return;
     }
+    if (scan.lastSegment == 0 && scan.sawAnotherLog) {
+      refuse(
+          ("its file '%s' belongs to another log than the one that is here. Delete that file, and"
+                  + " it is restored from this log")
+              .formatted(Identity.FILE));
+      return;
+    }
     int promised = identity == null ? 0 : identity.newestSegment();
     // The identity file follows the first batch, so without either nothing was ever stored.
     boolean formatted = files.containsKey(Identity.FILE) || scan.lastSegment > 0;
@@ -131,8 +144,12 @@ final class Recovery {
     boolean damaged = scan.sawNewDamage() || (identity == null && files.containsKey(Identity.FILE));
     boolean lostUnknown =
         formatted && (scan.lostTrack || scan.lastSegment < promised || (damaged && scan.badTail));
+    // A failed read shows nothing about what is stored, so it must not count as a loss.
+    if (identityFailure != null && (lostUnknown || scan.sawNewDamage())) {
+      halt(Identity.FILE, identityFailure);
+      return;
+    }
     for (SegmentLoad.Unread place : scan.failedReads) {
-      // A failed read shows nothing about what is stored, so it must not count as a loss.
       if (identity == null || lostUnknown || !isDispensable(place, scan)) {
         halt(place.file(), place.cause());
         return;
@@ -143,6 +160,9 @@ final class Recovery {
           Environment.Level.WARN,
           "cannot read '%s' at byte %d (%s); partitions that need it take a peer's state"
               .formatted(place.file(), place.offset(), place.cause().getMessage()));
+    }
+    if (identityFailure != null) {
+      env.log(Environment.Level.WARN, "cannot read the identity file; restoring it from the log");
     }
     long cluster = manifest == null ? 0 : manifest.cluster();
     if (cluster == 0 && identity != null) {

@@ -25,6 +25,9 @@ final class Scan {
   /** Whether one came before the salt was known, and had no first batch to take it from. */
   boolean skippedASegment;
 
+  /** Whether a segment begins with an intact batch of another salt. */
+  boolean sawAnotherLog;
+
   long sequence;
   long position;
   @Nullable Manifest manifest;
@@ -75,13 +78,15 @@ final class Scan {
     segment.start = segments.isEmpty() ? 0 : segments.get(segments.size() - 1).end();
     segment.inherited = true;
     segments.add(segment);
-    if (salt == 0) {
+    if (salt == 0 || lastSegment == 0) {
       Batch first = Batch.at(bytes, 0, length, number);
-      if (first == null) {
+      if (first != null) {
+        salt = salt == 0 ? first.salt() : salt;
+        sawAnotherLog |= first.salt() != salt;
+      } else if (salt == 0) {
         skippedASegment = true;
         return;
       }
-      salt = first.salt();
     }
     Batch last = null;
     Batch batch = Batch.next(bytes, 0, length, number, salt);

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.protocol.Member;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,24 @@ class FailedReadsTest {
     host.drive.failReads(host.segments().get(0)::equals);
     host.machine.kill();
     assertEquals(null, host.tryOpening(Host.NODE));
+  }
+
+  @Test
+  void anIdentityThatCannotBeReadIsRestoredFromAWholeLog() {
+    Member before = host.log().self();
+    host.machine.kill();
+    host.drive.failSector(Identity.FILE, 0);
+    assertEquals(null, host.tryOpening(Host.NODE));
+    assertTrue(host.log().self().sameDisk(before));
+    assertEquals(200, host.verify(1));
+  }
+
+  @Test
+  void besideDamageItStopsTheNode() {
+    host.machine.kill();
+    host.drive.failSector(Identity.FILE, 0);
+    host.drive.flipBit(host.segments().get(0), 1000);
+    assertTrue(String.valueOf(host.tryOpening(Host.NODE)).contains("cannot read 'identity'"));
   }
 
   private void restartWithABadSectorIn(String segment) {

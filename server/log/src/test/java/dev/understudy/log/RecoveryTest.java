@@ -179,6 +179,17 @@ class RecoveryTest {
     assertEquals(2, host.verify(1));
   }
 
+  @Test
+  void aLogIsNotGivenUpOnTheWordOfAnotherLogsIdentity() {
+    writeRounds(2);
+    host.machine.kill();
+    host.drive.write(Identity.FILE, new Identity(Host.NODE, 0, 1, 1, 0).toBytes(Identity.FORMAT));
+    assertRefused(Host.NODE, "belongs to another log");
+    host.drive.delete(Identity.FILE);
+    assertTrue(host.open().log().self().sameDisk(first));
+    assertEquals(2, host.verify(1));
+  }
+
   /** Otherwise the next boot would count the same damage against a torn tail. */
   @Test
   void aDamagedIdentityIsMendedBeforeTheLogOpens() throws Identity.Foreign {

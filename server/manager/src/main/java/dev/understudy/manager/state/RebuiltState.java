@@ -4,6 +4,7 @@ import dev.understudy.manager.ClusterPlan;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Openings;
 import dev.understudy.protocol.NodeIds;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -157,7 +158,7 @@ public final class RebuiltState {
         new Config.Evidence(
             EntryId.START,
             List.of(),
-            List.of(),
+            Openings.NONE,
             List.of(new Config.Gap(0, version, holders)),
             List.of());
     return config(partition, List.of(), formers, List.of(), none, null);

@@ -115,8 +115,12 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
     long tag = ask.tag();
     long after = ask.after().index();
     long committed = Math.max(readIndex, log.committedIndex());
+    Config config = replicas.configOf(ask.partition());
     if (committed > log.lastIndex()) {
       from.send(new LogMessage.NotNow(tag));
+    } else if (ask.ofPrimary() && config != null && config.forcedAt() > ask.after().term()) {
+      // Writes after that position may have been acknowledged, and given up unseen.
+      from.send(new LogMessage.Forked(tag));
     } else if (after < log.baseIndex()) {
       from.send(
           new LogMessage.Gone(tag, new Position(log.baseIndex(), log.termAt(log.baseIndex()))));

@@ -49,7 +49,7 @@ public sealed interface LogMessage {
   /** Its log begins later. */
   record Gone(long tag, Position base) implements LogMessage {}
 
-  /** The partition's history does not pass through that position. */
+  /** The partition's history does not pass through that position, or writes were given up since. */
   record Forked(long tag) implements LogMessage {}
 
   /** Asks a primary that may read whether its history passes through a committed position. */
