@@ -121,14 +121,28 @@ class BackupHistoryTest {
     assertTrue(target.run("export").exits(0).contains("\"value\":\"AA==\""));
   }
 
+  /** A link to itself cannot be looked at, as with a failing disk. */
+  @Test
+  void anArchiveThatCannotBeLookedAtIsNotReplacedAsAMissingOne() throws Exception {
+    source.up().run("backup", "--to", backup, "--archive=0").exits(0);
+    Path end;
+    try (var ends = Files.newDirectoryStream(backup, "*.archive-end")) {
+      end = ends.iterator().next();
+    }
+    Files.delete(end);
+    Files.createSymbolicLink(end, end.getFileName());
+
+    source.run("backup", "--to", backup).refuses(2, "cannot look at");
+    assertTrue(Files.isSymbolicLink(end));
+  }
+
   @Test
   void aDiskThatTakesNoMoreIsAFailureAndLeavesTheLastBackup() throws Exception {
     source.up().run("call", "append", "ann", "kept").exits(0);
     source.run("backup", "--to", backup).exits(0);
     source.run("call", "append", "ann", "later").exits(0);
     for (int partition = 0; partition < 2; partition++) {
-      Files.createSymbolicLink(
-          backup.resolve("incoming/draft-" + partition), Path.of("/dev/full"));
+      Files.createSymbolicLink(backup.resolve("incoming/draft-" + partition), Path.of("/dev/full"));
     }
 
     source.run("backup", "--to", backup).refuses(1, "No space left");

@@ -2,6 +2,7 @@ package dev.understudy.cli.backup;
 
 import dev.understudy.cli.support.Failure;
 import dev.understudy.protocol.Entry;
+import dev.understudy.runtime.DurableFiles;
 import dev.understudy.state.archive.Sequel;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
@@ -54,7 +55,7 @@ public final class Backup implements AutoCloseable {
   }
 
   static Path requirePresent(Path file) {
-    if (!Files.exists(file)) {
+    if (!DurableFiles.exists(file)) {
       throw new IllegalArgumentException("the backup is incomplete: " + file + " is missing");
     }
     return file;

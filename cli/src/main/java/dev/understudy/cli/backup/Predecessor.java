@@ -20,7 +20,7 @@ final class Predecessor {
   private final @Nullable Manifest finished;
 
   /** Refuses a directory that this cluster's backup must not go into now. */
-  Predecessor(Partitions partitions, BackupDirectory directory, Sweep sweep) throws IOException {
+  Predecessor(Partitions partitions, BackupDirectory directory) throws IOException {
     this.partitions = partitions;
     this.directory = directory;
     requireSameCluster();
@@ -32,6 +32,12 @@ final class Predecessor {
           throw inUse("Nothing was changed.");
         }
       }
+    }
+  }
+
+  /** Comes after the new backup's positions are fixed, so that a later loss shows in those. */
+  void requireAllHeld(Sweep sweep) throws IOException {
+    if (finished != null) {
       List<Position> ends = endsOf(finished);
       sweep.run(
           "comparing with the last backup",

@@ -54,9 +54,10 @@ public final class Saver {
   public Report save(boolean resume, @Nullable Duration archiving) throws IOException {
     DurableFiles.createDirectories(directory.incoming());
     try (Fetcher fetcher = new Fetcher(partitions, directory.incoming(), atOnce, sweep)) {
-      Predecessor predecessor = new Predecessor(partitions, directory, sweep);
+      Predecessor predecessor = new Predecessor(partitions, directory);
       boolean resumed = resume && DurableFiles.exists(directory.unfinished());
       Manifest plan = resumed ? Manifest.read(directory.unfinished()) : plan(archiving != null);
+      predecessor.requireAllHeld(sweep);
       List<SnapshotFile> usable =
           directory.files().stream().filter(file -> fits(file, plan, resumed)).toList();
       predecessor.deleteLeftovers(usable);

@@ -37,8 +37,20 @@ class OpeningsTest {
         new Config.Evidence(EntryId.START, List.of(), openings, List.of(), List.of());
     Config config =
         new Config(
-            0, 1, 1, Member.NOBODY, List.of(), List.of(), List.of(), List.of(), List.of(), evidence,
-            false, NodeIds.NONE, Config.Solo.FORBIDDEN, 0);
+            0,
+            1,
+            1,
+            Member.NOBODY,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            evidence,
+            false,
+            NodeIds.NONE,
+            Config.Solo.FORBIDDEN,
+            0);
 
     assertEquals(
         List.of(config), ConfigList.CODEC.fromBytes(ConfigList.CODEC.toBytes(List.of(config))));

@@ -116,7 +116,7 @@ public final class ConfigList {
               | (rarities.isNone() ? 0 : UNUSUAL)
               | (gaps.isEmpty() ? 0 : HAS_GAPS)
               | (writtenOff.isEmpty() ? 0 : HAS_WRITTEN_OFF)
- | (hasRestarts ? HAS_RESTARTS : 0));
+              | (hasRestarts ? HAS_RESTARTS : 0));
       if (!rarities.isNone()) {
         RARITIES.encode(rarities, out);
       }

@@ -12,11 +12,11 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
+import dev.understudy.service.Schemas;
+import dev.understudy.service.Service;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
-import dev.understudy.service.Schemas;
-import dev.understudy.service.Service;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -127,10 +127,7 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
     } else if (!ask.after().isIn(log)) {
       from.send(ask.ofPrimary() ? new LogMessage.Forked(tag) : new LogMessage.NotNow(tag));
     } else if (after >= committed) {
-      from.send(
-          ask.ofPrimary()
-              ? found(ask, committed, List.of())
-              : new LogMessage.NotNow(tag));
+      from.send(ask.ofPrimary() ? found(ask, committed, List.of()) : new LogMessage.NotNow(tag));
     } else {
       Position end = new Position(committed, log.termAt(committed));
       log.read(
@@ -140,10 +137,7 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
             // The log may have been cut back meanwhile, and filled by another history.
             long limit = ask.after().isIn(log) && end.isIn(log) ? committed : 0;
             List<Entry> kept = entries.stream().filter(each -> each.index() <= limit).toList();
-            from.send(
-                kept.isEmpty()
-                    ? new LogMessage.NotNow(tag)
-                    : found(ask, committed, kept));
+            from.send(kept.isEmpty() ? new LogMessage.NotNow(tag) : found(ask, committed, kept));
           });
     }
   }

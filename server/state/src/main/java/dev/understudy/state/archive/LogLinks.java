@@ -31,8 +31,10 @@ public final class LogLinks {
     this.switchboard = switchboard;
   }
 
-  /** The question is made from its tag. Without an answer in time, the answer is NotNow. Time in
-   * which a long answer is arriving does not count. */
+  /**
+   * The question is made from its tag. Without an answer in time, the answer is NotNow. Time in
+   * which a long answer is arriving does not count.
+   */
   public void ask(
       Address node,
       LongFunction<LogMessage> question,

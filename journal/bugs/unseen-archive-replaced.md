@@ -1,0 +1,13 @@
+# An archive that could not be looked at was replaced as a missing one
+
+**Found by** going through every place that deletes or truncates, and asking what proves that it may.
+
+**Cause.** `Files.exists` also says no on an I/O error. The next backup then took the archive for missing, did not compare its end with the cluster's history, and deleted it.
+
+**Fix.** Only "no such file" counts as missing. Any other failure stops the command before it changes anything.
+
+**Also.** The old backup was compared before the new one's positions were asked for, so a `recover` between the two went unseen. The comparison now comes second. That order has no test, as the gap cannot be hit from outside.
+
+**Left as it is.** A file of checkpoints whose two heads are both damaged is deleted, since it looks like one that was never finished. A stored state from before its log's base is erased, though it may be the last. Both need damage to that disk, and no command could use what would be kept. For the same reason `recover` still cannot use the tables of a store whose `MANIFEST` was cut: RocksDB's Java interface has no repair, and tables merged by hand would be a state that no position names.
+
+**Test.** `BackupHistoryTest.anArchiveThatCannotBeLookedAtIsNotReplacedAsAMissingOne`.
