@@ -150,8 +150,8 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
       isAllEnabled = Schemas.objection(enabled, ownSchema) == null;
     }
     Config config = replicas.configOf(ask.partition());
-    boolean covers = isAllEnabled && config != null && config.primary().equals(logs.self());
-    long coveredTerm = covers ? config.term() : 0;
+    long coveredTerm =
+        isAllEnabled && config != null && config.primary().equals(logs.self()) ? config.term() : 0;
     return new LogMessage.Found(ask.tag(), committed, Entries.of(entries), enabled, coveredTerm);
   }
 
