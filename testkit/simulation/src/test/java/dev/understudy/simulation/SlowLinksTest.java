@@ -149,6 +149,16 @@ class SlowLinksTest {
     }
   }
 
+  @Test
+  void soIsOneAtTheEndOfItsPrimarysOnlyLink() {
+    try (Story story = new Story(1, "fleet.replicas", 2L)) {
+      story.run(Story.LIMIT);
+      story.node(story.backups().get(0)).limitNetwork(1);
+
+      assertAllSucceedWithin(Story.LIMIT, story, List.of(story.client.sendAppend(kilobytes(4000))));
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"3, 6", "2, 14"})
   void oneSlowBackupDoesNotHoldUpItsPrimarysPartitions(long replicas, int seconds) {

@@ -187,7 +187,7 @@ public final class Links {
     if (shareOfPeers(link -> link.isQuiet(awake)) > CUT_OFF_SHARE) {
       doubtsItselfUntil = awake + timing.setbackNanos();
     }
-    if (shareOfPeers(Link::isCongested) > 0.5) {
+    if (areMostCongested()) {
       mostCongestedAt = awake;
     }
     complain(awake);
@@ -195,6 +195,12 @@ public final class Links {
     managers.measureStrain(
         health == PeerMessage.Health.SATURATED
             || shareOfPeers(link -> !link.answeredSince(lateNanos)) > 0.5);
+  }
+
+  /** One link alone does not show which of its ends is slow. */
+  private boolean areMostCongested() {
+    return shareOfPeers(Link::isCongested) > 0.5
+        && byPeer.values().stream().filter(Link::isCongested).count() > 1;
   }
 
   private void noteLoad(long awake) {
