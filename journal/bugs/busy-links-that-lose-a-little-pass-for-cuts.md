@@ -18,3 +18,9 @@ Seed 61321814 of 6434e623 is of this kind too. Its links lose 2%, one partition 
 **Cost.** A primary that is cut from the only other machine, and from its clients, is replaced 2 s later.
 
 **Tests.** `GoingAloneTest.aFullLinkThatLosesPacketsIsNoCut`, `CutNodesTest.aShortCutBetweenTheLastTwoMovesNoRole`, the two tests after it, and `OpenScenariosTest.aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks`.
+
+## The last test still fails one seed in 250
+
+Four of 1,000 seeds broke P4, so a change of timing fails its 40 seeds about one time in seven. Each has a backlog from repeated restarts on the link of the last two nodes.
+One only waited for that link. Two had a swap of roles on top, and one a takeover of 7 s and a stand-in that was dropped as overdue.
+With the limit lowered to 11 s, 5 of 200 seeds failed. Letting a node's only link raise its patience made that 7, and also swapping only after two missed surveys left it at 7. Neither was kept.

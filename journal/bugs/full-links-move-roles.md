@@ -5,7 +5,7 @@
 **Cause.** A primary complained of a congested backup that was 3 s behind another, or of its only backup after 9 s. Links that share one full machine drain at different times, so that held with no slow peer at all.
 The managers made cuts, verdicts and new terms of it. Each new term sent the same megabytes again, behind those of the last.
 
-**Fix.** The 3 s suffice only if the other backup's link has been clear all along. The 9 s do not run while most of the node's links are congested.
+**Fix.** The 3 s suffice only if the other backup's link has been clear all along. The 9 s do not run while most of the node's links are congested, and at least two.
 
 | Emulated, three nodes at 20 Mbit/s | Before | After |
 |---|---|---|
@@ -24,4 +24,4 @@ Where only a few of a node's links are full for over 9 s, it still takes the pee
 
 **Cost.** Among links that are all slow, a far slower backup is dropped after 9 s and not 3. One that is slow while most of its primary's links are congested is not dropped.
 
-**Tests.** `SlowLinksTest.writesThatFillEveryLinkMoveNoRole`, `aReadIsKeptWhileItsHeartbeatWaitsBehindALargeWrite`, and `aBackupThatIsFarSlowerThanOtherSlowLinksIsLeftOut` for the limit of the excuse.
+**Tests.** `SlowLinksTest.writesThatFillEveryLinkMoveNoRole`, `aReadIsKeptWhileItsHeartbeatWaitsBehindALargeWrite`, and `aBackupThatIsFarSlowerThanOtherSlowLinksIsLeftOut` and the test after it for the limits of the excuse.
