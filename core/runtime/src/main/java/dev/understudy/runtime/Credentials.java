@@ -148,6 +148,22 @@ final class Credentials {
         .build();
   }
 
+  /**
+   * Throws {@link SetupException} for a new pair with which no connection could be made. A change
+   * of the authorities alone always counts, and so may a pair whose own were never in {@code
+   * ca.pem}.
+   */
+  void requireFitToReplace(Credentials earlier) {
+    if (Arrays.equals(chain, earlier.chain)) {
+      return;
+    } else if (!trusts(List.of(chain)) && earlier.trusts(List.of(earlier.chain))) {
+      throw new SetupException(
+          own.file() + " is not valid yet, or lacks a chain to an authority in ca.pem");
+    } else if (!TrialHandshake.succeedsWith(acceptingAnyone)) {
+      throw new SetupException("TLS cannot use the kind of key in " + own.file());
+    }
+  }
+
   boolean keepsAuthoritiesOf(Credentials earlier) {
     return List.of(authorities).containsAll(List.of(earlier.authorities));
   }

@@ -157,7 +157,9 @@ public final class Tls {
     try {
       Credentials.Pem found = readFiles();
       if (!found.isSameAs(inUse)) {
-        current = Credentials.of(found);
+        Credentials renewed = Credentials.of(found);
+        renewed.requireFitToReplace(current);
+        current = renewed;
         inUse = found;
         LOG.info("new connections use the new keys in {}", directory);
       }

@@ -15,18 +15,27 @@ import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
+import java.util.Date;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -85,6 +94,59 @@ class TlsTest {
       Thread.sleep(20);
     }
     assertEquals(7, next(dial(Tls.load(fresh, Rights.CLIENT)).frames).length);
+  }
+
+  @Test
+  void aNewPairIsNotTakenUpBeforeItsAuthorityButANewAuthorityAlwaysIs() throws Exception {
+    Credentials.Pem old = Credentials.Pem.read(keys("old", Duration.ofDays(1)), "server");
+    Credentials.Pem fresh = Credentials.Pem.read(keys("fresh", Duration.ofDays(1)), "server");
+    Credentials inUse = Credentials.of(old);
+    Path file = old.certificateFile();
+    Credentials onlyPair =
+        Credentials.of(
+            new Credentials.Pem(file, old.authority(), fresh.certificate(), fresh.key()));
+
+    assertThrows(SetupException.class, () -> onlyPair.requireFitToReplace(inUse));
+    Credentials.of(fresh).requireFitToReplace(inUse);
+    Credentials.of(new Credentials.Pem(file, fresh.authority(), old.certificate(), old.key()))
+        .requireFitToReplace(inUse);
+  }
+
+  @Test
+  void aNewPairWhoseKeyTlsCannotUseIsNotTakenUp() throws Exception {
+    Path keys = keys("keys", Duration.ofDays(1));
+    Tls tls = Tls.load(keys, Rights.SERVER);
+    Instant end = tls.expiries().get("server.pem");
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(521);
+    KeyPair pair = generator.generateKeyPair();
+    X500Name name = new X500Name("CN=server");
+    Date yesterday = Date.from(Instant.now().minus(Duration.ofDays(1)));
+    byte[] certificate =
+        new JcaX509v3CertificateBuilder(
+                name,
+                BigInteger.ONE,
+                yesterday,
+                Date.from(end.plusSeconds(9)),
+                name,
+                pair.getPublic())
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate()))
+            .getEncoded();
+
+    Files.writeString(
+        keys.resolve("server.key"), pem("PRIVATE KEY", pair.getPrivate().getEncoded()));
+    Files.writeString(keys.resolve("server.pem"), pem("CERTIFICATE", certificate));
+    Files.writeString(
+        keys.resolve("ca.pem"), pem("CERTIFICATE", certificate), StandardOpenOption.APPEND);
+    Credentials.of(Credentials.Pem.read(keys, "server"));
+    Thread.sleep(3000);
+
+    assertEquals(end, tls.expiries().get("server.pem"));
+  }
+
+  private static String pem(String kind, byte[] encoded) {
+    return "-----BEGIN %s-----\n%s\n-----END %s-----\n"
+        .formatted(kind, Base64.getMimeEncoder().encodeToString(encoded), kind);
   }
 
   @Test

@@ -1,0 +1,11 @@
+# A renewed pair with which nobody could connect replaced the working one
+
+**Found by** a tester of the keys, with an authority of its own. The pair had a P-521 key, was not valid yet, or had no chain to `ca.pem`. Every new connection then failed.
+
+**Cause.** A renewal checked only that the key fits and that the certificate has not expired.
+
+**Fix.** A new pair must also pass the check of trust that peers will make, and sign a handshake in memory. It is tried again each second, so it is taken up once it is valid, or once its authority has come.
+
+**Not checked.** A change of `ca.pem` alone, which must always shut the old authority out; the chain of a holder whose earlier pair had none to its own `ca.pem`; and the keys at a start, when there are no others.
+
+**Tests.** The two in `TlsTest` whose names begin with `aNewPair`.
