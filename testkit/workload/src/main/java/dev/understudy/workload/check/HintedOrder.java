@@ -35,8 +35,11 @@ final class HintedOrder {
         Reruns.Inputs inputs =
             Objects.requireNonNullElse(reruns.inputsOf(request), ModelJudge.GUESSED_INPUTS);
         byte[] result =
-            model.write(ModelJudge.command(method, request), inputs.wallMillis(), inputs.seed());
-        if (!request.answered()) {
+            ModelJudge.unlessDropped(
+                () ->
+                    model.write(
+                        ModelJudge.command(method, request), inputs.wallMillis(), inputs.seed()));
+        if (result != null && !request.answered()) {
           narrowed.set(i, answered(request, method, result));
         }
       }

@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,19 @@ final class ModelJudge implements Judge {
   /** Whether the framework ended the call, which then changed nothing. */
   static boolean wasDropped(Request request) {
     return request.error() != null && request.error().startsWith(ServiceException.DROPPED);
+  }
+
+  /**
+   * The result, or null if a node would drop the call. The order may be one that never happened.
+   */
+  static byte @Nullable [] unlessDropped(Supplier<byte[]> call) {
+    try {
+      return call.get();
+    } catch (OutOfMemoryError ofTheCheck) {
+      throw ofTheCheck;
+    } catch (Error dropped) {
+      return null;
+    }
   }
 
   /** Throws {@link IllegalArgumentException} if the service has no such call. */
@@ -180,14 +194,10 @@ final class ModelJudge implements Judge {
         return null;
       }
       StateMachine machine = run.open(inputs.version());
-      byte[] result;
-      try {
-        result = machine.write(write.command, inputs.wallMillis(), inputs.seed());
-      } catch (StackOverflowError dropped) {
-        return null;
-      }
+      byte[] result =
+          unlessDropped(() -> machine.write(write.command, inputs.wallMillis(), inputs.seed()));
       boolean known = write.request.answered();
-      if (known && !write.explains(result)) {
+      if (result == null || (known && !write.explains(result))) {
         return null;
       }
       run.guessed.or(guessed);
@@ -232,7 +242,9 @@ final class ModelJudge implements Judge {
     private void placeReads(StateMachine machine) {
       for (int i = placed.next(0, deadline()); i >= 0; i = placed.next(i + 1, deadline())) {
         Step step = answered.get(i);
-        if (!step.method.write() && step.explains(machine.read(step.command))) {
+        byte[] result =
+            step.method.write() ? null : unlessDropped(() -> machine.read(step.command));
+        if (result != null && step.explains(result)) {
           placed.add(i);
         }
       }

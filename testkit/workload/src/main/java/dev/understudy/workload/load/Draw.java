@@ -6,6 +6,7 @@ import dev.understudy.service.Signature;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.workload.history.Bodies;
 import dev.understudy.workload.scenario.Traffic;
+import java.math.BigInteger;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,9 @@ public final class Draw {
 
   /** The user's key, for a service whose keys are of the type long. */
   public long keyNumber() {
-    if (realKey != null && realKey.matches("-?[0-9]{1,18}")) {
+    if (realKey != null
+        && realKey.matches("-?[0-9]{1,19}")
+        && new BigInteger(realKey).bitLength() < Long.SIZE) {
       return Long.parseLong(realKey);
     }
     return (load.generation() << 32) + load.part.global(user);

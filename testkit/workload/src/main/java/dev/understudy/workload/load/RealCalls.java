@@ -1,13 +1,17 @@
 package dev.understudy.workload.load;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import dev.understudy.env.Environment;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Signature;
 import dev.understudy.workload.scenario.Origin;
 import dev.understudy.workload.scenario.ScenarioException;
+import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
 
@@ -18,13 +22,25 @@ import java.util.List;
 final class RealCalls {
   private static final int WRITES_PER_READ = 3;
   private static final ObjectMapper JSON =
-      new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+      new ObjectMapper()
+          .registerModule(new SimpleModule().addDeserializer(Number.class, new ExactNumbers()));
 
   private final Load load;
   private final Caller caller;
   private final List<Timed> calls;
 
   record Timed(long atNanos, Call call) {}
+
+  /** A double would round a decimal, and a decimal has no negative zero. */
+  private static final class ExactNumbers extends JsonDeserializer<Number> {
+    @Override
+    public Number deserialize(JsonParser in, DeserializationContext unused) throws IOException {
+      if (in.getText().equals("-0.0")) {
+        return -0.0;
+      }
+      return in.getNumberValueExact();
+    }
+  }
 
   /** A key stays with one client, which keeps its writes in order as far as their times do. */
   RealCalls(Load load, int client, Caller caller) {

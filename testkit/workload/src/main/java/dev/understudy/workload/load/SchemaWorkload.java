@@ -68,9 +68,13 @@ final class SchemaWorkload implements Workload {
   private static Object key(Shape shape, Draw draw) {
     return switch (shape.kind()) {
       case STRING -> draw.key();
-      case INT -> (long) ((int) draw.keyNumber() + (int) (draw.keyNumber() >>> 32) * 0x9E3779B1);
+      case INT -> asInt(draw.keyNumber());
       default -> draw.keyNumber();
     };
+  }
+
+  private static long asInt(long key) {
+    return key == (int) key ? key : (int) key + (int) (key >>> 32) * 0x9E3779B1;
   }
 
   private static @Nullable Object value(Shape shape, Draw draw) {

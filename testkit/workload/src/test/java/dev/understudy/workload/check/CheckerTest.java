@@ -8,11 +8,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
+import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.workload.history.Request;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CheckerTest {
   private static final Invariants NONE = new Invariants() {};
@@ -75,6 +78,73 @@ class CheckerTest {
     public void add(long name, long amount) {
       super.add(name, amount == 0 ? clock.millis() : amount);
     }
+  }
+
+  /** Has its calls dropped where the sum would be negative, or is 13. */
+  public static final class Guarded extends HeapCounter {
+    @Override
+    public void add(long name, long amount) {
+      if (super.get(name) + amount < 0) {
+        throw new AssertionError("overdrawn");
+      }
+      super.add(name, Math.abs(amount));
+    }
+
+    @Override
+    public long get(long name) {
+      if (super.get(name) == 13) {
+        throw new AssertionError("unlucky");
+      }
+      return super.get(name);
+    }
+  }
+
+  /** Stores the system's time in place of the amount, as a service on a store may. */
+  public static final class SystemStamps implements Counter {
+    private final Store store;
+
+    public SystemStamps(Store store) {
+      this.store = store;
+    }
+
+    @Override
+    public void add(long name, long amount) {
+      store
+          .rows("times")
+          .put(Rows.key(name), ByteBuffer.allocate(8).putLong(System.currentTimeMillis()).array());
+    }
+
+    @Override
+    public long get(long name) {
+      byte[] row = store.rows("times").get(Rows.key(name));
+      return row == null ? 0 : ByteBuffer.wrap(row).getLong();
+    }
+  }
+
+  @Test
+  void anOrderInWhichACallWouldBeDroppedIsOnlyNotTheOne() throws IOException {
+    Verdict verdict =
+        check(
+            Guarded.class,
+            NONE,
+            line("a", "add", "-5", 0, 10, "'ok'"),
+            line("b", "add", "13", 1, 11, "'ok'"),
+            line("c", "get", "", 2, 12, "'ok', 'result': 18"));
+    assertEquals(List.of(), verdict.findings());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the model cannot see that a write has read the system's clock",
+      withExceptions = AssertionError.class)
+  void theSystemsTimeInARowIsNotBlamedOnTheCluster() throws IOException {
+    Verdict verdict =
+        check(
+            SystemStamps.class,
+            NONE,
+            line("a", "add", "1", 0, 10, "'ok'"),
+            line("b", "get", "", 20, 30, "'ok', 'result': 1700000000000"));
+    assertFalse(verdict.findings().stream().anyMatch(Finding::certain));
   }
 
   public record Figures(double mean, List<Float> ends, String note) {}
