@@ -145,7 +145,7 @@ public final class BoundService implements Service {
 
     Machine(Store store, Runnable onContextUsed) {
       WriteContext offered = new WriteContext(onContextUsed);
-      instances = () -> factory.create(store, offered, guard);
+      instances = () -> factory.create(store, offered, guard, () -> repeatsEarlierRelease);
       instance = instances.get();
       context = factory.usesContext() ? offered : null;
     }

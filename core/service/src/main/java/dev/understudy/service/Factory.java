@@ -6,6 +6,7 @@ import dev.understudy.api.Store;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,7 @@ final class Factory {
   private boolean usesStore;
   private boolean usesContext;
 
-  private record Offers(Store store, WriteContext context, RowGuard guard) {}
+  private record Offers(Store store, WriteContext context, RowGuard guard, BooleanSupplier repeatsEarlierRelease) {}
 
   Factory(Class<?> type, Map<String, String> settings) {
     this.type = type;
@@ -73,9 +75,11 @@ final class Factory {
       return Offers::store;
     } else if (wanted == Codec.class
         && parameter.getAnnotatedType() instanceof AnnotatedParameterizedType generic) {
-      JavaType stored = JavaTypes.ofCodec(generic.getAnnotatedActualTypeArguments()[0]);
+      AnnotatedType value = generic.getAnnotatedActualTypeArguments()[0];
+      JavaType stored = JavaTypes.ofCodec(value);
+      JavaType earlier = JavaTypes.ofEarlierCodec(value);
       codecs.add(stored.shape());
-      return offers -> new ValueCodec(stored, offers.guard);
+      return offers -> new ValueCodec(() -> offers.repeatsEarlierRelease.getAsBoolean() ? earlier : stored, offers.guard);
     } else if (wanted == Clock.class || wanted == InstantSource.class) {
       usesContext = true;
       return offers -> offers.context.clock();
@@ -132,8 +136,8 @@ final class Factory {
     return codecs.stream().distinct().toList();
   }
 
-  Object create(Store store, WriteContext context, RowGuard guard) {
-    Offers offers = new Offers(store, context, guard);
+  Object create(Store store, WriteContext context, RowGuard guard, BooleanSupplier repeatsEarlierRelease) {
+    Offers offers = new Offers(store, context, guard, repeatsEarlierRelease);
     Object[] arguments = sources.stream().map(source -> source.apply(offers)).toArray();
     return Objects.requireNonNull(constructor.invokeUnchecked(null, arguments));
   }

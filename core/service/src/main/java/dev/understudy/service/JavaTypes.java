@@ -41,6 +41,7 @@ final class JavaTypes {
   private static final JavaTypes STORED = new JavaTypes(Use.ROW);
   private static final JavaTypes STATES = new JavaTypes(Use.HEAP_STATE);
   private static final JavaTypes EARLIER = new JavaTypes(Use.EARLIER_RELEASE);
+  private static final JavaTypes EARLIER_STORED = new JavaTypes(Use.EARLIER_ROW);
 
   private final Use use;
   private final ScalarWriter scalars;
@@ -53,7 +54,8 @@ final class JavaTypes {
     ARGUMENT,
     ROW,
     HEAP_STATE,
-    EARLIER_RELEASE
+    EARLIER_RELEASE,
+    EARLIER_ROW
   }
 
   private interface ScalarWriter {
@@ -67,7 +69,7 @@ final class JavaTypes {
   private JavaTypes(Use use, Runnable check) {
     this.use = use;
     this.check = check;
-    scalars = use == Use.ARGUMENT ? Scalars::writeArgument : Scalars::write;
+    scalars = use == Use.ARGUMENT || use == Use.EARLIER_ROW ? Scalars::writeArgument : Scalars::write;
   }
 
   /** Throws {@link IllegalArgumentException}, saying what to use instead. */
@@ -100,6 +102,11 @@ final class JavaTypes {
     return EARLIER.of(type, 0);
   }
 
+  /** The same for their codecs, which also had the limits of callers. */
+  static JavaType ofEarlierCodec(AnnotatedType type) {
+    return EARLIER_STORED.of(type, 0);
+  }
+
   private JavaType of(AnnotatedType type, int depth) {
     if (depth > Shape.MAX_DEPTH) {
       throw new IllegalArgumentException(
@@ -120,7 +127,7 @@ final class JavaTypes {
         return JavaType.of(
             Shape.of(kind),
             (value, out) -> scalars.write(kind, value, out),
-            in -> Scalars.read(kind, in));
+            use == Use.EARLIER_ROW ? in -> Scalars.readAsEarlier(kind, in) : in -> Scalars.read(kind, in));
       } else if (type.isEnum()) {
         return enumeration(type);
       } else if (type.isRecord()) {
@@ -235,7 +242,7 @@ final class JavaTypes {
    * only in a set or map that needs it.
    */
   private @Nullable Comparator<Object> exactOrder(JavaType key) {
-    return use != Use.EARLIER_RELEASE && key.shape().kind() == Kind.DECIMAL
+    return use != Use.EARLIER_RELEASE && use != Use.EARLIER_ROW && key.shape().kind() == Kind.DECIMAL
         ? Decimals.EXACT_ORDER
         : null;
   }

@@ -71,6 +71,13 @@ final class Scalars {
     };
   }
 
+  /** As releases read it that knew no half of a surrogate pair, and no long decimal. */
+  static Object readAsEarlier(Kind kind, Decoder in) {
+    return kind == Kind.STRING || kind == Kind.DECIMAL
+        ? parse(kind, in.getString())
+        : read(kind, in);
+  }
+
   static void writeArgument(Kind kind, Object value, Encoder out) {
     if (kind == Kind.STRING) {
       out.putString(Strings.requireWhole((String) value));

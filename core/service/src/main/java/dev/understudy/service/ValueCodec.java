@@ -4,12 +4,18 @@ import dev.understudy.api.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Offers a service the encoding that its calls have. */
-record ValueCodec(JavaType type, RowGuard guard) implements Codec<@Nullable Object> {
+/**
+ * Offers a service the encoding that its calls have.
+ *
+ * @param types gives that of the release which logged the running write
+ */
+record ValueCodec(Supplier<JavaType> types, RowGuard guard) implements Codec<@Nullable Object> {
   @Override
   public byte[] encode(@Nullable Object value) {
+    JavaType type = types.get();
     guard.beforeEncoding(type.shape());
     Encoder out = new Encoder(64);
     type.writer().write(value, out);
@@ -19,6 +25,7 @@ record ValueCodec(JavaType type, RowGuard guard) implements Codec<@Nullable Obje
   @Override
   @SuppressWarnings("NullAway") // The declared type says whether it may be null.
   public @Nullable Object decode(byte[] bytes) {
+    JavaType type = types.get();
     try {
       Decoder in = new Decoder(bytes);
       Object value = type.reader().read(in);

@@ -37,6 +37,9 @@ public final class VersionedMachine implements StateMachine {
   private OrderProbe probe = new OrderProbe(this::reload);
   private boolean hasLoadedOtherContent;
 
+  /** What was loaded, until its first use. A save may be slow, and a load cannot be set aside. */
+  private byte @Nullable [] unchecked;
+
   /**
    * A digest of the state, and how many bytes it took to save.
    *
@@ -100,8 +103,9 @@ public final class VersionedMachine implements StateMachine {
     return probe.compare(one, other, () -> fingerprintOf(saved(machine())));
   }
 
-  /** Whether the state, just after {@link #load}, was not the one that had been saved. */
+  /** Whether the state, just after {@link #load}, was not the one that had been saved. It may run the service's code. */
   public boolean hasLoadedOtherContent() {
+    checkLoad();
     return hasLoadedOtherContent;
   }
 
@@ -205,7 +209,8 @@ public final class VersionedMachine implements StateMachine {
     byte[] saved = ByteBuffer.allocate(Integer.BYTES + length).putInt(length).array();
     in.readFully(saved, Integer.BYTES, length);
     machine = loaded(version, saved);
-    hasLoadedOtherContent = !restoreOrder(saved);
+    savedBytes = saved.length;
+    unchecked = saved;
   }
 
   /**
@@ -262,7 +267,16 @@ public final class VersionedMachine implements StateMachine {
     return saved.toByteArray();
   }
 
+  private void checkLoad() {
+    byte[] saved = unchecked;
+    if (saved != null) {
+      unchecked = null;
+      hasLoadedOtherContent = !restoreOrder(saved);
+    }
+  }
+
   private StateMachine machine() {
+    checkLoad();
     if (machine == null) {
       machine = code(version).open(store);
     }

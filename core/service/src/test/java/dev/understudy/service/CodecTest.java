@@ -5,17 +5,21 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Codec;
+import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
 import dev.understudy.api.ServiceException;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CodecTest {
@@ -102,6 +106,58 @@ class CodecTest {
         offers.open(BindingTest.NO_STORE).write(add.encode("k", new BigDecimal("1.50")), 0, 0);
 
     assertEquals(2, add.decode(result));
+  }
+
+  interface Values {
+    @Write
+    int roundTrip(@Key String kind);
+  }
+
+  record Coding(Codec<String> texts, Codec<Set<BigDecimal>> prices)
+      implements Values, HeapState<Long> {
+    @Override
+    public int roundTrip(String kind) {
+      return switch (kind) {
+        case "half" -> texts.decode(texts.encode("\ud83d")).length();
+        case "long" -> prices.decode(prices.encode(Set.of(BigDecimal.valueOf(1, 2000)))).size();
+        default ->
+            prices
+                .decode(prices.encode(Set.of(new BigDecimal("1.5"), new BigDecimal("1.50"))))
+                .size();
+      };
+    }
+
+    @Override
+    public Long save() {
+      return 0L;
+    }
+
+    @Override
+    public void load(Long state) {}
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "half, java.lang.IllegalArgumentException, 1",
+    "long, java.lang.IllegalArgumentException, 1",
+    "scales, 1, 2"
+  })
+  void aWriteThatAnEarlierReleaseLoggedGetsItsCodec(String kind, String then, String now) {
+    BoundService coding = Services.bind(Coding.class);
+    TypedMethod method = coding.contract().method("roundTrip");
+    StateMachine machine = coding.open(BindingTest.NO_STORE);
+    List<String> outcomes = new ArrayList<>();
+
+    for (boolean isEarlier : List.of(true, false)) {
+      machine.repeatEarlierRelease(isEarlier);
+      try {
+        outcomes.add(String.valueOf(method.decode(machine.write(method.encode(kind), 0, 0))));
+      } catch (ServiceException thrown) {
+        outcomes.add(thrown.getMessage().split(":", 2)[0]);
+      }
+    }
+
+    assertEquals(List.of(then, now), outcomes);
   }
 
   @Test

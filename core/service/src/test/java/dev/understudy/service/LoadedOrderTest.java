@@ -1,5 +1,7 @@
 package dev.understudy.service;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.api.HeapState;
@@ -157,6 +159,13 @@ class LoadedOrderTest {
     }
   }
 
+  static final class NotToBeSaved extends Backwards {
+    @Override
+    public List<String> save() {
+      throw new LinkageError("saved");
+    }
+  }
+
   /** A table of queues, each of which loads backwards. */
   static final class QueuesBackwards extends Table {
     @Override
@@ -237,13 +246,35 @@ class LoadedOrderTest {
       })
   void aLoadedStateHasTheOrderThatWasSaved(Class<?> code) throws IOException {
     VersionedMachine first = written(code, "aaqqqbcc1");
+
+    assertEquals(first.sample(), loaded(code, saved(first)).sample());
+  }
+
+  private static byte[] saved(VersionedMachine machine) throws IOException {
     ByteArrayOutputStream saved = new ByteArrayOutputStream();
-    first.save(new DataOutputStream(saved));
+    machine.save(new DataOutputStream(saved));
+    return saved.toByteArray();
+  }
 
-    VersionedMachine second = Versions.of(Services.bind(code)).open(BindingTest.NO_STORE);
-    second.load(new DataInputStream(new ByteArrayInputStream(saved.toByteArray())));
+  private static VersionedMachine loaded(Class<?> code, byte[] saved) throws IOException {
+    VersionedMachine machine = Versions.of(Services.bind(code)).open(BindingTest.NO_STORE);
+    machine.load(new DataInputStream(new ByteArrayInputStream(saved)));
+    return machine;
+  }
 
-    assertEquals(first.sample(), second.sample());
+  @Test
+  void soHasTheCheckpointThatIsMadeOfACopyAtOnce() throws IOException {
+    byte[] copy = saved(written(Backwards.class, "abc"));
+
+    assertArrayEquals(copy, saved(loaded(Backwards.class, copy)));
+  }
+
+  /** A load holds up the worker, which all partitions share, and a save may be slow. */
+  @Test
+  void theLoadItselfSavesNothing() throws IOException {
+    byte[] checkpoint = saved(written(Backwards.class, "abc"));
+
+    assertDoesNotThrow(() -> loaded(NotToBeSaved.class, checkpoint));
   }
 
   @Test

@@ -111,11 +111,8 @@ public final class HeapCalls implements Rerun {
     if (resumptions.forgetSkipsThrough(index)) {
       stop(
           new Stop.Differs("its checkpoint at entry " + index + " holds a write that was skipped"));
-    } else if (pass.hasLoadedOtherContent()) {
-      // No stop, since a load may tidy up on purpose.
-      alarm(
-          "saves another state than it was loaded with at entry %d, so the service's load may have lost something"
-              .formatted(index));
+    } else if (index > 0) {
+      shared.queue.add(new LoadCheck(this, pass, index));
     }
   }
 
@@ -131,7 +128,7 @@ public final class HeapCalls implements Rerun {
     rereadAtNanos = host.env().nanos() + pauseNanos;
   }
 
-  private void alarm(String text) {
+  void alarm(String text) {
     host.env().log(Environment.Level.ALARM, "partition " + partition + " " + text);
   }
 
