@@ -34,7 +34,8 @@ final class Factory {
   private boolean usesStore;
   private boolean usesContext;
 
-  private record Offers(Store store, WriteContext context, RowGuard guard, BooleanSupplier repeatsEarlierRelease) {}
+  private record Offers(
+      Store store, WriteContext context, RowGuard guard, BooleanSupplier repeatsEarlierRelease) {}
 
   Factory(Class<?> type, Map<String, String> settings) {
     this.type = type;
@@ -79,7 +80,9 @@ final class Factory {
       JavaType stored = JavaTypes.ofCodec(value);
       JavaType earlier = JavaTypes.ofEarlierCodec(value);
       codecs.add(stored.shape());
-      return offers -> new ValueCodec(() -> offers.repeatsEarlierRelease.getAsBoolean() ? earlier : stored, offers.guard);
+      return offers ->
+          new ValueCodec(
+              () -> offers.repeatsEarlierRelease.getAsBoolean() ? earlier : stored, offers.guard);
     } else if (wanted == Clock.class || wanted == InstantSource.class) {
       usesContext = true;
       return offers -> offers.context.clock();
@@ -136,7 +139,8 @@ final class Factory {
     return codecs.stream().distinct().toList();
   }
 
-  Object create(Store store, WriteContext context, RowGuard guard, BooleanSupplier repeatsEarlierRelease) {
+  Object create(
+      Store store, WriteContext context, RowGuard guard, BooleanSupplier repeatsEarlierRelease) {
     Offers offers = new Offers(store, context, guard, repeatsEarlierRelease);
     Object[] arguments = sources.stream().map(source -> source.apply(offers)).toArray();
     return Objects.requireNonNull(constructor.invokeUnchecked(null, arguments));

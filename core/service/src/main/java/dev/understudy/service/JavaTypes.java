@@ -69,7 +69,8 @@ final class JavaTypes {
   private JavaTypes(Use use, Runnable check) {
     this.use = use;
     this.check = check;
-    scalars = use == Use.ARGUMENT || use == Use.EARLIER_ROW ? Scalars::writeArgument : Scalars::write;
+    scalars =
+        use == Use.ARGUMENT || use == Use.EARLIER_ROW ? Scalars::writeArgument : Scalars::write;
   }
 
   /** Throws {@link IllegalArgumentException}, saying what to use instead. */
@@ -127,7 +128,9 @@ final class JavaTypes {
         return JavaType.of(
             Shape.of(kind),
             (value, out) -> scalars.write(kind, value, out),
-            use == Use.EARLIER_ROW ? in -> Scalars.readAsEarlier(kind, in) : in -> Scalars.read(kind, in));
+            use == Use.EARLIER_ROW
+                ? in -> Scalars.readAsEarlier(kind, in)
+                : in -> Scalars.read(kind, in));
       } else if (type.isEnum()) {
         return enumeration(type);
       } else if (type.isRecord()) {
@@ -242,7 +245,9 @@ final class JavaTypes {
    * only in a set or map that needs it.
    */
   private @Nullable Comparator<Object> exactOrder(JavaType key) {
-    return use != Use.EARLIER_RELEASE && use != Use.EARLIER_ROW && key.shape().kind() == Kind.DECIMAL
+    return use != Use.EARLIER_RELEASE
+            && use != Use.EARLIER_ROW
+            && key.shape().kind() == Kind.DECIMAL
         ? Decimals.EXACT_ORDER
         : null;
   }

@@ -54,23 +54,17 @@ public final class Schemas {
     }
     for (Shape stored : codecsOf(enabled)) {
       if (codecsOf(node).stream().noneMatch(stored::isContinuedBy)) {
-        return ("the cluster may hold rows from a Codec of %s, but this node's codecs are %s. A new"
-                + " version may add optional fields at the end, and enum constants; it must keep"
-                + " the rest, and the order of the constants in a set or among a map's keys. For"
-                + " any other change, keep the old Codec in the constructor beside a new one.")
-            .formatted(stored, codecsOf(node));
+        return lacksCodec(node, stored);
       }
     }
     for (Schema.Choice choice : enabled.settings()) {
       String value = node.settingValues().get(choice.name());
-      if (!choice.value().equals(value)) {
+      if (value == null) {
+        return "the cluster has %s=%s for good, but this node has no such setting. A new version must keep it."
+            .formatted(choice.name(), choice.value());
+      } else if (!choice.value().equals(value)) {
         return "the cluster has %s=%s for good, but this node has %s. Start it with --setting %s=%s."
-            .formatted(
-                choice.name(),
-                choice.value(),
-                value == null ? "no such setting" : value,
-                choice.name(),
-                choice.value());
+            .formatted(choice.name(), choice.value(), value, choice.name(), choice.value());
       }
     }
     for (Schema.Choice choice : node.settings()) {
@@ -88,6 +82,45 @@ public final class Schemas {
           .formatted(Versions.name(enabled.version()));
     }
     return null;
+  }
+
+  /**
+   * Why a node may not join after others have had those schemas, or null if it may. A store
+   * service's code writes rows as soon as it runs, long before its codecs are enabled. A node may
+   * go back to fewer codecs, but not have another in the place of one.
+   */
+  public static @Nullable String objectionAfter(byte[] nodeSchema, List<byte[]> admittedSchemas) {
+    Schema node = Schema.decode(nodeSchema);
+    if (!node.usesStore()
+        || admittedSchemas.stream().anyMatch(each -> Arrays.equals(each, nodeSchema))) {
+      return null;
+    }
+    for (byte[] bytes : admittedSchemas) {
+      Schema admitted = Schema.decode(bytes);
+      List<Shape> lost = unrelatedCodecs(admitted, node);
+      if (!lost.isEmpty() && !unrelatedCodecs(node, admitted).isEmpty()) {
+        return lacksCodec(node, lost.get(0));
+      }
+    }
+    return null;
+  }
+
+  /** Those of one schema of which the other has no earlier or later version. */
+  private static List<Shape> unrelatedCodecs(Schema one, Schema other) {
+    return codecsOf(one).stream()
+        .filter(
+            mine ->
+                codecsOf(other).stream()
+                    .noneMatch(theirs -> mine.isContinuedBy(theirs) || theirs.isContinuedBy(mine)))
+        .toList();
+  }
+
+  private static String lacksCodec(Schema node, Shape stored) {
+    return ("the cluster may hold rows from a Codec of %s, but this node's codecs are %s. A new"
+            + " version may add optional fields at the end, and enum constants; it must keep"
+            + " the rest, and the order of the constants in a set or among a map's keys. For"
+            + " any other change, keep the old Codec in the constructor beside a new one.")
+        .formatted(stored, codecsOf(node));
   }
 
   /**

@@ -103,7 +103,10 @@ public final class VersionedMachine implements StateMachine {
     return probe.compare(one, other, () -> fingerprintOf(saved(machine())));
   }
 
-  /** Whether the state, just after {@link #load}, was not the one that had been saved. It may run the service's code. */
+  /**
+   * Whether the state, just after {@link #load}, was not the one that had been saved. It may run
+   * the service's code.
+   */
   public boolean hasLoadedOtherContent() {
     checkLoad();
     return hasLoadedOtherContent;

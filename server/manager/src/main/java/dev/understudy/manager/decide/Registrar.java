@@ -99,6 +99,9 @@ final class Registrar {
       return true;
     }
     String objection = Schemas.objection(form.schema(), enabledSchema(round));
+    if (objection == null) {
+      objection = Schemas.objectionAfter(form.schema(), knownSchemas(round));
+    }
     if (objection == null && view != null && mayStillRun(view)) {
       if (!fleet.wasHeardSince(view, application.sinceNanos() + LAST_WORDS_NANOS)) {
         fleet.probe(view);
@@ -306,9 +309,15 @@ final class Registrar {
     return round.batch.enabledSchema.length > 0 ? round.batch.enabledSchema : state.enabledSchema();
   }
 
-  private int schemaNumber(byte[] schema, Round round) {
+  /** All that a node has ever been admitted with. */
+  private List<byte[]> knownSchemas(Round round) {
     List<byte[]> known = new ArrayList<>(state.schemas());
     known.addAll(round.batch.newSchemas);
+    return known;
+  }
+
+  private int schemaNumber(byte[] schema, Round round) {
+    List<byte[]> known = knownSchemas(round);
     for (int i = 0; i < known.size(); i++) {
       if (Arrays.equals(known.get(i), schema)) {
         return i;

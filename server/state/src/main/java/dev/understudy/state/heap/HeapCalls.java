@@ -79,7 +79,7 @@ public final class HeapCalls implements Rerun {
   public record Owner(Runnable reload, Runnable checkpoint, Runnable onReady) {}
 
   /** A loop's partitions share these. */
-  public record Budgets(SaveBudget afterWrites, SaveBudget beforeReads) {
+  public record Budgets(SaveBudget afterWrites, SaveBudget beforeReads, ReplayBudget replay) {
     void onSaved(long queuedNanos, long nanos) {
       afterWrites.onSaved(nanos - queuedNanos, nanos);
       beforeReads.onSaved(nanos - queuedNanos, nanos);
@@ -200,6 +200,7 @@ public final class HeapCalls implements Rerun {
     if (queuedBytes == 0) {
       replayTime.onBusy();
     }
+    budgets.replay.onSent(host.env().nanos());
     queuedBytes += entry.weightBytes();
     shared.queue.add(new Apply(pass, entry, answer, isPrimary));
   }
@@ -239,6 +240,7 @@ public final class HeapCalls implements Rerun {
       running.pass.ended = true;
     }
     stage = next;
+    budgets.replay.forget(this);
     runAll(false);
   }
 
@@ -277,6 +279,12 @@ public final class HeapCalls implements Rerun {
     } else {
       failed.accept(new IOException("the state has stopped"));
     }
+  }
+
+  private void checkpoint() {
+    replayTime.onCheckpoint();
+    budgets.replay.forget(this);
+    owner.checkpoint.run();
   }
 
   /** The entries through that index will not be applied here again. */
@@ -466,6 +474,7 @@ public final class HeapCalls implements Rerun {
     public void finish() {
       boolean wasBusy = isBusy();
       queuedBytes -= entry.weightBytes();
+      budgets.replay.onReturned(host.env().nanos());
       Throwable failure = failure();
       if (!isCurrent()) {
         passOver(entry, answer);
@@ -515,8 +524,13 @@ public final class HeapCalls implements Rerun {
       boolean isLong = replayTime.onRan(entry, ran.stateBytes());
       if (index == wentBackAtIndex || ran.hasSwitched() || isLong) {
         // So that the next pass is short, and needs no earlier version.
-        replayTime.onCheckpoint();
-        owner.checkpoint.run();
+        checkpoint();
+      } else if (!replayTime.isReplayed(entry)) {
+        budgets.replay.onRan(HeapCalls.this, savedBytes);
+      }
+      HeapCalls due = budgets.replay.due();
+      if (due != null) {
+        due.checkpoint();
       }
     }
 

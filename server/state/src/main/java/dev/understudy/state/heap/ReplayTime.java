@@ -11,7 +11,7 @@ final class ReplayTime {
   private static final long LONGEST_NANOS = 2_000_000_000L;
 
   /** A large state waits longer, so that saving it takes a small share of the time. */
-  private static final long NANOS_PER_STATE_BYTE = 500;
+  static final long NANOS_PER_STATE_BYTE = 500;
 
   private final Environment env;
   private long passBegunMillis;
@@ -43,8 +43,11 @@ final class ReplayTime {
     spentNanos += env.nanos() - sinceNanos;
     sinceNanos = env.nanos();
     stateBytes = sampledBytes < 0 ? stateBytes : sampledBytes;
-    return spentNanos > LONGEST_NANOS + stateBytes * NANOS_PER_STATE_BYTE
-        && entry.wallMillis() >= passBegunMillis;
+    return spentNanos > LONGEST_NANOS + stateBytes * NANOS_PER_STATE_BYTE && !isReplayed(entry);
+  }
+
+  boolean isReplayed(Entry entry) {
+    return entry.wallMillis() < passBegunMillis;
   }
 
   void onCheckpoint() {

@@ -8,6 +8,7 @@ import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.heap.HeapCalls;
+import dev.understudy.state.heap.ReplayBudget;
 import dev.understudy.state.heap.SaveBudget;
 import dev.understudy.state.heap.SlowWrites;
 import dev.understudy.state.machine.Position;
@@ -31,7 +32,8 @@ public final class MemoryEngine implements Engine {
 
   final Host host;
   final SlowWrites slowWrites;
-  final HeapCalls.Budgets saveBudgets = new HeapCalls.Budgets(new SaveBudget(), new SaveBudget());
+  final HeapCalls.Budgets heapBudgets =
+      new HeapCalls.Budgets(new SaveBudget(), new SaveBudget(), new ReplayBudget());
   final CheckpointFiles files;
   final Turns saves = new Turns(SAVES_AT_ONCE);
   final Turns smallFreezes = new Turns(Pack.SLOTS);

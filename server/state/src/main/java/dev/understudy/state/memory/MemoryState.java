@@ -73,7 +73,7 @@ final class MemoryState implements LiveState {
             : new HeapCalls(
                 engine.callHost,
                 engine.slowWrites,
-                engine.saveBudgets,
+                engine.heapBudgets,
                 partition,
                 new HeapCalls.Owner(this::reload, this::checkpoint, onReady));
     if (contents != null) {
