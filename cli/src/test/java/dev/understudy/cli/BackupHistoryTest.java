@@ -9,6 +9,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.understudy.cli.backup.Backup;
 import dev.understudy.cli.backup.Interruptions;
 import dev.understudy.cli.cluster.Linux;
+import dev.understudy.cli.cluster.LocalCluster;
+import dev.understudy.cli.cluster.LocalProcess;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.Partitioning;
 import java.nio.file.Files;
@@ -119,6 +121,25 @@ class BackupHistoryTest {
     target.run("restore", "--from", backup).refuses(2, "gild");
     target.run("restore", "--from", backup, "--at", beforeUpgrade).exits(0);
     assertTrue(target.run("export").exits(0).contains("\"value\":\"AA==\""));
+  }
+
+  @Test
+  void aTimeBeforeTheArchiveStartsIsRefused() throws Exception {
+    source.up();
+    try (LocalCluster cluster = LocalCluster.in(source.directory)) {
+      List<LocalProcess> nodes = cluster.processes().stream().filter(LocalProcess::isNode).toList();
+      LocalProcess.stop("KILL", nodes);
+    }
+    Instant beforeTheWrite;
+    try (Run saving = source.run("backup", "--to", backup, "--archive=1", "--timeout=600")) {
+      saving.awaitOutput("asking the primaries").signal("STOP");
+      beforeTheWrite = Instant.now();
+      source.up().run("call", "append", "ann", "later").exits(0);
+      saving.signal("CONT");
+      saving.exits(0);
+    }
+
+    target.up().run("restore", "--from", backup, "--at", beforeTheWrite).refuses(2, "must be from");
   }
 
   /** A link to itself cannot be looked at, as with a failing disk. */

@@ -147,18 +147,16 @@ public final class Saver {
   }
 
   private Manifest plan(boolean archived) {
+    // A restore can leave out, or refuse to, only the writes that the archive has.
+    List<Position> starts = archived ? askForEnds() : List.of();
     String began = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString();
     List<Manifest.Part> ends =
-        sweep.run(
-            "asking the primaries",
-            Sweep.QUESTIONS_AT_ONCE,
-            partition -> new Manifest.Part(partitions.end(partition), 0, ""));
-    return new Manifest(
-        partitions.clusterId(),
-        began,
-        schema,
-        ends,
-        archived ? ends.stream().map(Manifest.Part::position).toList() : List.of());
+        askForEnds().stream().map(end -> new Manifest.Part(end, 0, "")).toList();
+    return new Manifest(partitions.clusterId(), began, schema, ends, starts);
+  }
+
+  private List<Position> askForEnds() {
+    return sweep.run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::end);
   }
 
   /** After a forced recovery, a file with a higher index and a lower term lacks newer writes. */
