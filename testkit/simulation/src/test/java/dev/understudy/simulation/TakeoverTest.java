@@ -40,8 +40,12 @@ class TakeoverTest {
       story.node(last).drive().stall(false);
       story.start(last);
       story.awaitEvent(sent(Fetch.class).on(story.node(last)).in(0));
+      // A lost heartbeat waits to be sent again, so only the next connection ends this one.
+      Runnable heal = story.world.cut(List.of(story.node(last)), List.of(story.node(source)));
       story.stop(source, Machine::powerLoss);
       story.start(source);
+      story.run(ofMillis(60));
+      heal.run();
 
       assertEquals(2L, write.result());
     }
