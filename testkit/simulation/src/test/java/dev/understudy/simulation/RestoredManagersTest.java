@@ -9,10 +9,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
+import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.simulation.trace.Step;
 import java.util.ArrayList;
 import java.util.List;
@@ -379,6 +381,29 @@ class RestoredManagersTest {
       new StoryOperator(story).writeOff(absent);
       assertTrue(story.config().nodes().contains(old));
       assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  /** The first by address begins only when another is already fencing the nodes. */
+  @Test
+  void twoOfThemThatRebuildUnaskedDoNotOutbidEachOtherForEver() {
+    try (Story story = new Story(1)) {
+      List<Drive.Snapshot> images = images(story);
+      int away = story.primary();
+      story.stop(away, Machine::kill);
+      story.client.append("after the image");
+      story.start(away);
+      story.awaitWhole(3);
+      story.node(away).drive().slow(ofMillis(500));
+      restore(story, images);
+      story.awaitEvent(logged(Level.ALARM, "restored from old images"));
+      story.run(ofSeconds(1));
+      story.managers().get(0).pause();
+      story.awaitEvent(Seen.sent(RebuildMessage.Recall.class, recall -> recall.epoch() != 0));
+      story.managers().get(0).resume();
+
+      story.awaitEvent(Seen.decided(Event.Kind.LAID_OUT));
+      assertEquals(List.of("after the image"), story.client.bodies());
     }
   }
 

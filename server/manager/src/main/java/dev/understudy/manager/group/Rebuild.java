@@ -307,6 +307,9 @@ final class Rebuild {
       end(new Refused(LED));
     } else if (!cause.isAsked() && isOverdue()) {
       end(new Refused("a node has stopped answering"));
+    } else if (asked.highestTerm() >= epoch && !cause.isAsked()) {
+      // Two that had each begun to fence would outbid each other for ever.
+      end(new Refused("another manager has begun a later rebuild"));
     } else if (asked.highestTerm() >= epoch) {
       release();
       beginRound(asked, nextEpoch(asked));
