@@ -13,6 +13,10 @@ It sees such a configuration before it can acknowledge anything, since a primary
 
 **The twin.** While the new boot was only proposed, the link could pass to the old one, whose acks then counted towards a member that was about to become sure. A primary now opens no other life than the one that it has proposed. The story for that lost a write too.
 
+**Undone, and redone.** The [check of eras](configurations-cross-a-rebuild.md) first dropped a peer's configuration before this test, so after a reboot of the managers the old process acknowledged again.
+A second tester lost 58 writes that way. A configuration of a later era now stops it too. The price: if the managers were restored from images that name a disk which a node has since replaced,
+that node may stop once, though it is the right one. Random stories met that in 2 of 6,000.
+
 **Rejected.** Counting only the acks of named boots: after a blackout every partition would wait for a commit of the managers, which today gather those proposals at leisure.
 Numbering the boots, and sending the numbers with addresses: a primary that gets its configuration from a peer would not have them.
 
@@ -21,4 +25,4 @@ and appoint nobody until every member is up. It would take two more harmed disks
 
 **Cost.** A restarted node gets each configuration from every peer, and not only from its primary. If it restarts again while it is being proposed, it waits for that outcome.
 
-**Tests.** `ReplacedNodeTest`. All its cases failed before the fix.
+**Tests.** `ReplacedNodeTest`. All its cases failed before their fix.

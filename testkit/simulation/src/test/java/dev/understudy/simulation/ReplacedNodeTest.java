@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.understudy.simulation.Seen.decided;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -25,12 +26,19 @@ import org.junit.jupiter.params.provider.CsvSource;
  * A node is started on another machine, while its old process runs on out of the managers' sight.
  */
 class ReplacedNodeTest {
-  @Test
-  void theOldProcessAcknowledgesNothingInTheNewOnesName() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOldProcessAcknowledgesNothingInTheNewOnesName(boolean managersReboot) {
     try (Story story = new Story(1)) {
       int node = story.backups().get(0);
       List<Integer> others = List.of(story.primary(), story.backups().get(1));
-      Machine replacement = replaceAndReconnect(story, node, true);
+      Machine replacement = replace(story, node, true);
+      if (managersReboot) {
+        story.cluster.managers.forEach(manager -> manager.hold(Machine::powerLoss));
+        story.cluster.managers.forEach(Host::release);
+        story.run(ofSeconds(5));
+      }
+      reconnectToPeers(story, node);
       replacement.pause();
       story.run(ofSeconds(3));
       story.client.append("while the new one is paused");
@@ -49,7 +57,8 @@ class ReplacedNodeTest {
   void theOldProcessStopsAndTheNewOneDoesNot(boolean wasPrimary, boolean fromACopy) {
     try (Story story = new Story(1)) {
       int node = wasPrimary ? story.primary() : story.backups().get(0);
-      Machine replacement = replaceAndReconnect(story, node, fromACopy);
+      Machine replacement = replace(story, node, fromACopy);
+      reconnectToPeers(story, node);
       assertNull(replacement.haltReason());
       replacement.powerLoss();
       story.client.append("after");
@@ -86,18 +95,21 @@ class ReplacedNodeTest {
     }
   }
 
-  /** The cluster becomes whole with the new process, and then the old one reaches its peers. */
-  private static Machine replaceAndReconnect(Story story, int node, boolean fromACopy) {
+  /** The cluster becomes whole with the new process, while the old one is isolated. */
+  private static Machine replace(Story story, int node, boolean fromACopy) {
     story.client.append("before");
     story.leaveTheModel();
     story.node(node).isolate();
     story.run(ofSeconds(3));
     Machine replacement = startReplacement(story, node, fromACopy);
     story.await(() -> story.config().completeMembers() == 3);
+    return replacement;
+  }
+
+  private static void reconnectToPeers(Story story, int node) {
     story.world.cut(List.of(story.node(node)), story.managers());
     story.node(node).rejoin();
     story.run(ofSeconds(5));
-    return replacement;
   }
 
   /**

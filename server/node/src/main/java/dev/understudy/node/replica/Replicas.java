@@ -371,17 +371,16 @@ public final class Replicas implements Links.Listener {
 
   private void onRelayed(Configure news) {
     Config config = news.config();
-    if (!parts.managers().believesPeerOf(news.era()) || !isNews(config)) {
+    boolean believed = parts.managers().believesPeerOf(news.era());
+    if (!isNews(config) || parts.managers().era().isAfter(news.era())) {
       return;
-    } else if (Lives.namesALaterOne(
-        config, configOf(config.partition()), self, parts.log().earlierBoots())) {
-      parts
-          .env()
-          .halt(
-              "another process has registered as "
-                  + NodeIds.processName(self.node())
-                  + ", and has taken its place");
-    } else {
+    }
+    // Also by a later era, which a replaced process could learn of only from the managers.
+    Config known = configOf(config.partition());
+    if (Lives.namesALaterOne(config, known, self, parts.log().earlierBoots())) {
+      String name = NodeIds.processName(self.node());
+      parts.env().halt("another process has registered as " + name + ", and has taken its place");
+    } else if (believed) {
       news.addresses().forEach(parts.managers()::learnAddress);
       parts.managers().learnVersion(config.version());
       adopt(config);
