@@ -6,6 +6,9 @@
 
 **Fix.** It also does if the partition was recovered after that entry's term. The archive then ends with its last true time.
 
-**Cost.** An archive also ends at a recovery that lost nothing. A backup that begins before a recovered partition has committed its first entry fails, and must be run again.
+**The twin,** which a second tester showed: after `write-off`, a member on an old image goes on likewise. The archive now also ends at a term that began on doubted logs beside a written-off member.
+It does not end at a rebuild of the managers, which may have [missed a history](rebuild-forgets-a-recovery.md) too.
 
-**Test.** `ArchiveTest.itEndsAtARecoveryThatGaveUpWritesWhichItHadNotFetched`.
+**Cost.** An archive also ends at a recovery or such a write-off that lost nothing. A backup that begins before a recovered partition has committed its first entry fails, and must be run again.
+
+**Test.** `ArchiveTest.itEndsAtARecoveryThatGaveUpWritesWhichItHadNotFetched` and `itEndsWhereAWriteOffLetAnOldImageGoOn`.

@@ -141,6 +141,19 @@ public record Config(
         0);
   }
 
+  /**
+   * Whether an operator has let a later term begin without writes that may have been acknowledged.
+   * A primary that the members do not yet name may not have reported its doubts.
+   */
+  public boolean mayHaveGivenUpSince(long earlierTerm) {
+    return forcedAt > earlierTerm
+        || (term > earlierTerm
+            && !evidence.writtenOff().isEmpty()
+            && (!members.contains(primary)
+                || evidence.openings().doubted().stream()
+                    .anyMatch(opening -> opening.term() > earlierTerm)));
+  }
+
   /** The member on that node, if there is one. */
   public @Nullable Member member(int node) {
     return Member.on(node, members);

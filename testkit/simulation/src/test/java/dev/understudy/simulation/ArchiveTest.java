@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import dev.understudy.emulator.Drive;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -61,6 +62,36 @@ class ArchiveTest implements LogTail.Listener {
       story.client.append("since");
 
       members = List.of(story.node(source).address());
+      archiver.resume();
+      story.run(ofSeconds(5));
+
+      assertEquals(List.of(LogTail.Break.FORKED), breaks);
+    }
+  }
+
+  @Test
+  void itEndsWhereAWriteOffLetAnOldImageGoOn() {
+    try (Story story = new Story(1, "fleet.replicas", 2)) {
+      story.client.append("archived");
+      int old = story.backups().get(0);
+      int intact = story.primary();
+      members = List.of(story.node(intact).address());
+      Machine archiver = startArchiver(story);
+      story.run(ofSeconds(2));
+      archiver.pause();
+      story.world.cut(story.nodes(), story.managers());
+      Drive.Snapshot image = story.image(old);
+      story.client.append("given up");
+      story.stop(intact, Machine::powerLoss);
+      story.leaveTheModel();
+      story.rollBack(old, image);
+      story.world.heal();
+      story.start(old);
+      story.run(ofSeconds(10));
+      new StoryOperator(story).writeOff(intact);
+      story.client.append("since");
+
+      members = List.of(story.node(story.primary()).address());
       archiver.resume();
       story.run(ofSeconds(5));
 
