@@ -17,6 +17,9 @@ It sees such a configuration before it can acknowledge anything, since a primary
 A second tester lost 58 writes that way. A configuration of a later era now stops it too. The price: if the managers were restored from images that name a disk which a node has since replaced,
 that node may stop once, though it is the right one. Random stories met that in 2 of 6,000.
 
+That tester also let the original come back and displace its copy. Its boot is one of the copy's earlier ones, which the copy took for an ended one, and 110 writes were lost. The managers now refuse a boot
+that has been replaced, so it must restart. After a rebuild they cannot know that, so a member also stops if an earlier boot of its disk is named in its place.
+
 **Rejected.** Counting only the acks of named boots: after a blackout every partition would wait for a commit of the managers, which today gather those proposals at leisure.
 Numbering the boots, and sending the numbers with addresses: a primary that gets its configuration from a peer would not have them.
 

@@ -1,10 +1,10 @@
 package dev.understudy.simulation;
 
-import dev.understudy.emulator.Drive;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;

@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.understudy.simulation.Seen.decided;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -21,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A node is started on another machine, while its old process runs on out of the managers' sight.
@@ -65,6 +65,25 @@ class ReplacedNodeTest {
 
       assertEquals(List.of("before", "after"), story.client.bodies());
       assertTrue(String.valueOf(story.node(node).haltReason()).contains("has taken its place"));
+    }
+  }
+
+  /** Its boot is one of the copy's earlier ones, so the copy could not tell that it came later. */
+  @Test
+  void theOldProcessCannotTakeItsPlaceBackWithoutARestart() {
+    try (Story story = new Story(1)) {
+      int node = story.backups().get(0);
+      Machine replacement = replace(story, node, true);
+      replacement.isolate();
+      story.run(ofSeconds(3));
+      story.world.cut(
+          List.of(story.node(node)),
+          story.nodes().stream().filter(each -> each != story.node(node)).toList());
+      story.node(node).rejoin();
+      story.run(ofSeconds(10));
+
+      assertTrue(String.valueOf(story.node(node).haltReason()).contains("has taken its place"));
+      assertNull(replacement.haltReason());
     }
   }
 

@@ -74,11 +74,13 @@ public sealed interface ReportMessage {
    *
    * @param replacedBoot from the {@link Invite}, so that a delayed registration cannot undo a later
    *     one
+   * @param again whether this boot has been registered before
    * @param provenBoots the boots of which the disk can prove that it holds all that they synced
    * @param behindProof whether the disk lacks something that its proof says it had synced
    */
   record Register(
       long replacedBoot,
+      boolean again,
       int rack,
       Address address,
       byte[] schema,

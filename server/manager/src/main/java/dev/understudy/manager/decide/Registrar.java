@@ -98,6 +98,13 @@ final class Registrar {
       replies.invite(link);
       return true;
     }
+    if (form.again() && view != null && !view.life().isLost()) {
+      // Its successor could not tell this boot from an ended one. Only a true leader can commit.
+      String reason = "another process has taken its place as " + view.name();
+      round.mustCommit = true;
+      round.afterCommit.add(() -> link.send(new ReportMessage.Rejected(reason)));
+      return true;
+    }
     String objection = Schemas.objection(form.schema(), enabledSchema(round));
     if (objection == null) {
       objection = Schemas.objectionAfter(form.schema(), knownSchemas(round));

@@ -118,7 +118,9 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
     Config config = replicas.configOf(ask.partition());
     if (committed > log.lastIndex()) {
       from.send(new LogMessage.NotNow(tag));
-    } else if (ask.ofPrimary() && config != null && config.mayHaveGivenUpSince(ask.after().term())) {
+    } else if (ask.ofPrimary()
+        && config != null
+        && config.mayHaveGivenUpSince(ask.after().term())) {
       from.send(new LogMessage.Forked(tag));
     } else if (after < log.baseIndex()) {
       from.send(

@@ -27,9 +27,11 @@ final class Lives {
    */
   static boolean namesALaterOne(
       Config news, @Nullable Config known, Member self, List<Mark> earlierBoots) {
+    boolean mayBeReinstated = known == null || known.member(self.node()) == null;
     for (Member named : inRoles(news, self.node())) {
       if (differs(named, self)
-          && earlierBoots.stream().noneMatch(earlier -> earlier.member().equals(named))
+          && !(mayBeReinstated
+              && earlierBoots.stream().anyMatch(earlier -> earlier.member().equals(named)))
           && (known == null
               || inRoles(known, self.node()).stream().allMatch(before -> differs(named, before)))) {
         return true;

@@ -285,6 +285,7 @@ public final class ManagerSession implements Managers {
     link.send(
         new ReportMessage.Register(
             invite.registeredBoot(),
+            syncedVersion != 0,
             identity.rack(),
             identity.address(),
             identity.schema(),

@@ -30,6 +30,7 @@ public final class Disks {
   private record Tally(int harms, int doubts) {}
 
   private int allHarms;
+  private boolean anyWrittenOff;
 
   Disks() {}
 
@@ -76,6 +77,7 @@ public final class Disks {
   /** Gives what to run once the command has been answered or given up. */
   public Runnable onWriteOffSent(int node) {
     onWrittenOff(node);
+    anyWrittenOff = true;
     changing(node).pendingWriteOffs++;
     return () -> {
       onWrittenOff(node);
@@ -99,6 +101,10 @@ public final class Disks {
 
   int harms(int node) {
     return of(node).now.harms;
+  }
+
+  boolean wasAnyWrittenOff() {
+    return anyWrittenOff;
   }
 
   int allHarms() {
