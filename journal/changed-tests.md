@@ -274,3 +274,28 @@ A model that wrote none of these changes read them. Afterwards the late entry of
 | The known issues and the marked tests | **They match but for two rows.** Every marked test has a row, some rows have several, and every test that a row names has a mark for it. Two rows say that they have none: the new one on a path that drops large packets, which is a bug in the product and is owed one, and the undecided key. |
 
 Judged by reading up to `18380c56`, and nothing was run; not read: most new test files, most tests that only gained lines, and the product's changes beyond a few excerpts.
+
+## Since d465ae8c
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `ArchiveCheck` lets an archive end after a write-off | **Looser, justified only in part.** An archive must now end where a write-off let doubted logs go on. But the check excuses every partition once any write-off has been sent, and no test demands that an archive outlives a harmless one. In a trial it did. |
+| `LoadedOrderTest` asks `compareOrders` | **Slightly looser.** The verdicts on order are the same, and one is stricter. But three right services no longer pass through a load, so nothing asserts that they raise no alarm there. In a trial they raised none. |
+| `HeapOrderTest`: one test replaces three on a queue that loads backwards | **Stricter.** It demands the right answer where they allowed a stop or an alarm, also after a restart. `HeapReplicasTest` still fails if a doubted partition does not go on, or does so without an alarm. |
+| `HeapOrderTest.copiesWhoseLoadSortsAQueue...` is new and marked | **Hides no regression.** A load that sorts or rotates a queue was served wrongly, with no alarm, at `d465ae8c` too. |
+| The inbox checker's first search | **As strict.** Turns only take orders away, and only a found order counts. The exact search is unchanged, and the comparison with the real class now also covers pipelines. |
+| `ModelJudge`, `HintedOrder` | **As strict.** An `Error` rules an order out where it ended the check. Every answer must still be explained. |
+| `LongPipelineTest.severalThatBeginTogether...` sends 6,500 commands, not 4,000 | **As strict** or stricter. Both sizes pass, and both hung with the room shared evenly, though by its author's account the old size once did not. |
+| `LongPipelineTest.aLongerOneEnds...`, `SharedRoomTest.commandsThatStayHalfSent...` | **As strict.** They demanded a last error, which made a library skip a command. They now demand exactly the replies of what ran, and a reset fails them. |
+| `TakeoverTest.aFetchThatDiesWithItsConnection...` adds a cut of 60 ms | **Stricter.** The old test had become wrong: all six seeds passed with its planted bug. Now all six fail with it, and pass without. |
+| `NewVersionTest`, `RequestIdSyntaxTest`, and `ChildArgumentsTest` for `LocalProcessTest` | **Stricter,** or as strict. The first loses its mark and asserts the whole reply. The others demanded bugs, and new cases demand the opposite. |
+| `LeashedLoaderTest`, `ReloadingServiceTest` | **Stricter.** Two marks are gone. Decoding now takes the node's own path, and fails with its fix undone. The cluster, not one instance, must answer a heap service's later read. Other loops of the JDK stay marked. |
+| `SaveBudgetTest` first times a save | **As strict.** The numbers are the same, and a new case bounds the saves before that. |
+| `BackupHistoryTest.anArchiveNeedsTheService...` | **Stricter.** The wait that the last reading found unjustified is gone. A term that the archive missed whole has a marked test. |
+| `SaturationTest`, `GoingAloneTest`, `DeafLeaderTest`, `HeapValuesTest` | **Stricter.** Five marks are gone, with the same bodies and limits, and the added seeds include the old one. A save that changes its fields every time has a new marked test. |
+| The emulator's paths that drop large packets | **As strict.** Such a path counts as a cut, and other cuts are unchanged. |
+| `RebuildTest`, `RegistrationTest`, `ReplacedNodeTest`, `TracedPositionTest`, `HeapServiceTest`, `HostTroubleTest`, `DecisionsTest`, `HeldWritesTest`, `LogTailTest`, the rigs and the load's keys | **As strict** or stricter: helpers, arguments, and more cases beside the old ones. |
+
+Judged up to `cb64b900`. The trials and undone fixes that are named were run once each, and the rest was read; not read: most new tests, and the product's changes beyond excerpts.
