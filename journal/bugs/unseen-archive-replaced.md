@@ -7,6 +7,8 @@
 **Fix.** Only "no such file" counts as missing. Any other failure stops the command before it changes anything.
 
 **Also.** The old backup was compared before the new one's positions were asked for, so a `recover` between the two went unseen. The comparison now comes second. That order has no test, as the gap cannot be hit from outside.
+At first the reading of the old archive moved too. A tester showed that the nodes then dropped what the new archive needed while 1.2 GB were read. Only the questions come second now.
+The tester's script shows that; the repository has no test of it, since it takes a slow disk and a long archive.
 
 **Left as it is.** A file of checkpoints whose two heads are both damaged is deleted, since it looks like one that was never finished. A stored state from before its log's base is erased, though it may be the last. Both need damage to that disk, and no command could use what would be kept. For the same reason `recover` still cannot use the tables of a store whose `MANIFEST` was cut: RocksDB's Java interface has no repair, and tables merged by hand would be a state that no position names.
 

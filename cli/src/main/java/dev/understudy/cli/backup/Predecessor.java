@@ -19,6 +19,9 @@ final class Predecessor {
   private final BackupDirectory directory;
   private final @Nullable Manifest finished;
 
+  /** Read first, since a new archive would fall behind while a long one is gone through. */
+  private final List<Position> ends;
+
   /** Refuses a directory that this cluster's backup must not go into now. */
   Predecessor(Partitions partitions, BackupDirectory directory) throws IOException {
     this.partitions = partitions;
@@ -33,12 +36,12 @@ final class Predecessor {
         }
       }
     }
+    ends = finished == null ? List.of() : endsOf(finished);
   }
 
   /** Comes after the new backup's positions are fixed, so that a later loss shows in those. */
-  void requireAllHeld(Sweep sweep) throws IOException {
+  void requireAllHeld(Sweep sweep) {
     if (finished != null) {
-      List<Position> ends = endsOf(finished);
       sweep.run(
           "comparing with the last backup",
           Sweep.QUESTIONS_AT_ONCE,
