@@ -281,8 +281,8 @@ A model that wrote none of these changes read them.
 
 | Change | Verdict |
 |---|---|
-| `ArchiveCheck` lets an archive end after a write-off | **Looser, justified only in part.** An archive must now end where a write-off let doubted logs go on. But the check excuses every partition once any write-off has been sent, and no test demands that an archive outlives a harmless one. In a trial it did. |
-| `LoadedOrderTest` asks `compareOrders` | **Slightly looser.** The verdicts on order are the same, and one is stricter. But three right services no longer pass through a load, so nothing asserts that they raise no alarm there. In a trial they raised none. |
+| `ArchiveCheck` lets an archive end after a write-off | **Looser, justified only in part.** An archive must now end where a write-off let doubted logs go on. But the check excuses every partition once any write-off has been sent, and no test demands that an archive outlives a harmless one. In a trial it did. Since mended as the reader proposed: only a partition whose own voter was written off is excused, and `ArchiveTest` has that story. |
+| `LoadedOrderTest` asks `compareOrders` | **Slightly looser.** The verdicts on order are the same, and one is stricter. But three right services no longer pass through a load, so nothing asserts that they raise no alarm there. In a trial they raised none. Since mended: the test asserts that again. |
 | `HeapOrderTest`: one test replaces three on a queue that loads backwards | **Stricter.** It demands the right answer where they allowed a stop or an alarm, also after a restart. `HeapReplicasTest` still fails if a doubted partition does not go on, or does so without an alarm. |
 | `HeapOrderTest.copiesWhoseLoadSortsAQueue...` is new and marked | **Hides no regression.** A load that sorts or rotates a queue was served wrongly, with no alarm, at `d465ae8c` too. |
 | The inbox checker's first search | **As strict.** Turns only take orders away, and only a found order counts. The exact search is unchanged, and the comparison with the real class now also covers pipelines. |

@@ -3,6 +3,7 @@ package dev.understudy.service;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
@@ -230,6 +231,7 @@ class LoadedOrderTest {
 
   /** What a replica makes of a primary whose lists all have another order than its own. */
   private static Likeness ofAnotherOrder(Class<?> code, String users) throws IOException {
+    assertFalse(loaded(code, saved(written(code, users))).hasLoadedOtherContent());
     VersionedMachine machine = written(code, users);
     List<Integer> own = machine.sample().orders();
     return machine.compareOrders(own, own.stream().map(order -> order + 1).toList());

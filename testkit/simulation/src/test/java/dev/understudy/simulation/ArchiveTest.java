@@ -99,6 +99,29 @@ class ArchiveTest implements LogTail.Listener {
     }
   }
 
+  @org.junit.jupiter.params.ParameterizedTest
+  @org.junit.jupiter.params.provider.ValueSource(booleans = {false, true})
+  void itGoesOnThroughAWriteOffThatLosesNothing(boolean ofThePrimary) {
+    try (Story story = new Story(1)) {
+      story.client.append("archived");
+      int gone = ofThePrimary ? story.primary() : story.backups().get(0);
+      members = List.of(story.node(story.primary()).address());
+      Machine archiver = startArchiver(story);
+      story.run(ofSeconds(2));
+      archiver.pause();
+      story.stop(gone, Machine::powerLoss);
+      story.run(ofSeconds(10));
+      new StoryOperator(story).writeOff(gone);
+      story.client.append("since");
+
+      members = List.of(story.node(story.primary()).address());
+      archiver.resume();
+      story.run(ofSeconds(5));
+
+      assertEquals(List.of(), breaks);
+    }
+  }
+
   private Machine startArchiver(Story story) {
     Machine archiver = story.world.add("archiver");
     Environment env = archiver.start();

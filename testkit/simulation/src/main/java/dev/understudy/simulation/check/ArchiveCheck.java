@@ -99,7 +99,8 @@ public final class ArchiveCheck {
   public void onBroken(int partition, LogTail.Break cause) {
     partitions.get(partition).isBroken = true;
     // Nobody can tell whether a write-off has lost a write that the archive had yet to fetch.
-    if (cause == LogTail.Break.FORKED && !checkers.disks().wasAnyWrittenOff()) {
+    if (cause == LogTail.Break.FORKED
+        && !checkers.configurations().hasLostAVoterToAWriteOff(partition)) {
       report(partition, "the archive was told of another history");
     }
   }

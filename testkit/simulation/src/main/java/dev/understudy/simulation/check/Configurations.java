@@ -12,6 +12,7 @@ public final class Configurations {
   private final LongSupplier clock;
   private final Verdicts verdicts;
   private final BitSet changed = new BitSet();
+  private final BitSet writtenOff = new BitSet();
   private long changes;
   private int underReplicated;
   private long wholeSince;
@@ -36,6 +37,9 @@ public final class Configurations {
       return false;
     }
     newest[config.partition()] = config;
+    if (!config.evidence().writtenOff().isEmpty()) {
+      writtenOff.set(config.partition());
+    }
     if (known != null) {
       changes++;
       changed.set(config.partition());
@@ -61,6 +65,10 @@ public final class Configurations {
 
   public boolean hasChanged(int partition) {
     return changed.get(partition);
+  }
+
+  boolean hasLostAVoterToAWriteOff(int partition) {
+    return writtenOff.get(partition);
   }
 
   public int partitions() {

@@ -30,7 +30,6 @@ public final class Disks {
   private record Tally(int harms, int doubts) {}
 
   private int allHarms;
-  private boolean anyWrittenOff;
 
   Disks() {}
 
@@ -77,7 +76,6 @@ public final class Disks {
   /** Gives what to run once the command has been answered or given up. */
   public Runnable onWriteOffSent(int node) {
     onWrittenOff(node);
-    anyWrittenOff = true;
     changing(node).pendingWriteOffs++;
     return () -> {
       onWrittenOff(node);
@@ -101,10 +99,6 @@ public final class Disks {
 
   int harms(int node) {
     return of(node).now.harms;
-  }
-
-  boolean wasAnyWrittenOff() {
-    return anyWrittenOff;
   }
 
   int allHarms() {
