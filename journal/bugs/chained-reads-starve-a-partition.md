@@ -9,3 +9,5 @@
 **Cost.** A pipeline that mixes reads with writes on one key needs a sync for every 128 reads. Not timed.
 
 **Test.** `KeyQueueTest`.
+
+**Still open.** A second tester showed that the limit is for each key: 24 keys with reads of 1 MB still kept other writers waiting for 30 s. A limit for each connection was drafted, but its test hung and it was not finished. It has no test yet.

@@ -9,3 +9,5 @@
 **Not checked.** A change of `ca.pem` alone, which must always shut the old authority out; the chain of a holder whose earlier pair had none to its own `ca.pem`; and the keys at a start, when there are no others.
 
 **Tests.** The two in `TlsTest` whose names begin with `aNewPair`.
+
+**The twins,** from a second tester: a pair with no `OU`, or without `clientAuth` or `serverAuth`, was still taken, since the trial handshake trusts anyone. Those are now checked too. `TlsTest.aNewPairMustNameItsRightsAndAllowWhatTheyNeed` failed before.

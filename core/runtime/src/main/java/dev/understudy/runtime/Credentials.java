@@ -2,6 +2,7 @@ package dev.understudy.runtime;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.understudy.env.Rights;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -19,6 +20,7 @@ import java.security.cert.CertPathBuilder;
 import java.security.cert.CertStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.CollectionCertStoreParameters;
 import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.TrustAnchor;
@@ -31,9 +33,14 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** One role's keys as they were at one moment, ready for use. */
 final class Credentials {
+  private static final String SERVER_AUTH = "1.3.6.1.5.5.7.3.1";
+  private static final String CLIENT_AUTH = "1.3.6.1.5.5.7.3.2";
+  private static final String ANY_USE = "2.5.29.37.0";
+
   private static final Duration LONGEST_NOTICE = Duration.ofDays(30);
 
   final SslContext accepting;
@@ -161,6 +168,23 @@ final class Credentials {
           own.file() + " is not valid yet, or lacks a chain to an authority in ca.pem");
     } else if (!TrialHandshake.succeedsWith(acceptingAnyone)) {
       throw new SetupException("TLS cannot use the kind of key in " + own.file());
+    }
+    requireUsesOfItsRights((X509Certificate) chain[0]);
+  }
+
+  private void requireUsesOfItsRights(X509Certificate certificate) {
+    try {
+      Rights rights = Subjects.read(certificate.getSubjectX500Principal().getName()).rights();
+      List<String> needed =
+          rights.isServer() || rights == Rights.GATEWAY
+              ? List.of(CLIENT_AUTH, SERVER_AUTH)
+              : List.of(CLIENT_AUTH);
+      List<String> uses = certificate.getExtendedKeyUsage();
+      if (uses != null && !uses.contains(ANY_USE) && !uses.containsAll(needed)) {
+        throw new SetupException(own.file() + " lacks clientAuth, or the serverAuth to listen");
+      }
+    } catch (SSLPeerUnverifiedException | CertificateParsingException unfit) {
+      throw new SetupException(own.file() + " cannot be used: " + unfit.getMessage());
     }
   }
 

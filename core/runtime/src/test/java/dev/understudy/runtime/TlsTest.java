@@ -1,6 +1,7 @@
 package dev.understudy.runtime;
 
 import static dev.understudy.runtime.Loops.next;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -33,7 +34,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterEach;
@@ -120,7 +123,7 @@ class TlsTest {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(521);
     KeyPair pair = generator.generateKeyPair();
-    X500Name name = new X500Name("CN=server");
+    X500Name name = new X500Name("OU=server");
     Date yesterday = Date.from(Instant.now().minus(Duration.ofDays(1)));
     byte[] certificate =
         new JcaX509v3CertificateBuilder(
@@ -142,6 +145,43 @@ class TlsTest {
     Thread.sleep(3000);
 
     assertEquals(end, tls.expiries().get("server.pem"));
+  }
+
+  @Test
+  void aNewPairMustNameItsRightsAndAllowWhatTheyNeed() throws Exception {
+    KeyPurposeId dial = KeyPurposeId.id_kp_clientAuth;
+    KeyPurposeId listen = KeyPurposeId.id_kp_serverAuth;
+    Credentials server = selfSigned("OU=server");
+
+    for (Credentials unfit :
+        List.of(
+            selfSigned("CN=server"),
+            selfSigned("OU=server", dial),
+            selfSigned("OU=server", listen))) {
+      assertThrows(SetupException.class, () -> unfit.requireFitToReplace(server));
+    }
+    selfSigned("OU=server", dial, listen).requireFitToReplace(server);
+    selfSigned("OU=gateway").requireFitToReplace(server);
+    selfSigned("OU=client", dial).requireFitToReplace(selfSigned("OU=client"));
+  }
+
+  private static Credentials selfSigned(String subject, KeyPurposeId... uses) throws Exception {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(256);
+    KeyPair pair = generator.generateKeyPair();
+    X500Name name = new X500Name(subject);
+    Date tomorrow = Date.from(Instant.now().plus(Duration.ofDays(1)));
+    var builder =
+        new JcaX509v3CertificateBuilder(
+            name, BigInteger.ONE, Date.from(Instant.EPOCH), tomorrow, name, pair.getPublic());
+    if (uses.length > 0) {
+      builder.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses));
+    }
+    var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate());
+    byte[] certificate = pem("CERTIFICATE", builder.build(signer).getEncoded()).getBytes(UTF_8);
+    byte[] key = pem("PRIVATE KEY", pair.getPrivate().getEncoded()).getBytes(UTF_8);
+    return Credentials.of(
+        new Credentials.Pem(Path.of("keys", "own.pem"), certificate, certificate, key));
   }
 
   private static String pem(String kind, byte[] encoded) {

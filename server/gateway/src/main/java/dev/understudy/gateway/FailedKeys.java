@@ -83,7 +83,6 @@ final class FailedKeys {
   }
 
   void onFailure(Catalog.Invocation call, long position) {
-    troubled = true;
     onRefused(call, position);
     allClosed |= chars > MOST_CHARS;
     watch();
@@ -116,8 +115,9 @@ final class FailedKeys {
     }
   }
 
-  /** The call did not run, because it is behind a failure. */
+  /** The call did not run, because it is behind a failure. More may be on their way. */
   void onRefused(Catalog.Invocation call, long position) {
+    troubled = true;
     if (!allClosed) {
       chars += byKey.containsKey(call.key()) ? 0 : call.key().length() + OVERHEAD_CHARS;
       byKey.computeIfAbsent(call.key(), absent -> new Owed()).add(position, call.id());

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailedCommandTest extends GatewayFixture {
   FailedCommandTest() throws IOException {
@@ -63,6 +64,23 @@ class FailedCommandTest extends GatewayFixture {
     client.send(pipeline);
     assertEquals(List.of("[d, 1]", "[d, 2]"), client.read(2));
     assertEquals("[d, 3]", client.ask("DOCS.PUT d 3"));
+  }
+
+  /** A library sends unanswered commands again on a new connection, which knows of no failure. */
+  @Test
+  @ExpectedToFail(
+      value = "a connection that finds no room is closed with its backlog",
+      withExceptions = AssertionError.class)
+  void commandsBehindAToldFailureAreRefusedEvenWithoutRoom() throws Exception {
+    int roomBytes = 64 << 10;
+    RespClient client = connect(cluster.startGateway(roomBytes));
+    client.send(put(1), put(2));
+    cluster.nextCall().refuse();
+    client.read(2);
+
+    client.send("*3", "$8", "DOCS.PUT", "$1", "d", "$" + roomBytes, "x".repeat(roomBytes), put(4));
+
+    assertEquals(2, client.readAll().stream().filter(reply -> reply.startsWith("-")).count());
   }
 
   private static String put(int number) {
