@@ -6,12 +6,10 @@
 
 **Cause.** Maps arrive as a `TreeMap`, in the natural order unless they hold both keys already.
 
-**Fix.** A service with a `TreeMap` needs the keys merged where one with a `HashMap` needs them apart, so the saved state now says which it was. The count of such a map or set ends in a needless zero byte, which no digest sees, and it is loaded in the order that keeps them apart. Earlier checkpoints have no mark, and load as they did.
+**Tried, and taken back.** A service with a `TreeMap` needs the keys merged where one with a `HashMap` needs them apart. So 81b42ac3 marked, in the saved state, each `HashMap` or `HashSet` of decimals, and loaded those in the order that keeps the keys apart.
 
-Only a `HashMap`, a `HashSet` or what was itself loaded so is marked. A view or `Map.copyOf` may be of a tree, whose released programs must keep their answers.
+A tester of the fixes then ran a service that keeps a `TreeMap`, saves a `LinkedHashMap` copy, and adopts the sorted map that it is given. It is right on 6434e623. With the mark, 20 of 20 sums were wrong after a copy, with no alarm. Its released data did not open either, since a second load marked the old checkpoint. That is worse than the bug, so the mark is gone. No release wrote it.
 
-**Cost.** A service that keeps a `TreeMap` of decimals, saves it as a `HashMap`, and adopts what it is given now keeps 1.5 and 1.50 apart after a load.
+**Still open.** What `save` returns does not tell the two services apart: both can give a hash table that holds 1.5, and both adopt what they get. Any one order is wrong for one of them, so the released order stays, and the manual says to copy the map. What a `Codec` decodes has the natural order too, on every replica alike. A mark there would give equal values unequal bytes, which services use as keys.
 
-**Still open.** What a `Codec` decodes has the natural order, as the manual says, and on every replica alike. A mark there would give equal values unequal bytes, which services use as keys.
-
-**Tests.** `HeapValuesTest.aLoadedSetKeepsApartTheDecimalsThatTheSavedOneWould`, `andTakesThemForOneIfThatWould` and `soDoesEachLoadedMap`. `CodecTest.aDecodedSetKeepsApartTheDecimalsThatTheEncodedOneWould` is expected to fail.
+**Tests.** `HeapValuesTest.aTreeThatIsSavedAsAHashTableStillTakesEqualDecimalsForOne` failed with the mark. Expected to fail: `HeapValuesTest.aLoadedSetKeepsApartTheDecimalsThatTheSavedOneWould`, `soDoesEachLoadedMap` and `CodecTest.aDecodedSetKeepsApartTheDecimalsThatTheEncodedOneWould`.

@@ -9,12 +9,13 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A thread whose work can be told to end, if that work calls {@link #check} now and then. */
 public final class Leash extends Thread implements LeftThread {
   private static final long LARGEST_ARRAY_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
-  /** A shorter one is split by the JDK's quicker way. */
+  /** The parts of a shorter one cannot fill the heap. */
   private static final int LONG_TEXT_CHARS = 1 << 16;
 
   private final Object lock = new Object();
@@ -112,15 +113,15 @@ public final class Leash extends Thread implements LeftThread {
         && (method.getName().equals("exit") || method.getName().equals("halt"));
   }
 
-  /** Stands in for {@link String#split}, whose parts can take 25 times the room of the text. */
-  public static String[] split(String text, String regex, int limit) {
-    return text.length() < LONG_TEXT_CHARS
-        ? text.split(regex, limit)
-        : Pattern.compile(regex).split(new CheckedText(text), limit);
-  }
-
-  public static String[] split(String text, String regex) {
-    return split(text, regex, 0);
+  /**
+   * Comes before {@link String#split}, whose parts can take 25 times the room of the text, and
+   * tries a long split in a way that can be ended. Returns the limit.
+   */
+  public static int checkSplit(int limit, @Nullable String text, @Nullable String regex) {
+    if (text != null && regex != null && text.length() >= LONG_TEXT_CHARS) {
+      var unused = Pattern.compile(regex).split(new CheckedText(text), limit);
+    }
+    return limit;
   }
 
   private record CheckedText(String text) implements CharSequence {

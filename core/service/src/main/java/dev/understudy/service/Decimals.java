@@ -3,29 +3,14 @@ package dev.understudy.service;
 import dev.understudy.protocol.wire.MalformedException;
 import java.math.BigDecimal;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.SortedMap;
-import java.util.SortedSet;
 
 /** Decimals as text. Only those of callers are limited. */
 final class Decimals {
   /** Tells 1.0 from 1.00, as {@code equals} does and the natural order does not. */
-  static final Comparator<Object> EXACT_ORDER =
-      Comparator.comparing(
-          BigDecimal.class::cast,
-          Comparator.<BigDecimal>naturalOrder().thenComparingInt(BigDecimal::scale));
+  static final Comparator<BigDecimal> EXACT_ORDER =
+      Comparator.<BigDecimal>naturalOrder().thenComparingInt(BigDecimal::scale);
 
   private Decimals() {}
-
-  /** Whether a set or map is known to do so. A view or an immutable copy may be of a tree. */
-  @SuppressWarnings("ReferenceEquality") // Comparators have no other equality.
-  static boolean areKeptApartBy(Object keys) {
-    return keys instanceof HashSet<?>
-        || keys instanceof HashMap<?, ?>
-        || (keys instanceof SortedSet<?> set && set.comparator() == EXACT_ORDER)
-        || (keys instanceof SortedMap<?, ?> map && map.comparator() == EXACT_ORDER);
-  }
 
   /** Adding 1 to 1e999999999 would hold up every replica for minutes. */
   static BigDecimal ofCaller(String text) {

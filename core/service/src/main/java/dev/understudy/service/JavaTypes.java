@@ -1,6 +1,5 @@
 package dev.understudy.service;
 
-import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Shape.Kind;
@@ -8,6 +7,7 @@ import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -39,7 +39,6 @@ final class JavaTypes {
   private static final JavaTypes COMPUTED = new JavaTypes(Use.COMPUTED);
   private static final JavaTypes ARGUMENTS = new JavaTypes(Use.ARGUMENT);
   private static final JavaTypes STORED = new JavaTypes(Use.ROW);
-  private static final JavaTypes STATES = new JavaTypes(Use.HEAP_STATE);
   private static final JavaTypes EARLIER = new JavaTypes(Use.EARLIER_RELEASE);
   private static final JavaTypes EARLIER_STORED = new JavaTypes(Use.EARLIER_ROW);
 
@@ -53,7 +52,6 @@ final class JavaTypes {
     COMPUTED,
     ARGUMENT,
     ROW,
-    HEAP_STATE,
     EARLIER_RELEASE,
     EARLIER_ROW
   }
@@ -86,11 +84,6 @@ final class JavaTypes {
   /** The same, with a check that may end the reading of a collection by throwing. */
   static JavaType ofArgument(AnnotatedType type, Runnable check) {
     return new JavaTypes(Use.ARGUMENT, check).of(type, 0);
-  }
-
-  /** The same for a heap state, whose sets and maps must go on telling apart what they did. */
-  static JavaType ofState(AnnotatedType type) {
-    return STATES.of(type, 0);
   }
 
   /** The same for rows, whose shape lists constants in the order by which sets are written. */
@@ -219,20 +212,19 @@ final class JavaTypes {
             sorted.sort(order);
             items = sorted;
           }
-          writeCount(items.size(), order != null && Decimals.areKeptApartBy(value), out);
+          out.putVar(items.size());
           for (Object each : items) {
             item.writer().write(each, out);
           }
         },
         in -> {
-          boolean mayBeNatural = order != null && !isMarkedExact(in);
           Collection<@Nullable Object> items =
               kind == Kind.SET ? new TreeSet<>(order) : new ArrayList<>();
           for (int left = in.getCount(); left > 0; left--) {
             check.run();
             items.add(item.reader().read(in));
           }
-          if (mayBeNatural) {
+          if (order != null) {
             Set<@Nullable Object> natural = new TreeSet<>(items);
             return natural.size() == items.size() ? natural : items;
           }
@@ -248,25 +240,8 @@ final class JavaTypes {
     return use != Use.EARLIER_RELEASE
             && use != Use.EARLIER_ROW
             && key.shape().kind() == Kind.DECIMAL
-        ? Decimals.EXACT_ORDER
+        ? Comparator.comparing(BigDecimal.class::cast, Decimals.EXACT_ORDER)
         : null;
-  }
-
-  /** A count with a needless zero byte at its end marks keys that are kept apart by their scale. */
-  private void writeCount(int count, boolean isExact, Encoder out) {
-    out.putVar(count);
-    if (isExact && use == Use.HEAP_STATE) {
-      out.array()[out.length() - 1] |= (byte) 0x80;
-      out.putByte(0);
-    }
-  }
-
-  private boolean isMarkedExact(Decoder in) {
-    Decoder count = in.fork();
-    count.getVar();
-    return use == Use.HEAP_STATE
-        && count.position() - in.position() > 1
-        && in.array()[count.position() - 1] == 0;
   }
 
   private JavaType map(JavaType key, JavaType item) {
@@ -276,7 +251,7 @@ final class JavaTypes {
         (value, out) -> {
           Map<Object, Object> sorted = new TreeMap<>(order);
           sorted.putAll((Map<?, ?>) value);
-          writeCount(sorted.size(), order != null && Decimals.areKeptApartBy(value), out);
+          out.putVar(sorted.size());
           sorted.forEach(
               (name, each) -> {
                 key.writer().write(name, out);
@@ -284,13 +259,12 @@ final class JavaTypes {
               });
         },
         in -> {
-          boolean mayBeNatural = order != null && !isMarkedExact(in);
           Map<@Nullable Object, @Nullable Object> entries = new TreeMap<>(order);
           for (int left = in.getCount(); left > 0; left--) {
             check.run();
             entries.put(key.reader().read(in), item.reader().read(in));
           }
-          if (mayBeNatural) {
+          if (order != null) {
             Map<@Nullable Object, @Nullable Object> natural = new TreeMap<>(entries);
             return natural.size() == entries.size() ? natural : entries;
           }

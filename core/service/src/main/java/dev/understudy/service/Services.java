@@ -43,7 +43,7 @@ public final class Services {
                 implementation,
                 contract,
                 factory,
-                stateOf(implementation, JavaTypes::ofState),
+                stateOf(implementation, JavaTypes::of),
                 stateOf(implementation, JavaTypes::ofEarlierRelease));
     // A constructor that rejects its settings should do so now, and not at the first request.
     service.open(

@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -198,6 +199,9 @@ public class HeapValuesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "What is loaded has the natural order",
+      withExceptions = AssertionError.class)
   void aLoadedSetKeepsApartTheDecimalsThatTheSavedOneWould() {
     BoundService adopting = Services.bind(Adopting.class);
     rig = new HeapRig(adopting, adopting);
@@ -244,6 +248,9 @@ public class HeapValuesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "What is loaded has the natural order",
+      withExceptions = AssertionError.class)
   void soDoesEachLoadedMap() {
     BoundService adopting = Services.bind(AdoptingMaps.class);
     rig = new HeapRig(adopting, adopting);
@@ -252,6 +259,36 @@ public class HeapValuesTest {
     replaceEveryDisk(adopting);
 
     assertEquals(21, rig.call("offer", "k", new BigDecimal("1.50")));
+    assertEquals(List.of(), rig.alarms);
+  }
+
+  public static class CopyingATree implements Prices, HeapState<Map<BigDecimal, Integer>> {
+    private Map<BigDecimal, Integer> offers = new TreeMap<>();
+
+    @Override
+    public int offer(String key, BigDecimal price) {
+      return offers.merge(price, 1, Integer::sum);
+    }
+
+    @Override
+    public Map<BigDecimal, Integer> save() {
+      return new LinkedHashMap<>(offers);
+    }
+
+    @Override
+    public void load(Map<BigDecimal, Integer> state) {
+      offers = state;
+    }
+  }
+
+  @Test
+  void aTreeThatIsSavedAsAHashTableStillTakesEqualDecimalsForOne() {
+    BoundService copying = Services.bind(CopyingATree.class);
+    rig = new HeapRig(copying, copying);
+    rig.call("offer", "k", new BigDecimal("1.5"));
+    replaceEveryDisk(copying);
+
+    assertEquals(2, rig.call("offer", "k", new BigDecimal("1.50")));
     assertEquals(List.of(), rig.alarms);
   }
 

@@ -225,7 +225,7 @@ public final class LeashedLoader extends URLClassLoader {
 
     @Override
     public void visitMaxs(int maxStack, int maxLocals) {
-      super.visitMaxs(maxStack + 2, maxLocals);
+      super.visitMaxs(maxStack + 3, maxLocals);
     }
 
     private void checkArray(int elementBytes) {

@@ -1,18 +1,18 @@
 package dev.understudy.process.code;
 
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Store;
-import dev.understudy.runtime.Leash;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -141,14 +141,46 @@ public class LeashedLoaderTest {
             "new java.util.LinkedList<>(java.util.Collections.nCopies(1_000_000, 0)).size()"));
   }
 
-  @Test
-  void aLongTextIsSplitAsTheJdkSplitsIt() {
-    String text = ",a,,b|".repeat(20_000) + ",,";
-    for (String regex : List.of(",", "", "\\|", "[,|]+", "absent")) {
-      assertArrayEquals(text.split(regex, 0), Leash.split(text, regex));
-      assertArrayEquals(text.split(regex, -1), Leash.split(text, regex, -1));
-      assertArrayEquals(text.split(regex, 3), Leash.split(text, regex, 3));
+  private void assertEndsAsWithoutALeash(String expression) throws Exception {
+    Callable<?> leashed =
+        load(
+            """
+            import java.util.*;
+            public class Call implements java.util.concurrent.Callable<Object> {
+              String absent;
+              String text = ",a,,b|".repeat(20_000) + ",,";
+              public Object call() { return %s; }
+            }
+            """
+                .formatted(expression));
+    try (URLClassLoader plain = new URLClassLoader(new URL[] {classes.toUri().toURL()})) {
+      assertEquals(
+          outcomeOf((Callable<?>) plain.loadClass("Call").getConstructor().newInstance()),
+          outcomeOf(leashed));
     }
+  }
+
+  @Test
+  void aLongTextIsSplitAsTheJdkSplitsIt() throws Exception {
+    assertEndsAsWithoutALeash(
+        """
+        List.of(",", "", "[|]", "[,|]+", "absent").stream()
+            .map(r -> new String[][] {text.split(r), text.split(r, -1), text.split(r, 3)})
+            .map(Arrays::deepToString)
+            .toList()
+        """);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "absent.split(\",\")",
+        "new HashMap<String, String>().get(\"k\").split(\",\", 2)",
+        "text.split(absent)",
+        "text.split(\"(\")"
+      })
+  void aSplitFailsInTheWordsOfTheJdk(String expression) throws Exception {
+    assertEndsAsWithoutALeash(expression);
   }
 
   interface Shelves {
