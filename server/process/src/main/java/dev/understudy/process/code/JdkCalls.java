@@ -85,7 +85,11 @@ final class JdkCalls extends MethodVisitor {
     super.visitInsn(Opcodes.POP);
     super.visitInsn(Opcodes.DUP2_X1);
     super.visitMethodInsn(
-        Opcodes.INVOKESTATIC, LEASH, "checkSplit", "(ILjava/lang/String;Ljava/lang/String;)I", false);
+        Opcodes.INVOKESTATIC,
+        LEASH,
+        "checkSplit",
+        "(ILjava/lang/String;Ljava/lang/String;)I",
+        false);
     if (!hasLimit) {
       super.visitInsn(Opcodes.POP);
     }
