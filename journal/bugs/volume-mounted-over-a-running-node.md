@@ -6,7 +6,7 @@
 
 **Fix.** A process remembers which directory it has locked. It checks that before it opens, renames or deletes a file, and ten times a second for the sake of the disk store, which opens its own files. If another is at the path, it stops. That covers managers and `backup` too. A start refuses an `identity` beside intact segments of another salt, and says that deleting it restores it from the log.
 
-**What is left.** A disk store that begins a flush or a compaction in the 0.1 s before the check can write into the volume's store. Java cannot give RocksDB a path that is bound to an open directory. If the mounted volume has no such directory, nothing is harmed, and the node's disk counts as failing from its next new file on.
+The disk store could still write into the volume in the 0.1 s before the check: see [that bug](store-writes-into-a-late-volume.md).
 
 **Cost.** A thread for each loop, and one `stat` for each operation on a name.
 

@@ -33,8 +33,12 @@ final class DataDirectory implements Storage {
   private final Set<FileChannel> openFiles = ConcurrentHashMap.newKeySet();
   private volatile boolean takesDirectWrites;
 
+  /** By which its files are reached. */
+  private volatile Path route;
+
   private DataDirectory(Path path, Object fileKey, FileChannel lock) throws IOException {
     this.path = path;
+    route = path;
     this.fileKey = fileKey;
     this.lock = lock;
     try (var files = Files.newDirectoryStream(path)) {
@@ -68,8 +72,23 @@ final class DataDirectory implements Storage {
     }
   }
 
-  private static Object fileKeyOf(Path path) throws IOException {
+  static Object fileKeyOf(Path path) throws IOException {
     return Files.getAttribute(path, "fileKey");
+  }
+
+  /** See {@link RealEnvironment#holdDirectory}. */
+  Path hold() {
+    try {
+      route = HeldDirectories.hold(path, fileKey);
+      return route;
+    } catch (IOException failure) {
+      throw new SetupException("cannot hold " + path + " open: " + failure, failure);
+    }
+  }
+
+  /** Spells the files in a message as the operator knows them. */
+  String withPlainPaths(String message) {
+    return message.replace(route + "/", path + "/");
   }
 
   /** Halts if the path has come to lead elsewhere. What is there was neither locked nor read. */
@@ -84,7 +103,7 @@ final class DataDirectory implements Storage {
 
   private Path resolve(String name) throws IOException {
     requireInPlace();
-    return path.resolve(name);
+    return route.resolve(name);
   }
 
   @Override
@@ -115,7 +134,7 @@ final class DataDirectory implements Storage {
 
   @Override
   public void rename(String from, String to) throws IOException {
-    Files.move(resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(resolve(from), route.resolve(to), StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Override
@@ -126,7 +145,7 @@ final class DataDirectory implements Storage {
   @Override
   public void syncDirectory() throws IOException {
     requireInPlace();
-    DurableFiles.sync(path);
+    DurableFiles.sync(route);
   }
 
   @Override

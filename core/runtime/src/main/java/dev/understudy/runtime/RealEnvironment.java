@@ -37,6 +37,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   final Loop loop;
   private final NettyNetwork network;
+  private final @Nullable DataDirectory directory;
   private final @Nullable LaneDisk disk;
   private final MappedMemory bootMemory;
   private final String name;
@@ -44,10 +45,12 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   private final ExecutorService bulkWorker;
   private final ExecutorService watcher;
 
-  private RealEnvironment(RuntimeOptions options, @Nullable Storage storage) {
+  private RealEnvironment(
+      RuntimeOptions options, @Nullable DataDirectory directory, UnaryOperator<Storage> wrapper) {
+    this.directory = directory;
     loop = new Loop(options.name(), options.onFatal());
     network = new NettyNetwork(loop, options);
-    disk = storage == null ? null : new LaneDisk(loop, storage);
+    disk = directory == null ? null : new LaneDisk(loop, wrapper.apply(directory));
     bootMemory = openBootMemory(options);
     name = options.name();
     bulkWorker = loop.newHelper("copies");
@@ -87,21 +90,31 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     }
     Path directory = options.directory();
     if (directory == null) {
-      return new RealEnvironment(options, null);
+      return new RealEnvironment(options, null, wrapper);
     }
     DataDirectory locked = DataDirectory.lock(directory);
-    RealEnvironment env = new RealEnvironment(options, wrapper.apply(locked));
+    RealEnvironment env = new RealEnvironment(options, locked, wrapper);
     env.watcher.execute(() -> env.loop.guard(() -> watch(locked)));
     return env;
   }
 
-  /** A disk store opens its files by path, without asking the directory. */
+  /**
+   * Holds the loop's directory open until the process ends, so that no file of a volume that is
+   * mounted late is ever touched. It must come before the first use of the disk.
+   *
+   * @return the path for code that opens files there by itself. Messages show the usual one.
+   */
+  public Path holdDirectory() {
+    return Objects.requireNonNull(directory, "this loop has no directory").hold();
+  }
+
+  /** What a process goes on writing to a hidden directory is missing at its next start. */
   private static void watch(DataDirectory directory) {
     while (!Thread.currentThread().isInterrupted()) {
       try {
         directory.requireInPlace();
       } catch (IOException unknown) {
-        // Nothing can be written to a directory that cannot be looked at.
+        // That does not show that another directory is there.
       }
       LockSupport.parkNanos(WATCH_PAUSE_NANOS);
     }
@@ -226,12 +239,16 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
 
   @Override
   public void log(Level level, String message) {
-    loop.log(level, message);
+    loop.log(level, withPlainPaths(message));
+  }
+
+  private String withPlainPaths(String message) {
+    return directory == null ? message : directory.withPlainPaths(message);
   }
 
   @Override
   public void halt(String reason) {
-    Halt halt = new Halt(reason);
+    Halt halt = new Halt(withPlainPaths(reason));
     loop.fail(halt);
     throw halt;
   }

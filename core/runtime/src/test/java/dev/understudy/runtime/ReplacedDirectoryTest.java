@@ -47,7 +47,32 @@ class ReplacedDirectoryTest {
     }
   }
 
-  /** A disk store writes there by itself. */
+  /** A disk store opens its files by itself, and the check may come too late for that. */
+  @Test
+  void aHeldDirectoryIsReachedWhateverIsAtItsPath() throws IOException {
+    try (DataDirectory directory = DataDirectory.lock(data())) {
+      Path table = directory.hold().resolve("identity");
+      mountOver();
+
+      Files.writeString(table, "the store's");
+
+      assertEquals("the store's", Files.readString(scratch.resolve("hidden/identity")));
+      assertEquals("the volume's", Files.readString(data().resolve("identity")));
+      assertEquals(
+          "cannot write " + data().resolve("identity"),
+          directory.withPlainPaths("cannot write " + table));
+    }
+  }
+
+  @Test
+  void oneThatWasNotLockedIsNotHeld() throws IOException {
+    try (DataDirectory directory = DataDirectory.lock(data())) {
+      mountOver();
+
+      assertThrows(SetupException.class, directory::hold);
+    }
+  }
+
   @Test
   void anIdleProcessStopsToo() throws Exception {
     CompletableFuture<Throwable> stop = new CompletableFuture<>();

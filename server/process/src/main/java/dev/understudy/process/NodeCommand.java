@@ -163,7 +163,7 @@ public final class NodeCommand implements Callable<Integer> {
    * Left to itself, RocksDB would leave a copy of its library in /tmp each time a node is killed.
    * The worker unpacks it while the loop recovers the log, and before it opens the store.
    */
-  private static List<RocksStore> openStores(Environment env, Path directory, int wanted) {
+  private List<RocksStore> openStores(Environment env, Path directory, int wanted) {
     List<Path> stores = StoreDirectories.in(directory, wanted);
     if (stores.size() != wanted) {
       env.log(
@@ -171,7 +171,7 @@ public final class NodeCommand implements Callable<Integer> {
           "Workers: %d, as when this directory was made. A new one would have %d."
               .formatted(stores.size(), wanted));
     }
-    env.offload(() -> loadRocksDb(directory.resolveSibling("native")), loaded -> {});
+    env.offload(() -> loadRocksDb(server.directory().resolve("native")), loaded -> {});
     return stores.stream().map(RocksStore::new).toList();
   }
 

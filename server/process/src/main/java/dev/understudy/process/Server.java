@@ -49,7 +49,10 @@ public final class Server implements Endpoints.Roles {
   private volatile boolean leaving;
   private BiConsumer<Environment, Role> onReady = (loop, role) -> {};
 
-  /** Says what a loop is to run. It is asked on that loop. */
+  /**
+   * Says what a loop is to run. It is asked on that loop, with {@link
+   * RealEnvironment#holdDirectory}.
+   */
   public interface Starter {
     Program prepare(Environment env, int loop, Path directory);
   }
@@ -111,7 +114,6 @@ public final class Server implements Endpoints.Roles {
           RuntimeOptions.server(loopName, listen, directory, security)
               .withMaxConnections(maxConnections),
           loop,
-          directory,
           starter);
       List<Hosted> started = List.copyOf(hosted);
       Termination.before(() -> handOver(started));
@@ -148,10 +150,11 @@ public final class Server implements Endpoints.Roles {
     }
   }
 
-  private void host(RuntimeOptions runtime, int loop, Path directory, Starter starter) {
+  private void host(RuntimeOptions runtime, int loop, Starter starter) {
     FaultyEnvironment faulty = faults == null ? null : faults.start(runtime);
     RealEnvironment real = faulty == null ? RealEnvironment.start(runtime) : faulty.real();
     real.setTurnGap(turnGapNanos);
+    Path directory = real.holdDirectory();
     Environment env = faulty == null ? real : faulty;
     Supplier<Role> start =
         () -> {
