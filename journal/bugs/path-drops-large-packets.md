@@ -8,7 +8,7 @@
 
 **Tried first.** Only the survey sent a large message. The link then still passed for healed at each new connection, its complaints came and went, and half the runs waited 15 s or for good.
 
-**What remains.** A path that carries 2,000 bytes and loses jumbo frames is not noticed. A greeting may have at most 4 KB, or an earlier release could not say why it refuses it.
+**What remains.** A path that carries 2,000 bytes and loses jumbo frames is not noticed. A greeting may have at most 4 KB, or an earlier release could not say why it refuses it. `GoingAloneTest.aMachineBehindAPathThatDropsJumboFramesCountsAsAbsent` is expected to fail.
 
 **Cost.** 4 KB more for each connection between nodes. Behind such a path, a partition whose writes are all tiny goes on alone too.
 

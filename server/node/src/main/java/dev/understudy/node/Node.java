@@ -43,6 +43,7 @@ public final class Node {
   private @Nullable Running running;
   private @Nullable CallMeter meter;
   private String description = "";
+  private boolean hasArrived;
 
   private Node(Environment env, NodeOptions options, Service service, Observer observer) {
     this.env = env;
@@ -60,7 +61,7 @@ public final class Node {
       @Nullable List<? extends DiskStore> diskStores,
       Observer observer) {
     Node node = new Node(env, options, service, observer);
-    new StartNotice(env, options.node(), options.managers(), () -> node.running != null).schedule();
+    new StartNotice(env, options.node(), options.managers(), () -> node.hasArrived).schedule();
     SharedLog.open(
         env,
         options.node(),
@@ -183,6 +184,11 @@ public final class Node {
     @Override
     public List<Integer> damagedPartitions() {
       return log.partitions().stream().filter(each -> log.partition(each).isDamaged()).toList();
+    }
+
+    @Override
+    public void onArriving() {
+      hasArrived = true;
     }
 
     @Override

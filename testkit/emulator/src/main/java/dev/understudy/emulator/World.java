@@ -115,7 +115,13 @@ public final class World implements AutoCloseable {
    * connection works until its first long frame, and all that follows waits behind that.
    */
   public Runnable dropLargePackets(Collection<Machine> senders, Collection<Machine> receivers) {
-    return fabric.cut(senders, receivers, Transmitter.SEGMENT_BYTES);
+    return dropPacketsFrom(Transmitter.SEGMENT_BYTES, senders, receivers);
+  }
+
+  /** The same for a path that fails only frames of so many bytes or more, as with a larger MTU. */
+  public Runnable dropPacketsFrom(
+      int bytes, Collection<Machine> senders, Collection<Machine> receivers) {
+    return fabric.cut(senders, receivers, bytes);
   }
 
   /** Ends every cut, isolation and bad network. */

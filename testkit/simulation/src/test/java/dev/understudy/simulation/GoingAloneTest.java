@@ -55,6 +55,28 @@ class GoingAloneTest {
     }
   }
 
+  /** The files that it keeps for the managers are read last, once its stores are open. */
+  @Test
+  void aMachineIsWaitedForUntilItHasKnocked() {
+    try (Story story = new Story(1)) {
+      story.client.append("on three disks");
+      int starting = story.backups().get(0);
+      story.backups().forEach(backup -> story.stop(backup, Machine::kill));
+      Drive disk = story.node(starting).drive();
+      disk.failReads(
+          file -> {
+            if (file.equals("charter")) {
+              disk.stall(true);
+            }
+            return false;
+          });
+      story.start(starting);
+      story.world.after(ofSeconds(10), () -> disk.stall(false));
+      assertEquals(2L, story.client.append("after"));
+      assertFalse(story.config().alone());
+    }
+  }
+
   /** Its log is open after a few syncs, and a stand-in needs no more. */
   @Test
   @ExpectedToFail(
@@ -147,6 +169,22 @@ class GoingAloneTest {
 
       story.world.heal();
       story.awaitWhole(2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "greetings are too short to show such a path",
+      withExceptions = AssertionError.class)
+  void aMachineBehindAPathThatDropsJumboFramesCountsAsAbsent() {
+    try (Story story = new Story(1)) {
+      story.stop(story.backups().get(0), Machine::kill);
+      story.client.append("on two disks");
+      List<Machine> one = List.of(story.node(story.primary()));
+      List<Machine> other = List.of(story.node(story.backups().get(0)));
+      story.world.dropPacketsFrom(8000, one, other);
+      story.world.dropPacketsFrom(8000, other, one);
+      assertEquals(2L, story.client.append("x".repeat(20_000)));
     }
   }
 

@@ -52,6 +52,16 @@ class OpenScenariosTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a node keeps its copy of another history, and so cannot stand in",
+      withExceptions = AssertionError.class)
+  void aNodeWithAConflictingCopyStandsIn() throws IOException {
+    for (long seed = 1; seed <= 60; seed++) {
+      assertHolds("conflicting-copy-beside-a-cut", seed);
+    }
+  }
+
   private static void assertHolds(String name, long seed) throws IOException {
     try (InputStream file =
         requireNonNull(OpenScenariosTest.class.getResourceAsStream("/open/" + name + ".toml"))) {

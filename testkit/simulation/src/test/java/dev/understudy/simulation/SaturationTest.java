@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What happens when machines are too slow for their share of a steady stream of writes. */
 class SaturationTest {
@@ -134,6 +135,17 @@ class SaturationTest {
     start(seed);
     overloadAllFourfold();
     story.run(Duration.ofSeconds(6));
+    assertEquals(0, story.count(Seen.decided(Event.Kind.NODE_SILENT)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a turn is bounded by bytes, and a long one passes for silence",
+      withExceptions = AssertionError.class)
+  void turnsOfSeveralSecondsCauseNoFailover() {
+    start(1);
+    story.nodes().forEach(node -> node.scaleProcessorTime(20_000));
+    story.run(Duration.ofSeconds(10));
     assertEquals(0, story.count(Seen.decided(Event.Kind.NODE_SILENT)));
   }
 

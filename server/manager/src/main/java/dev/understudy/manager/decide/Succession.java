@@ -35,7 +35,8 @@ final class Succession {
     } else if (isBlamedForCuts(draft)) {
       replaceForCuts(draft);
     } else if (facts.silence.hasMissed(facts.view(draft.primary()), draft.base)
-        || isUnableToPropose(draft)) {
+        || isUnableToPropose(draft)
+        || mayAwaitAnEndedBoot(draft)) {
       replace(draft, each -> true, "manager: a primary that cannot be told is replaced");
     } else if (isOverwhelmed(draft)) {
       replace(draft, each -> true, "manager: an overwhelmed primary is replaced");
@@ -231,6 +232,16 @@ final class Succession {
   private boolean isUnableToPropose(Draft draft) {
     return (!draft.dismissed.isEmpty() || !draft.base.allowsCommits())
         && facts.fleet.isMute(facts.view(draft.primary()));
+  }
+
+  /**
+   * Commits wait for a boot that the primary has proposed until it has an answer, even if that boot
+   * has ended. The managers cannot see a proposal that does not reach them, only its occasion.
+   */
+  private boolean mayAwaitAnEndedBoot(Draft draft) {
+    return facts.silence.isLongMute(facts.view(draft.primary()))
+        && (!draft.learners.isEmpty()
+            || Facts.any(draft.members(), each -> !facts.isRunning(each)));
   }
 
   private void replace(Draft draft, Predicate<Member> better, String branch) {

@@ -60,8 +60,13 @@ public final class Silence {
       return false;
     }
     // An earlier leader may have died before it could tell the primary of a dropped member.
-    boolean inDoubt = !primary.hasAcked && primary.muteStage > 1 && !config.formers().isEmpty();
+    boolean inDoubt = !primary.hasAcked && isLongMute(primary) && !config.formers().isEmpty();
     return config.version() > primary.ackedVersion || inDoubt;
+  }
+
+  /** Whether it has owed an answer for longer than a pause or a few lost packets explain. */
+  public boolean isLongMute(NodeView view) {
+    return view.muteStage > 1 && fleet.isMute(view);
   }
 
   private void sweep() {

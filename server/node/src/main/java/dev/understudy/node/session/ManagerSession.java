@@ -118,7 +118,12 @@ public final class ManagerSession implements Managers {
               distinct.forEach(session.group::add);
               session.insistOnRegistering();
             });
-    session.recollection.read(() -> session.heard.read(log, arrival::knock));
+    Runnable arrive =
+        () -> {
+          listener.onArriving();
+          arrival.knock();
+        };
+    session.recollection.read(() -> session.heard.read(log, arrive));
     return session;
   }
 

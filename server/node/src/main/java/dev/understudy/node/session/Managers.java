@@ -114,6 +114,9 @@ public interface Managers {
     /** An operator lets a stopped partition go on, or with -1 all of them. */
     default void onResume(int partition) {}
 
+    /** All that the node needs from its disk is read, and it first speaks to a manager. */
+    default void onArriving() {}
+
     Vitals vitals();
   }
 
