@@ -6,8 +6,8 @@
 
 **Fix.** Jedis needs ids, like the other libraries that may resend.
 
-**The twin.** By the code of node-redis 6.4, its plain and multi-database clients do not resend. Its Sentinel client does, but needs Redis Sentinels that name the gateway as a master, so node-redis stays trusted and the manual warns of it.
+**The twin.** By the code of node-redis 6.4, its plain and multi-database clients do not resend. Its Sentinel client does, but needs Redis Sentinels that name the gateway as a master, so node-redis stayed trusted [at first](node-redis-doubles-writes.md).
 
 **Cost.** Programs that write through plain Jedis without ids need `--allow-writes-without-id`, or ids.
 
-**Test.** `RequestIdSyntaxTest.jedisNeedsIds`.
+**Test.** `RequestIdSyntaxTest.aLibraryOfWhichOneClientResendsNeedsIds`.

@@ -147,10 +147,14 @@ final class Catalog {
     return new Invocation(method, method.key(encoded), encoded, method.write() ? id : null);
   }
 
+  long ageMillis(RequestId id) {
+    return cluster.newId().issuedMillis() - id.issuedMillis();
+  }
+
   /** A partition keeps an id until its time has passed, so a wrong clock would fill its table. */
   private RequestId parseId(String text) {
     RequestId id = RequestId.parse(text);
-    long aheadMillis = id.issuedMillis() - cluster.newId().issuedMillis();
+    long aheadMillis = -ageMillis(id);
     // The cluster's own ids are ahead on purpose after its clocks have been put back.
     if (aheadMillis > MOST_AHEAD_MILLIS && !text.equals(id.toString())) {
       throw new IllegalArgumentException(

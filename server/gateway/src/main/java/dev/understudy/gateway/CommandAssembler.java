@@ -17,7 +17,8 @@ import java.util.List;
 
 /**
  * Gathers the decoder's pieces into commands. Netty's aggregators would take 512 MB for a word;
- * this refuses a command at the header that shows it to be too large.
+ * this gives up a command at the header that shows it to be too large, or to find no room. From
+ * there on it only counts commands, until each has been {@linkplain #takeSkipped taken}.
  */
 final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
   /** A method has at most 255 parameters, and its name and an id make three more words. */
@@ -37,15 +38,26 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
     }
   }
 
+  /** No gateway takes the command. Unlike nonsense, it may come from a library. */
+  static final class TooLargeException extends DecoderException {
+    private static final long serialVersionUID = 1;
+
+    TooLargeException(String reason) {
+      super(reason);
+    }
+  }
+
   private final Budget budget;
   private final Channel channel;
   private boolean halfSent;
   private long halfSentNanos;
   private List<byte[]> words = new ArrayList<>();
-  private int wordsLeft;
-  private int filled;
+  private long wordsLeft;
+  private int bytesLeftInWord;
   private int bytes;
   private boolean broken;
+  private boolean skipping;
+  private long skipped;
 
   CommandAssembler(Budget budget, Channel channel) {
     this.channel = channel;
@@ -57,7 +69,36 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
   }
 
   int bytesLeftInWord() {
-    return words.isEmpty() ? 0 : words.get(words.size() - 1).length - filled;
+    return bytesLeftInWord;
+  }
+
+  boolean isSkipping() {
+    return skipping;
+  }
+
+  /**
+   * Gives up the command that is arriving, and those behind it.
+   *
+   * @param earlier how many that came just before it have been given up too
+   */
+  void skip(int earlier) {
+    skipping = true;
+    skipped += earlier;
+    budget.commands.giveBack(bytes);
+    forgetCommand();
+  }
+
+  /** For one that has been answered, though it may still be arriving. */
+  void forgetFirstSkipped() {
+    skipped--;
+  }
+
+  /** Returns how many skipped commands are to be answered now. After the last, skipping ends. */
+  int takeSkipped(int most) {
+    int taken = (int) Math.max(0, Math.min(most, skipped));
+    skipped -= taken;
+    skipping = skipped > 0 || (wordsLeft > 0 && !broken);
+    return taken;
   }
 
   @Override
@@ -76,8 +117,11 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
       if (piece instanceof FullBulkStringRedisMessage full) {
         addWord(full.isNull() ? -1 : length);
       }
-      content.content().readBytes(words.get(words.size() - 1), filled, length);
-      filled += length;
+      if (!skipping) {
+        byte[] word = words.get(words.size() - 1);
+        content.content().readBytes(word, word.length - bytesLeftInWord, length);
+      }
+      bytesLeftInWord -= length;
       if (piece instanceof LastBulkStringRedisContent && --wordsLeft == 0) {
         emit(context);
       }
@@ -89,14 +133,19 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
 
   private void begin(ChannelHandlerContext context, RedisMessage piece) {
     if (piece instanceof ArrayHeaderRedisMessage header) {
-      wordsLeft = checkCount(Math.max(0, header.length()));
+      wordsLeft = Math.max(0, header.length());
+      checkCount(wordsLeft);
     } else if (piece instanceof InlineCommandRedisMessage line) {
       List<byte[]> typed = InlineWords.split(line.content());
       checkCount(typed.size());
       for (byte[] word : typed) {
-        System.arraycopy(word, 0, addWord(word.length), 0, word.length);
+        addWord(word.length);
+        if (!skipping) {
+          words.set(words.size() - 1, word);
+        }
       }
-      if (!words.isEmpty()) {
+      bytesLeftInWord = 0;
+      if (!typed.isEmpty()) {
         emit(context);
       }
     } else {
@@ -104,27 +153,35 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
     }
   }
 
-  private static int checkCount(long count) {
-    if (count > MAX_WORDS) {
-      throw new DecoderException("a command may have at most " + MAX_WORDS + " words");
+  private void checkCount(long count) {
+    if (count > MAX_WORDS && !skipping) {
+      giveUp(new TooLargeException("a command may have at most " + MAX_WORDS + " words"));
     }
-    return (int) count;
   }
 
-  private byte[] addWord(int length) {
+  private void addWord(int length) {
     if (length < 0) {
       throw new DecoderException("a command may not hold a null");
-    } else if ((long) bytes + length > Write.MAX_COMMAND_BYTES) {
-      throw new DecoderException(
-          "a command may take at most " + Write.MAX_COMMAND_BYTES + " bytes");
-    } else if (!takeRoom(length + OVERHEAD_BYTES)) {
-      throw new NoRoomException();
     }
-    bytes += length + OVERHEAD_BYTES;
-    filled = 0;
-    byte[] word = new byte[length];
-    words.add(word);
-    return word;
+    bytesLeftInWord = length;
+    if (skipping) {
+      return;
+    }
+    if ((long) bytes + length > Write.MAX_COMMAND_BYTES) {
+      giveUp(
+          new TooLargeException(
+              "a command may take at most " + Write.MAX_COMMAND_BYTES + " bytes"));
+    } else if (takeRoom(length + OVERHEAD_BYTES)) {
+      bytes += length + OVERHEAD_BYTES;
+      words.add(new byte[length]);
+    } else {
+      giveUp(new NoRoomException());
+    }
+  }
+
+  private void giveUp(DecoderException reason) {
+    skip(0);
+    channel.pipeline().fireExceptionCaught(reason);
   }
 
   private boolean takeRoom(int more) {
@@ -133,8 +190,7 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
       if (slowest.equals(this) || System.nanoTime() - slowest.halfSentNanos < SLOW_NANOS) {
         return false;
       }
-      slowest.abandon();
-      slowest.channel.pipeline().fireExceptionCaught(new NoRoomException());
+      slowest.giveUp(new NoRoomException());
     }
     return true;
   }
@@ -158,13 +214,11 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
     }
   }
 
-  private void abandon() {
-    broken = true;
-    budget.commands.giveBack(bytes);
-    forgetCommand();
-  }
-
   private void emit(ChannelHandlerContext context) {
+    if (skipping) {
+      skipped++;
+      return;
+    }
     Command command = new Command(words, bytes);
     forgetCommand();
     context.fireChannelRead(command);
@@ -172,7 +226,9 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    abandon();
+    broken = true;
+    budget.commands.giveBack(bytes);
+    forgetCommand();
     context.fireChannelInactive();
   }
 }

@@ -16,10 +16,10 @@ public enum Resending {
 
   /**
    * How the names in {@code CLIENT SETINFO} begin of the libraries that send a command only once.
-   * Frameworks add to the end. Any other may resend, as most do. Jedis does in some of its clients,
-   * under the same name.
+   * Frameworks add to the end. Any other may resend, as most do. Jedis and node-redis do in some of
+   * their clients, under the same name.
    */
-  private static final List<String> SENDING_ONCE = List.of("node-redis", "redis-cli", "valkey-cli");
+  private static final List<String> SENDING_ONCE = List.of("redis-cli", "valkey-cli");
 
   /** The error for each write without an id from that library, or null if there is none. */
   Replies.@Nullable Failure objectionTo(String library) {

@@ -47,6 +47,9 @@ final class Session extends ChannelInboundHandlerAdapter
 
   private static final int BATCH_BYTES = 64 << 10;
 
+  /** Few, since their replies take nothing from the budget. */
+  private static final int SKIPPED_AT_ONCE = 128;
+
   /** What a command has taken from the budget covers a result of about this size too. */
   private static final int SMALL_RESULT_BYTES = 128;
 
@@ -60,6 +63,9 @@ final class Session extends ChannelInboundHandlerAdapter
       "an earlier command on this key failed, and this one may have been pipelined behind it";
   private static final String STOPPING = "the gateway is stopping";
   private static final String NO_NEWS = "no manager answers that could tell of a new version";
+
+  private static final Replies.Failure SKIPPED =
+      Replies.Failure.notRun(true, "the gateway could not hold this command, or one before it");
 
   private static final Replies.Failure RESULT_DROPPED =
       new Replies.Failure("UNKNOWN", "the command ran, but the gateway had no room for its result");
@@ -102,7 +108,13 @@ final class Session extends ChannelInboundHandlerAdapter
   /** Null while the connection takes commands. */
   private @Nullable Farewell farewell;
 
+  /** Whether it ends at a point that a library may take up again on a new connection. */
+  private boolean drained;
+
   private boolean droppedCommands;
+
+  /** The error for the first of the skipped commands, if that one is too large. */
+  private Replies.@Nullable Failure tooLarge;
 
   /** Set at a failure that the client must not hear of. It gets no reply from there on. */
   private boolean mute;
@@ -206,6 +218,13 @@ final class Session extends ChannelInboundHandlerAdapter
     }
   }
 
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (assembler.isSkipping()) {
+      flushSoon();
+    }
+  }
+
   private void startCommands() {
     while (!unstarted.isEmpty() && hasRoom()) {
       Command next = unstarted.remove();
@@ -215,8 +234,9 @@ final class Session extends ChannelInboundHandlerAdapter
     if (!hasRoom()) {
       failedKeys.onBacklog();
     }
-    boolean ahead = readAhead.goesOn(unstartedBytes, farewell == null && !takesReplies());
-    channel.config().setAutoRead(hasRoom() || ahead || farewell != null);
+    boolean keepsNothing = farewell != null || assembler.isSkipping();
+    boolean ahead = readAhead.goesOn(unstartedBytes, !keepsNothing && !takesReplies());
+    channel.config().setAutoRead(hasRoom() || ahead || keepsNothing);
   }
 
   @Override
@@ -227,13 +247,44 @@ final class Session extends ChannelInboundHandlerAdapter
   /** The client can then finish writing, and read a reply to every command that has run. */
   @Override
   public void onDeadlock() {
-    drainBecause("the client reads no replies, and has sent more than the gateway can hold");
+    skipBecause("the client reads no replies, and has sent more than the gateway can hold");
   }
 
-  /** An error would stand for one command, and a library would resend the rest without it. */
-  private void drainBecause(@Nullable String reason) {
-    cluster.environment().log(Environment.Level.WARN, "ends a connection: " + reason);
-    drain();
+  private void skipBecause(@Nullable String reason) {
+    if (failedKeys.isEmpty()) {
+      cluster.environment().log(Environment.Level.WARN, "skips a connection's commands: " + reason);
+    }
+    assembler.skip(dropUnstarted());
+    flushSoon();
+  }
+
+  /**
+   * Once all earlier commands are answered, the connection ends, and a library may send the skipped
+   * ones again. But they must not pass a failure in that way, so behind one each gets an error.
+   */
+  private void settleSkipped() {
+    if (failedKeys.isEmpty() || drained || !channel.isActive()) {
+      end(tooLarge);
+      // Words about later nonsense would be taken for the reply to a skipped command.
+      lastWords = tooLarge;
+      return;
+    }
+    if (tooLarge != null) {
+      assembler.forgetFirstSkipped();
+      answerSkipped(tooLarge);
+      tooLarge = null;
+    }
+    for (int left = assembler.takeSkipped(SKIPPED_AT_ONCE); left > 0; left--) {
+      failedKeys.onFailureOfAnyKey();
+      answerSkipped(SKIPPED);
+    }
+  }
+
+  private void answerSkipped(Replies.Failure error) {
+    Exchange exchange = new Exchange(0);
+    exchange.reply = error;
+    exchanges.add(exchange);
+    flushSoon();
   }
 
   private boolean hasRoom() {
@@ -273,6 +324,11 @@ final class Session extends ChannelInboundHandlerAdapter
         exchange.reply = Replies.Failure.usage(bad.getMessage());
       }
     }
+    if (exchange.invocation != null && replacesConnection(exchange.invocation)) {
+      unstarted.addFirst(command);
+      drain();
+      return;
+    }
     exchanges.add(exchange);
     pipelinedBytes += command.bytes();
     exchange.resp3 = housekeeping.speaksResp3();
@@ -290,6 +346,11 @@ final class Session extends ChannelInboundHandlerAdapter
     String key = exchange.invocation.key();
     queues.computeIfAbsent(key, absent -> new KeyQueue<>()).add(exchange);
     advance(key);
+  }
+
+  private boolean replacesConnection(Catalog.Invocation call) {
+    return farewell == null
+        && failedKeys.isPastBacklog(call, queues.containsKey(call.key()), catalog::ageMillis);
   }
 
   /** The command may belong to a version of the service that has just been rolled out. */
@@ -324,11 +385,25 @@ final class Session extends ChannelInboundHandlerAdapter
   /** No command that it leaves unanswered has had an effect, so the client may send those again. */
   @Override
   public void drain() {
-    droppedCommands |= !unstarted.isEmpty();
+    boolean dropped = dropUnstarted() > 0;
+    drained |= farewell == null || dropped;
+    droppedCommands |= dropped || assembler.isSkipping();
+    end(null);
+  }
+
+  /** Returns how many there were. */
+  private int dropUnstarted() {
+    int count = unstarted.size();
     unstarted.forEach(dropped -> budget.commands.giveBack(dropped.bytes()));
     unstarted.clear();
     unstartedBytes = 0;
-    end(null);
+    coveredByNews = 0;
+    if (count > 0) {
+      // Either would be taken for the reply to the first of these.
+      tooLarge = null;
+      lastWords = null;
+    }
+    return count;
   }
 
   /** As {@link #drain}, in a time that no queue on a key can lengthen. */
@@ -521,10 +596,17 @@ final class Session extends ChannelInboundHandlerAdapter
       call(first, null);
     }
     resumeHeldBack();
-    if (farewell != null && !finished && exchanges.isEmpty() && unstarted.isEmpty()) {
+    if (assembler.isSkipping() && !finished && isAllAnswered()) {
+      settleSkipped();
+    }
+    if (farewell != null && !finished && isAllAnswered()) {
       finish(farewell);
     }
     startCommands();
+  }
+
+  private boolean isAllAnswered() {
+    return exchanges.isEmpty() && unstarted.isEmpty();
   }
 
   private void resumeHeldBack() {
@@ -569,10 +651,11 @@ final class Session extends ChannelInboundHandlerAdapter
 
   /**
    * A library sends those again, and they would take effect behind a failed one. Without a reply to
-   * that one either, it begins there.
+   * that one either, it begins there. A client that sends nonsense is no such library.
    */
   private boolean leavesCommandsUnanswered() {
     return farewell != null
+        && drained
         && (droppedCommands || farewell.hasDroppedInput() || !assembler.isBetweenCommands());
   }
 
@@ -630,15 +713,22 @@ final class Session extends ChannelInboundHandlerAdapter
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof CommandAssembler.NoRoomException) {
-      drainBecause(cause.getMessage());
+      skipBecause(cause.getMessage());
+    } else if (cause instanceof CommandAssembler.TooLargeException) {
+      tooLarge = farewell == null ? protocolError(cause) : null;
+      flushSoon();
     } else if (cause instanceof DecoderException) {
-      String reason = Objects.requireNonNullElse(cause.getCause(), cause).getMessage();
-      end(Replies.Failure.usage("Protocol error: " + reason));
+      end(protocolError(cause));
     } else {
       if (!(cause instanceof IOException)) {
         cluster.environment().log(Environment.Level.WARN, "closed a connection: " + cause);
       }
       channel.close();
     }
+  }
+
+  private static Replies.Failure protocolError(Throwable cause) {
+    return Replies.Failure.usage(
+        "Protocol error: " + Objects.requireNonNullElse(cause.getCause(), cause).getMessage());
   }
 }

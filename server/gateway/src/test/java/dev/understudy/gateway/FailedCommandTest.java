@@ -3,12 +3,18 @@ package dev.understudy.gateway;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailedCommandTest extends GatewayFixture {
+  /** Longer than it takes a connection to count as calm. */
+  private static final long PAUSE_MILLIS = 3500;
+
   FailedCommandTest() throws IOException {
     super(new StubCluster(Docs.class, StubCluster.ON_THE_HEAP));
   }
@@ -68,9 +74,6 @@ class FailedCommandTest extends GatewayFixture {
 
   /** A library sends unanswered commands again on a new connection, which knows of no failure. */
   @Test
-  @ExpectedToFail(
-      value = "a connection that finds no room is closed with its backlog",
-      withExceptions = AssertionError.class)
   void commandsBehindAToldFailureAreRefusedEvenWithoutRoom() throws Exception {
     int roomBytes = 64 << 10;
     RespClient client = connect(cluster.startGateway(roomBytes));
@@ -80,7 +83,105 @@ class FailedCommandTest extends GatewayFixture {
 
     client.send("*3", "$8", "DOCS.PUT", "$1", "d", "$" + roomBytes, "x".repeat(roomBytes), put(4));
 
-    assertEquals(2, client.readAll().stream().filter(reply -> reply.startsWith("-")).count());
+    client.read(2).forEach(reply -> assertStarts("-UNKNOWN", reply));
+  }
+
+  @Test
+  void aCommandThatFindsNoRoomBeforeTheFailureIsKnownIsRefusedToo() throws Exception {
+    int roomBytes = 64 << 10;
+    RespClient client = connect(cluster.startGateway(roomBytes));
+    client.send(put(1), "*3", "$8", "DOCS.PUT", "$1", "e", "$" + roomBytes, "x".repeat(roomBytes));
+    StubCluster.Call first = cluster.nextCall();
+    client.sendRaw("DOCS.PUT e 2\n".repeat(1000));
+    Thread.sleep(500);
+    first.refuse();
+    client.read(1002).forEach(reply -> assertStarts("-UNKNOWN", reply));
+    assertEquals("+PONG", client.ask("PING"));
+    assertStarts("-REFUSED", client.ask("DOCS.PUT e 3"));
+  }
+
+  @Test
+  void failedConnectionsGiveBackTheirPlaceAndTheirRoom() throws Exception {
+    int roomBytes = 64 << 10;
+    Gateway small = cluster.startGateway(new Gateway.Limits(5, roomBytes, Resending.NEEDS_IDS));
+    String half = "x".repeat(roomBytes / 2);
+    cluster.script = StubCluster.Call::refuse;
+    for (int i = 0; i < 20; i++) {
+      try (RespClient client = new RespClient(small)) {
+        assertStarts("-UNKNOWN", client.ask(put(1)));
+        client.send("*3", "$4", "ECHO", "$" + half.length(), half, "$" + roomBytes, half + half);
+        assertStarts("-UNKNOWN", client.read());
+      }
+    }
+    assertEquals(half, connect(small).ask("ECHO " + half));
+  }
+
+  @Test
+  void aCommandThatIsTooLargeDoesNotCutOffTheBacklogBehindAFailure() throws Exception {
+    RespClient client = afterFailureOf(put(1), put(2));
+    int bytes = 5 << 20;
+    client.send("*3", "$8", "DOCS.PUT", "$1", "d", "$" + bytes, "x\n".repeat(bytes / 2), put(4));
+    assertStarts("-ERR Protocol error: a command may take at most", client.read());
+    assertStarts("-UNKNOWN", client.read());
+  }
+
+  @Test
+  void aClientThatReadsLateGetsAnErrorForAllOfItsBacklog() throws Exception {
+    var limits = new Gateway.Limits(9, 1 << 20, Resending.NEEDS_IDS, Duration.ofSeconds(1));
+    RespClient client = connect(cluster.startGateway(limits));
+    String last = put(3);
+    client.send(put(1), put(2));
+    cluster.nextCall().refuse();
+    client.sendRaw(("ECHO " + "x".repeat(10_000) + "\r\n").repeat(5000) + last + "\r\n");
+    assertStarts("-UNKNOWN", client.read(5003).get(5002));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*1\r\n:1", "*259", "*1\r\n$5000000"})
+  void aProtocolErrorBehindAFailureLosesNoReply(String nonsense) throws Exception {
+    RespClient client = connect();
+    client.send("DOCS.PUT d 1", "DOCS.PUT other x", nonsense);
+    StubCluster.Call failing = cluster.nextCall();
+    cluster.nextCall().returns("ran");
+    Thread.sleep(500);
+    failing.refuse();
+    assertStarts("-REFUSED", client.read());
+    assertEquals("ran", client.read());
+    assertStarts("-ERR Protocol error", client.read());
+  }
+
+  @Test
+  void aClientThatPausesFindsItsBacklogRefusedUntilItMakesANewWrite() throws Exception {
+    String backlog = put(3);
+    RespClient client = afterFailureOf(put(1), put(2));
+    Thread.sleep(PAUSE_MILLIS);
+    assertStarts("-UNKNOWN", client.ask(backlog));
+    Thread.sleep(PAUSE_MILLIS);
+    client.send(put(4));
+    assertEquals(List.of(), client.readAll());
+  }
+
+  @Test
+  void aProgramThatOnlyReadsOrRepeatsAfterAFailureIsNotShutOut() throws Exception {
+    String second = put(2);
+    RespClient client = afterFailureOf(put(1), second);
+    Thread.sleep(PAUSE_MILLIS);
+    cluster.script = call -> call.returns(page -> page.putInt(2).putString("t"));
+    assertEquals("[title, t]", client.ask("DOCS.GET d"));
+    client.send(second);
+    assertEquals(List.of(), client.readAll());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a gateway that stops cannot wait for a client that has paused",
+      withExceptions = AssertionError.class)
+  void aStopRefusesTheBacklogOfAClientThatHasPaused() throws Exception {
+    String backlog = put(3);
+    RespClient client = afterFailureOf(put(1), put(2));
+    gateway.drain(Duration.ofSeconds(35));
+    client.send(backlog);
+    assertStarts("-UNKNOWN", client.readAll().stream().findFirst().orElse(null));
   }
 
   private static String put(int number) {

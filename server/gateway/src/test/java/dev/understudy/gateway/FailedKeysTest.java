@@ -1,28 +1,112 @@
 package dev.understudy.gateway;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.client.RequestId;
 import dev.understudy.env.Environment;
+import dev.understudy.service.Contract;
+import dev.understudy.service.Signature;
+import dev.understudy.service.TypedMethod;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class FailedKeysTest implements FailedKeys.Pipeline {
+  private static final Signature WRITE =
+      Contract.of(Docs.class).methods().stream()
+          .map(TypedMethod::signature)
+          .filter(Signature::write)
+          .findFirst()
+          .orElseThrow();
+
   private final ArrayDeque<Runnable> checks = new ArrayDeque<>();
+  private final FailedKeys keys = new FailedKeys(environmentThatKeepsTimers(), this);
+  private long nowMillis;
+  private int position;
   private boolean drained;
 
   @Test
   void aConnectionStaysOpenWhileItsBacklogIsStillBeingRefused() {
-    FailedKeys keys = new FailedKeys(environmentThatKeepsTimers(), this);
     keys.onFailureOfAnyKey();
-    for (int position = 1; position < 10; position++) {
-      keys.onRefused(null, position);
-      checks.remove().run();
+    while (position < 9) {
+      assertFalse(endsAt(write(null)));
+      passASecond();
       assertFalse(drained);
     }
-    checks.remove().run();
+    passASecond();
     assertTrue(drained);
+  }
+
+  @Test
+  void aBacklogWithIdsIsRefusedHoweverLongItTakesToArrive() {
+    failAWrite();
+    while (nowMillis < 600_000) {
+      assertFalse(endsAt(writeMadeAt(0)));
+      passASecond();
+    }
+    assertFalse(drained);
+  }
+
+  @Test
+  void aProgramThatKeepsMakingWritesGetsANewConnectionAfterAMinute() {
+    failAWrite();
+    while (!endsAt(writeMadeAt(nowMillis))) {
+      passASecond();
+    }
+    assertEquals(61_000, nowMillis);
+  }
+
+  @Test
+  void aLaterFailureHasABacklogOfItsOwn() {
+    failAWrite();
+    while (nowMillis < 600_000) {
+      passASecond();
+    }
+    keys.onFailureOfAnyKey();
+    assertFalse(endsAt(writeMadeAt(nowMillis)));
+  }
+
+  /** A timer would keep the whole connection in memory after its client has left. */
+  @Test
+  void noTimerOutlastsTheRefusals() {
+    failAWrite();
+    passASecond();
+    passASecond();
+    assertTrue(checks.isEmpty());
+  }
+
+  private void failAWrite() {
+    Catalog.Invocation call = writeMadeAt(nowMillis);
+    assertTrue(keys.admit(call, false));
+    keys.onFailure(call, position++);
+  }
+
+  /** Otherwise it must be refused. */
+  private boolean endsAt(Catalog.Invocation call) {
+    if (keys.isPastBacklog(call, false, id -> nowMillis - id.issuedMillis())) {
+      return true;
+    }
+    assertFalse(keys.admit(call, false));
+    keys.onRefused(call, position++);
+    return false;
+  }
+
+  private Catalog.Invocation writeMadeAt(long millis) {
+    return write(new RequestId(1, position, millis));
+  }
+
+  private static Catalog.Invocation write(@Nullable RequestId id) {
+    return new Catalog.Invocation(WRITE, "d", new byte[0], id);
+  }
+
+  private void passASecond() {
+    nowMillis += 1000;
+    if (!checks.isEmpty()) {
+      checks.remove().run();
+    }
   }
 
   private Environment environmentThatKeepsTimers() {
@@ -30,7 +114,10 @@ class FailedKeysTest implements FailedKeys.Pipeline {
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {Environment.class},
-            (proxy, schedule, arguments) -> {
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("nanos")) {
+                return nowMillis * 1_000_000;
+              }
               checks.add((Runnable) arguments[1]);
               return null;
             });
@@ -38,12 +125,12 @@ class FailedKeysTest implements FailedKeys.Pipeline {
 
   @Override
   public long started() {
-    return 0;
+    return position;
   }
 
   @Override
   public long answered() {
-    return 0;
+    return position;
   }
 
   @Override

@@ -60,16 +60,17 @@ class RequestIdSyntaxTest extends GatewayFixture {
     assertEquals("[d, x] once", client.ask("DOCS.PUT d x ID " + id));
   }
 
-  /** Its client for several endpoints resends, and gives the same name as the plain one. */
-  @Test
-  void jedisNeedsIds() throws IOException {
+  /** Their clients for several endpoints resend, and give the same name as the plain ones. */
+  @ParameterizedTest
+  @ValueSource(strings = {"jedis", "node-redis"})
+  void aLibraryOfWhichOneClientResendsNeedsIds(String name) throws IOException {
     RespClient client = connect();
-    client.ask("CLIENT SETINFO LIB-NAME jedis");
+    client.ask("CLIENT SETINFO LIB-NAME " + name);
     assertStarts("-ERR this library may send commands again", client.ask("DOCS.PUT d x"));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"COMMAND DOCS", "CLIENT SETINFO LIB-NAME node-redis"})
+  @ValueSource(strings = {"COMMAND DOCS", "CLIENT SETINFO LIB-NAME redis-cli"})
   void aPersonOrALibraryThatSendsOnceNeedsNone(String introduction) throws IOException {
     RespClient client = connect();
     client.send("HELLO 2", introduction, "HELLO 2");
