@@ -36,6 +36,7 @@ public final class VersionedMachine implements StateMachine {
   private boolean repeatsEarlierRelease;
   private OrderProbe probe = new OrderProbe(this::reload);
   private boolean hasLoadedOtherContent;
+  private boolean isBetweenVersions;
 
   /** What was loaded, until its first use. A save may be slow, and a load cannot be set aside. */
   private byte @Nullable [] unchecked;
@@ -63,10 +64,16 @@ public final class VersionedMachine implements StateMachine {
     version = first;
   }
 
-  /** Passes the state to another version, by the old one's save and the new one's load. */
+  /**
+   * Passes the state to another version, by the old one's save and the new one's load. The heap may
+   * have no room for both instances, so a load that fails leaves none.
+   */
   public void switchTo(long next) throws IOException {
     byte[] saved = saved(machine());
+    machine = null;
+    isBetweenVersions = true;
     machine = loaded(next, saved);
+    isBetweenVersions = false;
     version = next;
     restoreOrder(saved);
     probe = new OrderProbe(this::reload);
@@ -280,7 +287,9 @@ public final class VersionedMachine implements StateMachine {
 
   private StateMachine machine() {
     checkLoad();
-    if (machine == null) {
+    if (isBetweenVersions) {
+      throw new IllegalStateException("the state was given up for a version that cannot load it");
+    } else if (machine == null) {
       machine = code(version).open(store);
     }
     return machine;

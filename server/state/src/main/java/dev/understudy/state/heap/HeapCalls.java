@@ -12,6 +12,7 @@ import dev.understudy.state.calls.CallHost;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.work.Track;
+import dev.understudy.state.work.Turns;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,7 @@ public final class HeapCalls implements Rerun {
   private final Resumptions resumptions = new Resumptions();
   private final Retries retries = new Retries();
   private final ReplayTime replayTime;
+  private final SwitchGate gate;
 
   /** Those who wait for entries that an ended pass did not run, by index. */
   private final Map<Long, Answer> waiting = new TreeMap<>();
@@ -60,6 +62,9 @@ public final class HeapCalls implements Rerun {
   private long wentBackAtIndex;
   private long queuedBytes;
   private int savedBytes;
+
+  /** The version that the state has after the entries that have been sent to the worker. */
+  private long sentVersion;
 
   private sealed interface Stage {}
 
@@ -79,7 +84,8 @@ public final class HeapCalls implements Rerun {
   public record Owner(Runnable reload, Runnable checkpoint, Runnable onReady) {}
 
   /** A loop's partitions share these. */
-  public record Budgets(SaveBudget afterWrites, SaveBudget beforeReads, ReplayBudget replay) {
+  public record Budgets(
+      SaveBudget afterWrites, SaveBudget beforeReads, ReplayBudget replay, Turns switches) {
     void onSaved(long queuedNanos, long nanos) {
       afterWrites.onSaved(nanos - queuedNanos, nanos);
       beforeReads.onSaved(nanos - queuedNanos, nanos);
@@ -95,6 +101,7 @@ public final class HeapCalls implements Rerun {
     this.owner = owner;
     host = shared.host;
     replayTime = new ReplayTime(host.env());
+    gate = new SwitchGate(host, budgets.switches);
   }
 
   /** Starts a pass from a checkpoint or a copy. */
@@ -106,13 +113,14 @@ public final class HeapCalls implements Rerun {
     replayTime.onPassBegun();
     Pass pass = new Pass(machine, host.service());
     savedBytes = pass.savedBytes();
+    sentVersion = pass.version();
     stage = new Running(pass);
     onCheckpointed(index);
     if (resumptions.forgetSkipsThrough(index)) {
       stop(
           new Stop.Differs("its checkpoint at entry " + index + " holds a write that was skipped"));
     } else if (index > 0) {
-      shared.queue.add(new LoadCheck(this, pass, index));
+      queue(new LoadCheck(this, pass, index));
     }
   }
 
@@ -175,13 +183,15 @@ public final class HeapCalls implements Rerun {
       send(running.pass, entry, answer, true);
     } else {
       unproven.add(entry);
-      for (Entry next = unproven.pollProven(); next != null; next = unproven.pollProven()) {
+      for (Entry next = unproven.pollProven(sentVersion);
+          next != null;
+          next = unproven.pollProven(sentVersion)) {
         send(running.pass, next, null, false);
       }
     }
   }
 
-  /** Runs the writes that a backup would hold back until their primary had got past them. */
+  /** Runs the entries that a backup would hold back until their primary had got past them. */
   public void runAllAsPrimary() {
     runAll(true);
   }
@@ -202,7 +212,20 @@ public final class HeapCalls implements Rerun {
     }
     budgets.replay.onSent(host.env().nanos());
     queuedBytes += entry.weightBytes();
-    shared.queue.add(new Apply(pass, entry, answer, isPrimary));
+    Apply job = new Apply(pass, entry, answer, isPrimary);
+    if (job.note instanceof Note.Use use && entry.index() == 1) {
+      sentVersion = use.version();
+    } else if (job.note instanceof Note.Use use
+        && job.skipReason == null
+        && use.switches(sentVersion, entry.index())) {
+      sentVersion = use.version();
+      job.turn = gate.awaitTurn();
+    }
+    queue(job);
+  }
+
+  private void queue(HeapJob job) {
+    gate.pass(() -> shared.queue.add(job));
   }
 
   private void goBack() {
@@ -210,7 +233,7 @@ public final class HeapCalls implements Rerun {
     wentBackAtIndex = resumptions.lastIndex();
     moveTo(new Loading());
     // The jobs of the ended pass come back first, and leave their answers.
-    shared.queue.add(track, () -> this, unused -> owner.reload.run());
+    gate.pass(() -> shared.queue.add(track, () -> this, unused -> owner.reload.run()));
   }
 
   private void passOver(Entry entry, @Nullable Answer answer) {
@@ -247,7 +270,7 @@ public final class HeapCalls implements Rerun {
   public void read(byte[] command, Answer answer) {
     runAllAsPrimary();
     if (stage instanceof Running running) {
-      shared.queue.add(new HeapRead(this, running.pass, command, answer));
+      queue(new HeapRead(this, running.pass, command, answer));
     } else {
       answer.accept(Status.OVERLOADED, NOTHING);
     }
@@ -275,7 +298,7 @@ public final class HeapCalls implements Rerun {
   public <T> void save(
       long appliedIndex, Supplier<T> saving, Consumer<T> then, Consumer<IOException> failed) {
     if (stage instanceof Running running && maySave(appliedIndex)) {
-      shared.queue.add(new HeapSave<>(this, running.pass, saving, then, failed));
+      queue(new HeapSave<>(this, running.pass, saving, then, failed));
     } else {
       failed.accept(new IOException("the state has stopped"));
     }
@@ -380,6 +403,7 @@ public final class HeapCalls implements Rerun {
     private Pass.@Nullable Outcome outcome;
     private final long queuedNanos = host.env().nanos();
     private int savedBytesAfter;
+    private SwitchGate.@Nullable Turn turn;
 
     Apply(Pass pass, Entry entry, @Nullable Answer answer, boolean isPrimary) {
       super(HeapCalls.this, pass);
@@ -472,6 +496,9 @@ public final class HeapCalls implements Rerun {
 
     @Override
     public void finish() {
+      if (turn != null) {
+        turn.end();
+      }
       boolean wasBusy = isBusy();
       queuedBytes -= entry.weightBytes();
       budgets.replay.onReturned(host.env().nanos());
@@ -547,7 +574,8 @@ public final class HeapCalls implements Rerun {
       if (hasResult() || ran.hasSwitched()) {
         unlogged.onChange(env.nanos());
       }
-      if (hasResult() || ran.stateBytes() >= 0) {
+      // A switch has no digest, but backups wait for the check that covers it.
+      if (hasResult() || ran.stateBytes() >= 0 || ran.hasSwitched()) {
         unlogged.add(entry.index(), ran.digest(), ran.orders());
       }
       if (ran.stateBytes() >= 0) {

@@ -17,7 +17,12 @@ public sealed interface Note {
    * @param orKeep the primary's own version, which the state keeps if it has it. The managers may
    *     have enabled that one without this primary having heard.
    */
-  record Use(long version, long orKeep) implements Note {}
+  record Use(long version, long orKeep) implements Note {
+    /** Whether a state of that version passes to another, if this is the note of that entry. */
+    boolean switches(long from, long index) {
+      return index > 1 && from != version && from != orKeep;
+    }
+  }
 
   /**
    * What the primary got for earlier entries.

@@ -76,6 +76,10 @@ final class Pass {
     return instance.hasLoadedOtherContent();
   }
 
+  long version() {
+    return instance.version();
+  }
+
   int savedBytes() {
     return instance.savedBytes();
   }
@@ -201,7 +205,7 @@ final class Pass {
     try {
       if (index == 1) {
         instance.beginWith(use.version());
-      } else if (instance.version() != use.version() && instance.version() != use.orKeep()) {
+      } else if (use.switches(version(), index)) {
         isKnownSavable = false;
         instance.switchTo(use.version());
         return true;

@@ -15,6 +15,7 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Slabs;
 import dev.understudy.state.work.Ailment;
 import dev.understudy.state.work.Backpressure;
+import dev.understudy.state.work.Turns;
 import dev.understudy.state.work.WorkQueue;
 import java.io.IOException;
 import java.util.List;
@@ -33,7 +34,7 @@ public final class MemoryEngine implements Engine {
   final Host host;
   final SlowWrites slowWrites;
   final HeapCalls.Budgets heapBudgets =
-      new HeapCalls.Budgets(new SaveBudget(), new SaveBudget(), new ReplayBudget());
+      new HeapCalls.Budgets(new SaveBudget(), new SaveBudget(), new ReplayBudget(), new Turns(1));
   final CheckpointFiles files;
   final Turns saves = new Turns(SAVES_AT_ONCE);
   final Turns smallFreezes = new Turns(Pack.SLOTS);

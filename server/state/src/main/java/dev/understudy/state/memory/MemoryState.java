@@ -13,6 +13,7 @@ import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.heap.HeapCalls;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.work.Track;
+import dev.understudy.state.work.Turns;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,24 +1,24 @@
-package dev.understudy.state.memory;
+package dev.understudy.state.work;
 
 import java.util.ArrayDeque;
 
 /** Lets a few jobs run at once, and the rest wait in order. Each partition asks at most twice. */
-final class Turns {
+public final class Turns {
   private final ArrayDeque<Runnable> waiting = new ArrayDeque<>(0);
   private int free;
   private boolean starting;
 
-  Turns(int atOnce) {
+  public Turns(int atOnce) {
     free = atOnce;
   }
 
   /** Runs a job in its turn. The job calls {@link #release} when it has ended. */
-  void take(Runnable job) {
+  public void take(Runnable job) {
     waiting.add(job);
     startNext();
   }
 
-  void release() {
+  public void release() {
     free++;
     startNext();
   }
