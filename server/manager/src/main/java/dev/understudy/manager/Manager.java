@@ -102,7 +102,7 @@ public final class Manager {
             counter);
     switchboard.accept(Hello.Purpose.OPERATIONS, OperatorMessage.CODEC, Operators::new);
     raft = Raft.start(env, switchboard, options.raft(), new Log());
-    hearing = new Hearing(env, raft, options.id(), this::tellLeader);
+    hearing = new Hearing(env, raft, options.id());
     rebuilds =
         new Rebuilds(
             new Coordinator(env, options.id(), options.address(), raft, links, this::memory));
@@ -251,8 +251,6 @@ public final class Manager {
   private void onGroupMessage(NodeLink link, ReportMessage.ForGroup message) {
     if (message instanceof ReportMessage.Reach reach) {
       hearing.onReach(link.life().node(), reach);
-    } else if (message instanceof ReportMessage.Offer offer) {
-      hearing.onOffer(link.life().node(), offer);
     } else if (message instanceof RebuildMessage rebuilding) {
       rebuilds.onMessage(link, rebuilding);
     }
@@ -323,6 +321,11 @@ public final class Manager {
     @Override
     public void onGroupChanged() {
       hearing.onGroupChanged();
+    }
+
+    @Override
+    public void onOffer(int follower, long weight) {
+      hearing.onOffer(follower, weight);
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,14 @@ final class Links {
     (link == null ? dial(to) : link).send(message);
   }
 
+  /** Sends on the latest connection that the other side has dialled and spoken on, if any. */
+  void sendBack(Address to, RaftMessage message) {
+    incoming.stream()
+        .filter(link -> link.channel != null && to.equals(link.speaker))
+        .max(Comparator.comparingLong(link -> link.heardAtTick))
+        .ifPresent(link -> link.send(message));
+  }
+
   /** See {@link Channel#unacknowledgedNanos}. A dial says nothing, as it is seldom repeated. */
   long unacknowledgedNanos(Address to) {
     Link link = outgoing.get(to);
@@ -78,6 +87,7 @@ final class Links {
   private final class Link implements Channel.Handler<Envelope> {
     private final @Nullable Address dialled;
     private @Nullable Channel<Envelope> channel;
+    private @Nullable Address speaker;
     private long heardAtTick = ticks;
     private boolean worked;
     private boolean replacesBroken;
@@ -114,6 +124,7 @@ final class Links {
     public void onMessage(Channel<Envelope> from, Envelope envelope) {
       heardAtTick = ticks;
       worked = true;
+      speaker = envelope.from().address();
       listener.onMessage(envelope, this::send);
     }
 

@@ -119,4 +119,7 @@ public interface Raft {
    * @return whether there is such a voter to hand over to
    */
   boolean transferLeadership(int id);
+
+  /** Has the leader told of it by {@link Replicated#onOffer}, even if it cannot be dialled. */
+  void offerToLead(long weight);
 }

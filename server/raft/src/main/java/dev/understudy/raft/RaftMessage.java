@@ -20,7 +20,8 @@ sealed interface RaftMessage {
           .with(Appended.class)
           .with(Install.class)
           .with(Installed.class)
-          .with(Confirm.class);
+          .with(Confirm.class)
+          .with(Offer.class);
 
   /** Asks for a {@link Standing}. It also keeps an idle connection tested. */
   record Probe() implements RaftMessage {}
@@ -63,6 +64,9 @@ sealed interface RaftMessage {
 
   /** Makes that run of a doubted manager sure. */
   record Confirm(long boot) implements RaftMessage {}
+
+  /** See {@link Raft#offerToLead}. */
+  record Offer(long term, long weight) implements RaftMessage {}
 
   /** The leader asks a voter to stand at once. */
   record TakeOver(long term) implements RaftMessage {}

@@ -183,6 +183,14 @@ final class RaftNode implements Raft {
     return leader != null && leader.handOver(id);
   }
 
+  @Override
+  public void offerToLead(long weight) {
+    Seat leader = replica == null ? null : replica.follower.leader();
+    if (replica != null && leader != null) {
+      replica.links.sendBack(leader.address(), new RaftMessage.Offer(replica.term(), weight));
+    }
+  }
+
   /** The disk id that it is sure of, or 0. */
   long sureOfDisk() {
     return replica != null && replica.trust.isSure() ? replica.disk() : 0;

@@ -382,6 +382,8 @@ final class Replica implements Links.Listener {
       election.onTakeOver();
     } else if (message instanceof RaftMessage.Confirm confirm && confirm.boot() == boot) {
       trust.onConfirmed();
+    } else if (message instanceof RaftMessage.Offer offer && offer.term() == term() && leads()) {
+      state.onOffer(from.id(), offer.weight());
     }
   }
 

@@ -43,4 +43,7 @@ public interface Replicated {
 
   /** {@link Raft#leader}, {@link Raft#seats} or {@link Raft#epoch} has changed. */
   default void onGroupChanged() {}
+
+  /** On the leader: a follower has called {@link Raft#offerToLead} in this term. */
+  default void onOffer(int follower, long weight) {}
 }

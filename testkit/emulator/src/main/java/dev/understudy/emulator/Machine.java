@@ -32,6 +32,7 @@ public final class Machine {
   Identity identity = Identity.any(Rights.ALL);
   boolean powered = true;
   boolean isolated;
+  boolean portClosed;
   int powerLosses;
   int bootMemoryLosses;
   double packetLoss;
@@ -189,6 +190,11 @@ public final class Machine {
 
   public void rejoin() {
     isolated = false;
+  }
+
+  /** Silently drops every dial, as a firewall does. Open connections go on. */
+  public void closePort(boolean closed) {
+    portClosed = closed;
   }
 
   /** Loses this share of the packets, and delays the rest, in both directions. */

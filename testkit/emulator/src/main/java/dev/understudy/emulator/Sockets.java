@@ -47,6 +47,9 @@ final class Sockets implements Network {
 
   /** Answers a dial, which the kernel does even for a paused process. */
   static void answer(Machine machine, Endpoint caller) {
+    if (machine.portClosed) {
+      return;
+    }
     EmulatedProcess process = machine.process;
     Function<Connection, Receiver> acceptor = process == null ? null : process.sockets.acceptor;
     if (process == null || acceptor == null) {

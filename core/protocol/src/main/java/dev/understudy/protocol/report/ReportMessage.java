@@ -262,7 +262,7 @@ public sealed interface ReportMessage {
       implements ReportMessage {}
 
   /** About the managers' own group. Any manager acts on it, whether it leads or not. */
-  sealed interface ForGroup extends ReportMessage permits Reach, Offer, RebuildMessage {}
+  sealed interface ForGroup extends ReportMessage permits Reach, RebuildMessage {}
 
   /**
    * The managers that a node reaches, while that is not all of them.
@@ -275,9 +275,6 @@ public sealed interface ReportMessage {
       return waiting ? Complaints.LAPSE_NANOS : 20_000_000_000L;
     }
   }
-
-  /** A follower offers to lead, with the weight of the nodes that reach it and not the leader. */
-  record Offer(long raftTerm, long weight) implements ForGroup, BetweenManagers {}
 
   /** From the manager that was told to create the cluster, if another one leads. */
   record Create(byte[] plan) implements ReportMessage, BetweenManagers {}
@@ -308,7 +305,6 @@ public sealed interface ReportMessage {
           .with(Holding.class)
           .with(Create.class)
           .with(Reach.class)
-          .with(Offer.class)
           .with(RebuildMessage.Keep.class)
           .with(RebuildMessage.Epoch.class)
           .with(RebuildMessage.Outdated.class)

@@ -103,7 +103,6 @@ class NamedKeysTest {
     for (ReportMessage message :
         List.of(
             new ReportMessage.Create(new byte[1]),
-            new ReportMessage.Offer(1, 1),
             new RebuildMessage.Enlist(new Address("somewhere", 1), true, 0),
             new RebuildMessage.Recount(true))) {
       assertTrue(isHeard(manager(1), manager(0), REPORTS, message));

@@ -7,7 +7,6 @@ import dev.understudy.raft.Seat;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /**
  * Moves the leadership to a manager that more nodes reach. A follower offers to lead when it hears
@@ -33,7 +32,6 @@ public final class Hearing {
   private final Environment env;
   private final Raft raft;
   private final int id;
-  private final Consumer<ReportMessage> toLeader;
   private final Map<Integer, Said> byNode = new TreeMap<>();
   private final ArrayDeque<Long> leaderChangesNanos = new ArrayDeque<>();
   private long leaderTerm;
@@ -43,11 +41,10 @@ public final class Hearing {
   /** The first time is since when it has reached those managers. */
   private record Said(ReportMessage.Reach reach, long sinceNanos, long atNanos) {}
 
-  public Hearing(Environment env, Raft raft, int id, Consumer<ReportMessage> toLeader) {
+  public Hearing(Environment env, Raft raft, int id) {
     this.env = env;
     this.raft = raft;
     this.id = id;
-    this.toLeader = toLeader;
   }
 
   public void onGroupChanged() {
@@ -72,10 +69,10 @@ public final class Hearing {
     }
   }
 
-  public void onOffer(int follower, ReportMessage.Offer offer) {
-    if (offer.raftTerm() == raft.term()
-        && env.nanos() >= handingOverUntilNanos
-        && offer.weight() > weightCutFrom(follower, 0)
+  /** The weight is that of the nodes which reach the follower, and not this leader. */
+  public void onOffer(int follower, long weight) {
+    if (env.nanos() >= handingOverUntilNanos
+        && weight > weightCutFrom(follower, 0)
         && raft.transferLeadership(follower)) {
       handingOverUntilNanos = env.nanos() + HANDOVER_NANOS;
       env.reached("manager: the leadership moves to where the nodes reach it");
@@ -100,7 +97,7 @@ public final class Hearing {
     }
     long weight = weightCutFrom(leader.id(), patienceNanos());
     if (weight > 0) {
-      toLeader.accept(new ReportMessage.Offer(raft.term(), weight));
+      raft.offerToLead(weight);
     }
     weighAfter(weight > 0 ? Math.max(OFFER_EVERY_NANOS, patienceNanos()) : FIRST_PATIENCE_NANOS);
   }

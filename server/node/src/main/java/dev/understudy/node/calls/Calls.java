@@ -51,7 +51,7 @@ public final class Calls {
     this.replicas = replicas;
     this.gate = gate;
     locator = new Locator(parts.clock(), replicas);
-    relay = new Relay(parts);
+    relay = new Relay(parts, replicas::onNotGreetedBy);
     parts.switchboard().accept(Hello.Purpose.CALLS, CallMessage.CODEC, ClientConnection::new);
   }
 

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 
 /** Passes requests on for clients that cannot reach a primary, as an ordinary client of it. */
 final class Relay {
@@ -23,12 +24,15 @@ final class Relay {
   private static final long PATIENCE_NANOS = 1_500_000_000L;
 
   private final NodeParts parts;
+  private final IntConsumer onNotGreeted;
   private final Map<Integer, Hop> byPrimary = new TreeMap<>();
 
   private record Passed(Caller caller, long tag, int partition) {}
 
-  Relay(NodeParts parts) {
+  /** The listener is given each primary that did not even greet the relay. */
+  Relay(NodeParts parts, IntConsumer onNotGreeted) {
     this.parts = parts;
+    this.onNotGreeted = onNotGreeted;
   }
 
   /** Returns false if there is no other node to pass the request to. */
@@ -66,6 +70,7 @@ final class Relay {
     private long lastTag;
     private long activeAt;
     private boolean pinged;
+    private boolean greeted;
 
     Hop(int node, Address address) {
       this.node = node;
@@ -109,6 +114,11 @@ final class Relay {
     }
 
     @Override
+    public void onOpen(Channel<CallMessage> opened, Hello hello) {
+      greeted = true;
+    }
+
+    @Override
     public void onPiece() {
       activeAt = parts.clock().awakeNanos();
     }
@@ -135,6 +145,9 @@ final class Relay {
     void end() {
       channel.close();
       byPrimary.remove(node);
+      if (!greeted) {
+        onNotGreeted.accept(node);
+      }
       for (Passed passed : open.values()) {
         passed.caller().redirect(passed.tag(), passed.partition(), CallMessage.Status.UNCERTAIN);
       }

@@ -28,6 +28,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private final Links links;
   private final Environment env;
   private final int peer;
+  private final PortCheck port;
   private final List<Runnable> beforeHeartbeat = new ArrayList<>();
   private List<Runnable> afterHeartbeat = new ArrayList<>();
   private @Nullable Channel<PeerMessage> channel;
@@ -67,6 +68,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     this.links = links;
     this.env = links.env;
     this.peer = peer;
+    port = new PortCheck(links, this);
     congestion = new Congestion(links.timing);
     heardAt = links.clock.awakeNanos();
     usedAt = heardAt;
@@ -166,6 +168,11 @@ public final class Link implements Channel.Handler<PeerMessage> {
   /** Makes this node complain of the peer for as long as the link stays congested. */
   public void onTooSlow() {
     congestion.markHarmful();
+  }
+
+  /** Makes this node complain of the peer if it proves to take no new connections. */
+  public void onNotGreeted() {
+    port.onNeeded();
   }
 
   boolean isCongested() {
@@ -400,7 +407,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
       return refused ? Suspicion.Reason.DEAD : Suspicion.Reason.SILENT;
     } else if (up && health == Health.DISK_STOPPED) {
       return Suspicion.Reason.DISK_STOPPED;
-    } else if (up && (isUnheard(awake) || congestion.isHarmful(awake))) {
+    } else if (up && (isUnheard(awake) || congestion.isHarmful(awake) || port.isClosed())) {
       return Suspicion.Reason.STALLED;
     }
     return null;

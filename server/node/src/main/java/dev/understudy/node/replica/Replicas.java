@@ -111,6 +111,11 @@ public final class Replicas implements Links.Listener {
     this.loadSinceNanos = parts.env().nanos();
   }
 
+  /** See {@link Link#onNotGreeted}. */
+  public void onNotGreetedBy(int peer) {
+    links.to(peer).onNotGreeted();
+  }
+
   /** The latest configuration known here. */
   public @Nullable Config configOf(int partition) {
     Replica replica = byPartition.get(partition);

@@ -1,11 +1,11 @@
 package dev.understudy.node.session;
 
 import dev.understudy.env.Environment;
+import dev.understudy.node.link.Greeting;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
-import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import java.util.List;
 import java.util.Set;
@@ -48,39 +48,17 @@ final class Surveyor {
   }
 
   private void greet(NodeAddress target) {
+    long dialledNanos = env.nanos();
     Channel<PeerMessage> channel =
-        switchboard.connect(
-            target.address(),
-            Hello.Purpose.REPLICATION,
-            PeerMessage.CODEC,
-            new Greeting(target.node()));
+        Greeting.send(
+            switchboard,
+            target,
+            () -> {
+              reached.add(target.node());
+              if (env.nanos() - dialledNanos > LATE_NANOS) {
+                late.add(target.node());
+              }
+            });
     env.schedule(DIAL_PATIENCE_NANOS, channel::close);
-  }
-
-  /** The other side gives a connection to its link only once a heartbeat has come on it. */
-  private final class Greeting implements Channel.Handler<PeerMessage> {
-    private final int node;
-    private final long dialledNanos = env.nanos();
-
-    Greeting(int node) {
-      this.node = node;
-    }
-
-    @Override
-    public void onOpen(Channel<PeerMessage> channel, Hello hello) {
-      if (hello.sender().node() == node) {
-        reached.add(node);
-        if (env.nanos() - dialledNanos > LATE_NANOS) {
-          late.add(node);
-        }
-      }
-      channel.close();
-    }
-
-    @Override
-    public void onMessage(Channel<PeerMessage> channel, PeerMessage message) {}
-
-    @Override
-    public void onClosed(Channel<PeerMessage> channel, Channel.Ending ending, String reason) {}
   }
 }
