@@ -15,6 +15,7 @@ One file for each design decision: the problem, the options tried with their num
 - [A model before the code](recovery-model.md)
 - [Proving a disk to the next boot](proofs.md)
 - [Trusting, writing off and rebuilding the managers](managers-by-evidence.md)
+- [Peers as go-betweens for a node that reaches no manager](go-betweens.md)
 - [A rebuilt partition needs every member's copy](rebuild-needs-every-member.md)
 - [The failing seeds that slow hardware did not explain](takeovers-that-give-way.md)
 - [The managers' Raft core](raft-core.md)

@@ -16,6 +16,6 @@ this way promises itself to that, so it refuses the old group and cannot go on a
 
 **Rejected.** The epoch in the heartbeat: a configuration can overtake it. Telling eras by the distance between versions: a node may be anywhere within a leap.
 
-**Cost.** After the managers have rebooted, a node that cannot reach them takes no configuration from a peer until it can.
+**Cost.** After the managers have rebooted, a node that cannot reach them takes no configuration from a peer until it can, or [a peer has asked for it](../go-betweens.md).
 
 **Tests.** `RebuildTest.theOldGroupGetsNoPartitionBackThroughANodeThatWasWrittenOff` and `RestoredManagersTest.aPeerDoesNotTalkANodeOutOfWhatTheManagersHaveForgotten`. Both failed before the fix.

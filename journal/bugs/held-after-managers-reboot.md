@@ -2,7 +2,7 @@
 
 **Found by** a tester of the changes to the managers, on real processes. Two of three managers lost power and one node died. All managers came back, and two members of each partition had never stopped, yet that node's partitions waited for it. 6434e623 serves. The first line of `status` also counted them as serving.
 
-A second tester showed the same for a node that runs and is only cut off from the managers: 27 s without service after another node died, against 1 s on 6434e623. Its peers could vouch for it; that was not tried.
+A second tester showed the same for a node that runs and is only cut off from the managers: 27 s without service after another node died, against 1 s on 6434e623. Such a node is [now heard through its peers](cut-node-after-a-managers-reboot.md).
 
 **Cause.** It is the price of [doubting restored managers](restored-managers-lose-writes.md).
 

@@ -10,6 +10,14 @@ package dev.understudy.protocol;
 public record Era(long epoch, long leap) {
   public static final Era FIRST = new Era(0, 0);
 
+  /**
+   * Whether a process of that era has been replaced, if managers of this one name another in its
+   * place. After a leap they may only have forgotten it.
+   */
+  public boolean mayReplaceOneOf(Era other) {
+    return epoch > other.epoch || equals(other);
+  }
+
   public boolean isAfter(Era other) {
     return epoch == other.epoch ? leap > other.leap : epoch > other.epoch;
   }

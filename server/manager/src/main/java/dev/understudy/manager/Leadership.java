@@ -18,6 +18,7 @@ import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.state.Outcomes;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
@@ -81,6 +82,7 @@ final class Leadership implements NodeLinks.Listener {
     for (NodeLink link : open) {
       NodeView view = registered(link);
       if (view != null
+          && hasSpoken(link)
           && !pusher.isAhead(view, link)
           && !link.suspicions().isEmpty()
           && agenda.now() - link.complainedNanos() < ReportMessage.Complaints.LAPSE_NANOS) {
@@ -91,14 +93,42 @@ final class Leadership implements NodeLinks.Listener {
     pusher.introduce(open);
   }
 
+  private boolean hasSpoken(NodeLink link) {
+    return link.hasPingedSince(state.doubts().lastLeap());
+  }
+
   /** Weighs what a node knows of the managers' versions. */
   private boolean agrees(NodeLink link) {
     if (state.hasForgotten(link.knownVersion())) {
       planner.onAccused();
       return false;
+    } else if (hasSpoken(link)) {
+      planner.onAgrees(link.life());
     }
-    planner.onAgrees(link.life());
     return true;
+  }
+
+  /** The same through a peer. A process that has been replaced does not speak for its node. */
+  private void onTestimony(NodeLink peer, ReportMessage.Testimony said) {
+    if (!said.era().equals(links.era())) {
+      return;
+    } else if (state.hasForgotten(said.knownVersion())) {
+      planner.onAccused();
+      return;
+    }
+    NodeView view = fleet.find(said.life().node());
+    if (view != null && view.life().equals(said.life())) {
+      planner.onAgrees(said.life());
+    }
+    peer.send(new ReportMessage.Cleared(said.life(), said.era(), said.knownVersion()));
+  }
+
+  /** Only a life that has been registered has peers, so any other than the last is replaced. */
+  private void judgeRival(NodeLink peer, Member life) {
+    NodeEntry entry = state.find(life.node());
+    if (entry != null && !entry.record().life().isLost() && !entry.record().life().equals(life)) {
+      peer.send(new ReportMessage.Replaced(life, links.era()));
+    }
   }
 
   Operations operations() {
@@ -151,7 +181,10 @@ final class Leadership implements NodeLinks.Listener {
 
   @Override
   public void onMessage(NodeLink link, ReportMessage message) {
-    if (message instanceof ReportMessage.Ping
+    if (link.pingedVersion() >= 0 && !hasSpoken(link)) {
+      pusher.greet(link);
+      return;
+    } else if (message instanceof ReportMessage.Ping
         ? !agrees(link)
         : state.hasForgotten(link.knownVersion())) {
       return;
@@ -212,6 +245,10 @@ final class Leadership implements NodeLinks.Listener {
           () ->
               link.send(
                   new ReportMessage.Confirmed(confirm.askedNanos(), view.entry().lastChange())));
+    } else if (message instanceof ReportMessage.Testimony testimony) {
+      onTestimony(link, testimony);
+    } else if (message instanceof ReportMessage.Rival rival) {
+      planner.afterFreshCommit(() -> judgeRival(link, rival.life()));
     } else if (message instanceof ReportMessage.Surveyed answer) {
       judges.surveys().onSurveyed(view, answer);
     } else if (message instanceof ReportMessage.Waited waited) {

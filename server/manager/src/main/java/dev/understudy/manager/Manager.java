@@ -16,6 +16,7 @@ import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.state.Outcomes;
 import dev.understudy.manager.state.Snapshot;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Era;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
@@ -88,7 +89,7 @@ public final class Manager {
             switchboard,
             this::addressesForNodes,
             this::fleetSize,
-            this::epoch,
+            this::era,
             this::onGroupMessage,
             counter);
     routes =
@@ -212,8 +213,8 @@ public final class Manager {
     return Math.max(state.entries().size(), plan == null ? 0 : plan.expectedNodes());
   }
 
-  private long epoch() {
-    return raft.epoch();
+  private Era era() {
+    return new Era(raft.epoch(), state.doubts().lastLeap());
   }
 
   private Member self() {

@@ -16,6 +16,7 @@ import dev.understudy.node.session.Managers;
 import dev.understudy.node.session.StartNotice;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
@@ -212,6 +213,13 @@ public final class Node {
     public void onResume(int partition) {
       if (replicas != null) {
         replicas.resume(partition);
+      }
+    }
+
+    @Override
+    public void onWordFor(ReportMessage.ForPeer message) {
+      if (replicas != null) {
+        replicas.passOn(message);
       }
     }
 

@@ -57,6 +57,21 @@ final class Ballot {
         : Footing.DOUBTED;
   }
 
+  /**
+   * The disks for which a new one has answered, if the ballot is won only by hearing everyone. They
+   * may still be about, with terms and entries that the winner will contradict.
+   */
+  List<Long> passedOver(Membership membership) {
+    if (footing(membership) == Footing.SURE) {
+      return List.of();
+    }
+    return membership.seats().stream()
+        .filter(seat -> seat.disk() != 0 && votes.containsKey(seat.id()))
+        .filter(seat -> Objects.requireNonNull(votes.get(seat.id())).from.disk() != seat.disk())
+        .map(Seat::disk)
+        .toList();
+  }
+
   /** The runs whose acknowledgements count in this term even while they are doubted. */
   Set<Long> electors(Membership membership, List<Long> writtenOff) {
     Set<Long> boots = new TreeSet<>();

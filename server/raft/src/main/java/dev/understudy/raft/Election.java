@@ -132,16 +132,17 @@ final class Election {
     if (!ask.trial() && !loyal) {
       replica.observeTerm(ask.term());
     }
+    replica.writeOff(ask.writtenOff(), false);
     RaftLog log = replica.log;
     Promises promises = replica.storage.promises();
     boolean upToDate =
         ask.lastTerm() > log.lastTerm()
             || (ask.lastTerm() == log.lastTerm() && ask.lastIndex() >= log.lastIndex());
+    // A candidate asks once. A second request from its disk comes from a copy of that.
     boolean free =
         ask.trial()
             ? ask.term() > promises.term()
-            : ask.term() == promises.term()
-                && (promises.vote() == 0 || promises.vote() == from.disk());
+            : ask.term() == promises.term() && promises.vote() == 0;
     // One that cannot stand must not refuse, or an election that needs everyone could never be won.
     if (loyal || !free || (!upToDate && isVoter())) {
       reply.accept(new RaftMessage.Vote(promises.term(), ask.trial(), false, false));
@@ -258,7 +259,12 @@ final class Election {
     RaftLog log = replica.log;
     RaftMessage ask =
         new RaftMessage.AskVote(
-            term, log.lastIndex(), log.lastTerm(), next == Phase.TRIAL, invited);
+            term,
+            log.lastIndex(),
+            log.lastTerm(),
+            next == Phase.TRIAL,
+            invited,
+            replica.writtenOff());
     for (Seat seat : log.membership().seats()) {
       if (seat.id() != replica.id()) {
         replica.links.send(seat.address(), ask);
@@ -273,6 +279,7 @@ final class Election {
       return;
     }
     if (phase == Phase.TRIAL) {
+      replica.writeOff(ballot.passedOver(membership), false);
       stand(false);
     } else {
       phase = Phase.IDLE;

@@ -8,7 +8,8 @@ import java.util.stream.Stream;
  *
  * @param boot the run that wrote it
  * @param epoch 0, or the first term of a group that was rebuilt. A log of a lower epoch is void.
- * @param writtenOff the disks that an operator has declared gone for good
+ * @param writtenOff the disks that an operator has declared gone for good, or whose successors have
+ *     answered for them in an election
  */
 record Lineage(long boot, long epoch, List<Long> writtenOff) {
   static final Lineage NONE = new Lineage(0, 0, List.of());

@@ -32,6 +32,7 @@ sealed interface RaftMessage {
    * @param yourMark the highest mark held of the asker's disk
    * @param blankWith if the sender has never been in a cluster, the managers that it was told of
    * @param led whether it leads, or follows a leader
+   * @param operatorVouches whether an operator has written one off since it last had a leader
    */
   record Standing(
       @Nullable DiskMark yourMark,
@@ -39,7 +40,8 @@ sealed interface RaftMessage {
       boolean init,
       boolean led,
       boolean diskHealthy,
-      List<Long> writtenOff)
+      List<Long> writtenOff,
+      boolean operatorVouches)
       implements RaftMessage {}
 
   /** Sent for the mark on its envelope. */
@@ -50,8 +52,15 @@ sealed interface RaftMessage {
    *
    * @param trial a pre-vote: the term is the one that it would stand in, and nothing changes
    * @param invited the leader asked it to stand, so a voter need not wait for that leader's silence
+   * @param writtenOff the disks that the election goes without, which a voter must hear no more
    */
-  record AskVote(long term, long lastIndex, long lastTerm, boolean trial, boolean invited)
+  record AskVote(
+      long term,
+      long lastIndex,
+      long lastTerm,
+      boolean trial,
+      boolean invited,
+      List<Long> writtenOff)
       implements RaftMessage {}
 
   /**

@@ -130,7 +130,7 @@ final class RaftNode implements Raft {
   public void writeOff(int id) {
     if (replica != null && objectionToWritingOff(id).isEmpty()) {
       long disk = Objects.requireNonNull(replica.log.membership().seat(id)).disk();
-      replica.writeOff(disk == 0 ? List.of() : List.of(disk));
+      replica.writeOff(disk == 0 ? List.of() : List.of(disk), true);
     }
   }
 

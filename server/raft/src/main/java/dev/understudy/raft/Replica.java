@@ -186,10 +186,8 @@ final class Replica implements Links.Listener {
     takeNewDisk();
   }
 
-  void writeOff(List<Long> disks) {
-    if (!writtenOff().containsAll(disks)) {
-      operatorVouches = true;
-    }
+  void writeOff(List<Long> disks, boolean byOperator) {
+    operatorVouches |= byOperator && !writtenOff().containsAll(disks);
     storage.setLineage(storage.lineage().writingOff(disks));
   }
 
@@ -324,13 +322,14 @@ final class Replica implements Links.Listener {
         options.init(),
         isLed(),
         storage.isHealthy(),
-        writtenOff());
+        writtenOff(),
+        operatorVouches);
   }
 
   private void onStanding(Envelope.Sender from, RaftMessage.Standing standing) {
-    writeOff(standing.writtenOff());
+    writeOff(standing.writtenOff(), standing.operatorVouches());
     if (writtenOff().contains(disk())) {
-      startOver("an operator has written it off", () -> {});
+      startOver("it has been written off", () -> {});
       return;
     }
     trust.onStanding(from, standing);

@@ -44,6 +44,11 @@ final class Agreement {
     committed = count;
   }
 
+  /** Every manager that knew of the latest terms has been replaced or restored. */
+  void forgetTerms() {
+    leaderOfTerm.clear();
+  }
+
   /** How many commands any manager has applied. */
   long committed() {
     return committed;

@@ -109,6 +109,54 @@ class EvidenceTest {
     assertEquals(split.stale.tally.digest, split.leader.tally.digest);
   }
 
+  /** Its blank successor has answered for it in an election, in a term that it had led itself. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aReplacedManagerThatStillRunsIsShutOut(long seed) {
+    Group group = Group.running(seed, 3);
+    Group.Manager stale = group.awaitLeader();
+    List<Group.Manager> others = group.followers();
+    List<Drive.Snapshot> images = others.stream().map(m -> m.machine.drive().snapshot()).toList();
+    stale.machine.isolate();
+    group.world.await(() -> others.stream().anyMatch(Group.Manager::leads), Group.PATIENCE);
+    Group.Manager replaced = group.awaitLeader();
+    group.commitMany(20, 20);
+
+    Group.Manager old = replaced.moveAside();
+    group.world.runFor(ofSeconds(1));
+    replaced.machine.wipe();
+    int restored = 1 - others.indexOf(replaced);
+    others.get(restored).machine.rollback(images.get(restored));
+    group.agreement.forgetAfter(stale.tally.count);
+    group.agreement.forgetTerms();
+    others.forEach(Group.Manager::start);
+    stale.machine.rejoin();
+    group.commitMany(1, 20);
+    group.world.runFor(ofSeconds(1));
+
+    group.managers.stream().filter(Group.Manager::leads).forEach(m -> m.machine.kill());
+    replaced.machine.kill();
+    old.machine.rejoin();
+    assertFalse(group.world.runUntil(old::leads, ofSeconds(10)));
+  }
+
+  /** The copy asks for everyone's votes just as the original asks for a majority's. */
+  @Test
+  void nobodyVotesForTwoProcessesOnCopiesOfOneDisk() {
+    for (long seed = 1; seed <= 60; seed++) {
+      Group group = Group.running(seed, 3);
+      Group.Manager copy = group.followers().get(0);
+      group.world.machines().forEach(Machine::kill);
+      Group.Manager original = copy.moveAside();
+      original.machine.rejoin();
+      copy.machine.loseBootMemory();
+      group.managers.forEach(Group.Manager::start);
+      List.of(copy, original).forEach(each -> each.machine.degradeNetwork(0, ofMillis(20)));
+      group.world.runFor(ofSeconds(3));
+      assertTrue(group.agreement.elections() > 1);
+    }
+  }
+
   @Test
   void onlyWhatIsAwaitedCanBeWrittenOffAndOnlyIfThatHelps() {
     Group group = Group.running(1, 3);

@@ -26,7 +26,7 @@ class FormatTest {
     List<RaftMessage> samples =
         List.of(
             new RaftMessage.Standing(
-                new DiskMark(1, 2, 3), List.of(address), true, false, true, List.of(7L)),
+                new DiskMark(1, 2, 3), List.of(address), true, false, true, List.of(7L), true),
             new RaftMessage.Append(1, 2, 3, 4, List.of(seats.toEntry(1)), 5),
             new RaftMessage.Install(1, 2, 3, block));
     Envelope.Sender sender =

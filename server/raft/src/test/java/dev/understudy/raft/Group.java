@@ -31,14 +31,33 @@ final class Group {
 
   /** One machine, and the process that it ran last. */
   final class Manager {
-    final int id = managers.size();
-    final Machine machine = world.add("manager" + id);
+    final int id;
+    final Machine machine;
     Environment env;
     RaftNode raft;
     Tally tally;
 
+    Manager(int id, Machine machine) {
+      this.id = id;
+      this.machine = machine;
+    }
+
     void start() {
       start(new RaftOptions(id, machine.address(), founders, id < founders.size()));
+    }
+
+    /** The process goes on elsewhere, where it can dial the others though they cannot dial it. */
+    Manager moveAside() {
+      Manager moved = new Manager(id, world.add("aside" + id));
+      machine.kill();
+      byte[] proof = machine.start().bootMemory().atStart();
+      machine.kill();
+      moved.machine.restore(machine.drive().snapshot());
+      moved.machine.start().bootMemory().store(proof, proof.length);
+      moved.machine.kill();
+      moved.machine.isolate();
+      moved.start(new RaftOptions(id, machine.address(), founders, false));
+      return moved;
     }
 
     void start(RaftOptions options) {
@@ -83,7 +102,7 @@ final class Group {
   }
 
   Manager addMachine() {
-    Manager manager = new Manager();
+    Manager manager = new Manager(managers.size(), world.add("manager" + managers.size()));
     managers.add(manager);
     return manager;
   }

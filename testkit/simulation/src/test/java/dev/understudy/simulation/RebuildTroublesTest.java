@@ -254,6 +254,86 @@ class RebuildTroublesTest {
     }
   }
 
+  @Test
+  void aDeposedLeaderDoesNotStopARemovedNodeThatHasJoinedAgain() {
+    try (Story story = new Story(1, "fleet.nodes", 4)) {
+      int spare = spareOf(story);
+      story.stop(spare, Machine::kill);
+      new StoryOperator(story).finish(new RemoveNode(spare));
+      Machine deposed = story.managers().get(story.cluster.managerLeader());
+      story.world.cut(
+          List.of(deposed),
+          story.managers().stream().filter(each -> !each.equals(deposed)).toList());
+      deposed.pause();
+      story.start(spare);
+      story.awaitEvent(decided(Event.Kind.NODE_JOINED));
+      story.run(ofMillis(300));
+      deposed.resume();
+      story.run(ofSeconds(5));
+      assertTrue(story.node(spare).isRunning());
+    }
+  }
+
+  /** The charter of a node that was down still lists it, and so may a manager that was. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itDoesNotWaitForANodeThatWasRemoved(boolean managerMissedIt) {
+    try (Story story = new Story(1, "fleet.nodes", 4, "fleet.managers", 5)) {
+      story.client.append("before");
+      int spare = spareOf(story);
+      int member = story.backups().get(0);
+      Host absent =
+          managerMissedIt ? story.cluster.managers.get(3) : story.cluster.nodes.get(member);
+      story.stop(spare, Machine::kill);
+      absent.hold(Machine::kill);
+      new StoryOperator(story).finish(new RemoveNode(spare));
+      story.run(ofSeconds(3));
+      wipeManagers(story, 3);
+      story.run(ofSeconds(3));
+      absent.release();
+      new Command(story, List.of(story.cluster.managerAddresses.get(3))).run(true);
+      assertEquals(3, new StoryOperator(story).status().nodes());
+      assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void aCoordinatorThatMissedTheRemovalOfAManagerGivesItNoSeat() {
+    try (Story story = new Story(1, "fleet.managers", 5)) {
+      story.client.append("before");
+      StoryOperator operator = new StoryOperator(story);
+      story.cluster.managers.get(0).hold(Machine::powerLoss);
+      operator.finish(new RemoveManager(3));
+      story.run(ofSeconds(2));
+      blackout(story, 4);
+      story.cluster.managers.get(0).release();
+      story.awaitEvent(decided(Event.Kind.LAID_OUT));
+      assertEquals(List.of("before"), story.client.bodies());
+      story.run(ofSeconds(3));
+      assertEquals(
+          List.of(0, 1, 2, 4),
+          operator.status().managers().stream().map(each -> each.id()).toList());
+    }
+  }
+
+  /** The nodes have forgotten the address of a manager that the last rebuild went on without. */
+  @Test
+  void aSecondOneIsCoordinatedByAManagerThatTheNodesDoNotKnow() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      story.cluster.managers.forEach(manager -> manager.damaged = true);
+      story.cluster.managers.get(0).hold(Machine::wipe);
+      wipeManagers(story, 3);
+      new Command(story).run(true);
+      story.run(ofSeconds(3));
+      wipeManagers(story, 3);
+      story.cluster.managers.get(0).release();
+      story.run(ofSeconds(3));
+      new Command(story, List.of(story.cluster.managerAddresses.get(0))).run(true);
+      assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
   private static void assertAdvisesARebuild(Story story) {
     String advice = new StoryOperator(story).ask(new AskStatus(), Leaderless.class).explanation();
     assertTrue(advice.contains("`understudy rebuild-managers"), advice);

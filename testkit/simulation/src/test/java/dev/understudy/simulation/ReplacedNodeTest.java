@@ -68,6 +68,41 @@ class ReplacedNodeTest {
     }
   }
 
+  /** Its peers must first ask the managers whether they have forgotten anything that it knows. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void theOldProcessStopsThoughTheManagersHaveRebooted(int reboots) {
+    try (Story story = new Story(1)) {
+      int node = story.backups().get(0);
+      Machine replacement = replace(story, node, true);
+      for (int reboot = 0; reboot < reboots; reboot++) {
+        RestoredManagersTest.stopCleanly(story, story.cluster.managers);
+        story.cluster.managers.forEach(Host::release);
+        story.run(ofSeconds(2));
+      }
+      reconnectToPeers(story, node);
+      assertTrue(String.valueOf(story.node(node).haltReason()).contains("has taken its place"));
+      assertNull(replacement.haltReason());
+    }
+  }
+
+  /** A learner is named by its disk, which the two have in common. */
+  @Test
+  void theOldProcessDoesNotKeepItsCopyFromJoining() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      story.leaveTheModel();
+      int node = story.backups().get(0);
+      story.node(node).isolate();
+      story.run(ofSeconds(3));
+      reconnectToPeers(story, node);
+      Machine replacement = startReplacement(story, node, true);
+      story.await(() -> story.config().completeMembers() == 3);
+      assertTrue(String.valueOf(story.node(node).haltReason()).contains("has taken its place"));
+      assertNull(replacement.haltReason());
+    }
+  }
+
   /** Its boot is one of the copy's earlier ones, so the copy could not tell that it came later. */
   @Test
   void theOldProcessCannotTakeItsPlaceBackWithoutARestart() {

@@ -450,6 +450,37 @@ class RestoredManagersTest {
     }
   }
 
+  /** The third manager ran on, and has kept what the witness said before the others went on. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void whatANodeSaidBeforeTheElectionDoesNotCount(long seed) {
+    try (Story story = new Story(seed, "fleet.nodes", 4)) {
+      story.client.append("before");
+      story.run(ofSeconds(2));
+      List<Drive.Snapshot> images = images(story);
+      int third = story.cluster.managerLeader();
+      List<Integer> rest = others(List.of(third), 3);
+      List<Machine> restored = rest.stream().map(story.managers()::get).toList();
+      Runnable mend = story.world.cut(List.of(story.managers().get(third)), restored);
+      List<Integer> stale = story.backups();
+      stale.forEach(node -> story.node(node).isolate());
+      story.client.append("after the image");
+
+      story.leaveTheModel();
+      story.nodes().stream()
+          .filter(node -> !stale.contains(story.nodes().indexOf(node)))
+          .forEach(Machine::pause);
+      for (int id : rest) {
+        story.cluster.managers.get(id).mayHalt = true;
+        story.cluster.managers.get(id).hold(machine -> machine.rollback(images.get(id)));
+      }
+      mend.run();
+      rest.forEach(id -> story.cluster.managers.get(id).release());
+      stale.forEach(node -> story.node(node).rejoin());
+      story.assertWaits(ofSeconds(20));
+    }
+  }
+
   /** With a reboot. */
   static void stopCleanly(Story story, List<Host> hosts) {
     hosts.forEach(host -> host.leave(() -> {}, () -> {}));
@@ -457,11 +488,11 @@ class RestoredManagersTest {
     hosts.forEach(host -> host.loops.forEach(Machine::loseBootMemory));
   }
 
-  private static List<Drive.Snapshot> images(Story story) {
+  static List<Drive.Snapshot> images(Story story) {
     return story.managers().stream().map(manager -> manager.drive().snapshot()).toList();
   }
 
-  private static void restore(Story story, List<Drive.Snapshot> images) {
+  static void restore(Story story, List<Drive.Snapshot> images) {
     for (int id = 0; id < images.size(); id++) {
       Drive.Snapshot image = images.get(id);
       story.cluster.managers.get(id).mayHalt = true;

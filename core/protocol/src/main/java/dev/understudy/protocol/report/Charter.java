@@ -34,6 +34,10 @@ public record Charter(byte[] plan, List<Run> roster, byte[] schema, long schemaV
     return roster.stream().flatMapToInt(run -> IntStream.range(run.first, run.first + run.count));
   }
 
+  public boolean lists(int node) {
+    return roster.stream().anyMatch(run -> node >= run.first && node - run.first < run.count);
+  }
+
   @Override
   public String toString() {
     return "Charter" + roster;

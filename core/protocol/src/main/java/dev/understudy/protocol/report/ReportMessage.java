@@ -5,7 +5,9 @@ import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.CopyProgress;
+import dev.understudy.protocol.Era;
 import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
@@ -62,6 +64,30 @@ public sealed interface ReportMessage {
    */
   record Ping(long syncedVersion, long knownVersion, int loops)
       implements ReportMessage, FromNode {}
+
+  /** Asks for a new {@link Ping}, since the managers may have been restored after the last. */
+  record Summons(long raftTerm) implements FromLeader {}
+
+  /**
+   * What a {@link Ping} would say of a peer that reaches no leader.
+   *
+   * @param era the sender's, of which that peer had heard when it spoke
+   */
+  record Testimony(Member life, Era era, long knownVersion) implements ReportMessage, FromNode {}
+
+  /** That life of a peer takes turns with another. Answered if it is {@link Replaced}. */
+  record Rival(Member life) implements ReportMessage, FromNode {}
+
+  /** For the node to pass on to that life of a peer. */
+  sealed interface ForPeer extends ReportMessage {
+    Member life();
+  }
+
+  /** The {@link Testimony} shows nothing that the managers of that era have forgotten. */
+  record Cleared(Member life, Era era, long knownVersion) implements ForPeer {}
+
+  /** The managers of that era have registered a later life of that node. */
+  record Replaced(Member life, Era era) implements ForPeer {}
 
   /** A follower's answer to a {@link Ping} or {@link Report}, with the managers that it knows. */
   record NotLeader(List<NodeAddress> managers) implements ReportMessage {}
@@ -327,5 +353,10 @@ public sealed interface ReportMessage {
           .with(Surveyed.class)
           .with(Waited.class)
           .with(Leftovers.class)
-          .with(Expendable.class);
+          .with(Expendable.class)
+          .with(Summons.class)
+          .with(Testimony.class)
+          .with(Cleared.class)
+          .with(Rival.class)
+          .with(Replaced.class);
 }

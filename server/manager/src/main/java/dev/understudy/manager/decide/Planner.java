@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * compare-and-set.
  */
 public final class Planner {
-  public static final String REMOVED = "an operator removed it";
+  static final String REMOVED = "an operator removed it";
 
   /** Even in cold code, a batch this long takes well under the time that starts an election. */
   private static final int MAX_REVIEWS = 2_000;

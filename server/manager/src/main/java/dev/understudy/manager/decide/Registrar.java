@@ -98,11 +98,13 @@ final class Registrar {
       replies.invite(link);
       return true;
     }
+    if (view == null && state.wasRemoved(link.life(), form.again())) {
+      reject(link, Planner.REMOVED, round);
+      return true;
+    }
     if (form.again() && view != null && !view.life().isLost()) {
-      // Its successor could not tell this boot from an ended one. Only a true leader can commit.
-      String reason = "another process has taken its place as " + view.name();
-      round.mustCommit = true;
-      round.afterCommit.add(() -> link.send(new ReportMessage.Rejected(reason)));
+      // Its successor could not tell this boot from an ended one.
+      reject(link, "another process has taken its place as " + view.name(), round);
       return true;
     }
     String objection = Schemas.objection(form.schema(), enabledSchema(round));
@@ -118,7 +120,7 @@ final class Registrar {
       objection = view.name() + " is already running, at " + view.record().address();
     }
     if (objection != null) {
-      link.send(new ReportMessage.Rejected(objection));
+      reject(link, objection, round);
       return true;
     }
     register(view, link.life(), form, round);
@@ -129,6 +131,12 @@ final class Registrar {
     // In the same batch, or the news that has waited for the node would reach it first.
     answer(link, form, round);
     return true;
+  }
+
+  /** A deposed leader, which may have missed the node's admission, cannot commit. */
+  private static void reject(NodeLink link, String reason, Round round) {
+    round.mustCommit = true;
+    round.afterCommit.add(() -> link.send(new ReportMessage.Rejected(reason)));
   }
 
   /**

@@ -136,9 +136,7 @@ final class Census {
   void onInventory(Member life, RebuildMessage.Inventory inventory) {
     highestTerm = Math.max(highestTerm, RebuiltState.raftTermOf(inventory.knownVersion()));
     onPromised(inventory.epoch());
-    if (remembered.wasRemoved(life, inventory.syncedVersion() != 0)
-        && inventory.syncedVersion() <= remembered.version()
-        && !remembered.hasForgotten(inventory.knownVersion())) {
+    if (remembered.wasRemoved(life, inventory.syncedVersion() != 0) && !knowsMore(inventory)) {
       removed.add(life.node());
       return;
     }
@@ -151,6 +149,27 @@ final class Census {
     if (inventory.askedEpoch() == epoch) {
       answers.put(life.node(), new Answer(life, inventory));
     }
+  }
+
+  private boolean knowsMore(RebuildMessage.Inventory inventory) {
+    return Math.max(inventory.syncedVersion(), inventory.knownVersion()) > remembered.version()
+        || remembered.hasForgotten(inventory.knownVersion());
+  }
+
+  /** Without the nodes that are listed only by those who missed their removal. */
+  private Set<Integer> currentRoster() {
+    Set<Integer> nodes = new TreeSet<>(roster);
+    List<Charter> later =
+        inventories().stream()
+            .filter(this::knowsMore)
+            .flatMap(each -> Stream.ofNullable(each.charter()))
+            .toList();
+    for (NodeRecord last : remembered.removedNodes()) {
+      if (later.stream().noneMatch(charter -> charter.lists(last.node()))) {
+        nodes.remove(last.node());
+      }
+    }
+    return nodes;
   }
 
   /** A node is promised to that epoch, perhaps since it answered. */
@@ -244,7 +263,7 @@ final class Census {
 
   /** The machines that have neither answered in this round nor been written off, ascending. */
   List<Integer> awaitedMachines() {
-    List<Integer> awaited = awaitedOf(roster);
+    List<Integer> awaited = awaitedOf(currentRoster());
     return awaited.isEmpty() ? awaitedOf(everyone()) : awaited;
   }
 
@@ -352,7 +371,7 @@ final class Census {
 
   /** A charter may be older than a configuration, or be missing from nodes that hold data. */
   private Set<Integer> everyone() {
-    Set<Integer> nodes = new TreeSet<>(roster);
+    Set<Integer> nodes = currentRoster();
     highest.values().forEach(config -> Arrays.stream(config.nodeIds()).forEach(nodes::add));
     answers.forEach(
         (node, answer) -> {

@@ -60,6 +60,7 @@ final class Rebuild {
   private final Set<Long> released;
   private final Muster muster;
   private final long oldEpoch;
+  private List<Address> latestSeats;
   private Phase phase = Phase.SURVEY;
   private Reply reply = progress("asking the managers");
   private @Nullable Census census;
@@ -117,6 +118,7 @@ final class Rebuild {
     this.env = self.env();
     this.raft = self.raft();
     this.managers = managers;
+    this.latestSeats = managers;
     this.cause = cause;
     this.muster = new Muster(env, managers);
     this.oldEpoch = raft.epoch();
@@ -196,6 +198,7 @@ final class Rebuild {
   private boolean areManagersReady(List<Enlisted> present) {
     Enlisted led = present.stream().filter(Enlisted::led).findFirst().orElse(null);
     List<Enlisted> joined = present.stream().filter(each -> each.cluster() != 0).toList();
+    noteSeats(joined);
     if (joined.stream().map(Enlisted::cluster).distinct().count() > 1) {
       end(new Refused("these managers belong to different clusters; list only this one's"));
     } else if (present.stream().map(Enlisted::id).distinct().count()
@@ -203,7 +206,7 @@ final class Rebuild {
       end(new Refused("two of these managers have the same number"));
     } else if (led != null && (!cause.isAsked() || !present.stream().allMatch(Enlisted::empty))) {
       end(new Refused(LED));
-    } else if (!cause.isAsked() && hasLostItsSeat(joined)) {
+    } else if (!cause.isAsked() && !wanted().contains(self.address())) {
       end(new Refused("this manager has been removed"));
     } else if (led != null && cause == Cause.DRY_RUN) {
       end(
@@ -227,12 +230,16 @@ final class Rebuild {
     return false;
   }
 
-  private boolean hasLostItsSeat(List<Enlisted> joined) {
-    return joined.stream()
+  /** The managers of the new group. Unasked, this one may have missed changes of the old. */
+  private List<Address> wanted() {
+    return cause.isAsked() ? managers : latestSeats;
+  }
+
+  private void noteSeats(List<Enlisted> joined) {
+    joined.stream()
         .filter(each -> !each.seats().isEmpty())
         .max(Comparator.comparingLong(Enlisted::version))
-        .filter(latest -> !latest.seats().contains(self.address()))
-        .isPresent();
+        .ifPresent(latest -> latestSeats = latest.seats());
   }
 
   private void survey() {
@@ -415,22 +422,26 @@ final class Rebuild {
     List<Seat> seats = new ArrayList<>();
     muster.answers().forEach(each -> addLearner(seats, each.id(), each.address()));
     for (Seat old : raft.seats()) {
-      if (managers.contains(old.address())) {
-        addLearner(seats, old.id(), old.address());
-      }
+      addLearner(seats, old.id(), old.address());
     }
     return seats;
   }
 
   private void addLearner(List<Seat> seats, int id, Address address) {
     if (id != self.id()
+        && (wanted().contains(address) || (cause.isAsked() && hasAnswered(address)))
         && seats.stream().noneMatch(seat -> seat.id() == id || seat.address().equals(address))) {
       seats.add(new Seat(id, address, 0, false));
     }
   }
 
+  /** The operator may know a manager by another name than its own. */
+  private boolean hasAnswered(Address address) {
+    return muster.answers().stream().anyMatch(each -> each.address().equals(address));
+  }
+
   private List<Address> unseatedBeside(List<Seat> seats) {
-    return managers.stream()
+    return wanted().stream()
         .filter(address -> !address.equals(self.address()))
         .filter(address -> seats.stream().noneMatch(seat -> seat.address().equals(address)))
         .toList();

@@ -24,6 +24,7 @@ public final class NodeLink {
   private @Nullable Charter toldCharter;
   long syncedVersion = -1;
   long knownVersion;
+  long leapAtPing;
   int loops = NodeIds.MAX_LOOPS;
   List<Suspicion> suspicions = List.of();
   long complainedNanos;
@@ -53,6 +54,11 @@ public final class NodeLink {
   /** From its last ping. */
   public long knownVersion() {
     return knownVersion;
+  }
+
+  /** Whether its last ping came after that leap. Forgotten decisions may follow an earlier one. */
+  public boolean hasPingedSince(long leap) {
+    return leapAtPing == leap;
   }
 
   /** How many its process runs. */

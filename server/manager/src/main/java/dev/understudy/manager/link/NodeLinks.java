@@ -1,6 +1,7 @@
 package dev.understudy.manager.link;
 
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.Era;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.Observer;
@@ -15,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ public final class NodeLinks {
 
   private final Environment env;
   private final IntSupplier fleetSize;
-  private final LongSupplier epoch;
+  private final Supplier<Era> era;
   private long nextArrivalNanos;
   private final Supplier<List<NodeAddress>> managers;
   private final Observer observer;
@@ -51,12 +51,12 @@ public final class NodeLinks {
       Switchboard switchboard,
       Supplier<List<NodeAddress>> managers,
       IntSupplier fleetSize,
-      LongSupplier epoch,
+      Supplier<Era> era,
       BiConsumer<NodeLink, ReportMessage.ForGroup> group,
       Observer observer) {
     this.group = group;
     this.fleetSize = fleetSize;
-    this.epoch = epoch;
+    this.era = era;
     this.env = env;
     this.managers = managers;
     this.observer = observer;
@@ -66,6 +66,10 @@ public final class NodeLinks {
   /** The managers of the group, each with its id in place of a node's. */
   public List<NodeAddress> managers() {
     return managers.get();
+  }
+
+  public Era era() {
+    return era.get();
   }
 
   public void listen(@Nullable Listener listener) {
@@ -106,7 +110,7 @@ public final class NodeLinks {
 
     @Override
     public void onOpen(Channel<ReportMessage> channel, Hello hello) {
-      link = new NodeLink(hello, channel, epoch, observer);
+      link = new NodeLink(hello, channel, () -> era().epoch(), observer);
     }
 
     @Override
@@ -128,6 +132,7 @@ public final class NodeLinks {
         from.syncedVersion = ping.syncedVersion();
         from.loops = ping.loops();
         from.knownVersion = ping.knownVersion();
+        from.leapAtPing = era().leap();
       } else if (message instanceof ReportMessage.Complaints complaints) {
         note(from, complaints.suspicions());
         from.suspicions = complaints.suspicions();

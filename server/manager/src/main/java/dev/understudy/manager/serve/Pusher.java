@@ -91,7 +91,9 @@ public final class Pusher implements Planner.Replies {
   /** Invites a new life, or tells a registered one where it should be. */
   public void greet(NodeLink link) {
     NodeView view = registered(link);
-    if (view == null) {
+    if (!link.hasPingedSince(state.doubts().lastLeap())) {
+      link.send(new ReportMessage.Summons(raftTerm));
+    } else if (view == null) {
       invite(link);
     } else if (fleet.link(view) == link) {
       if (isAhead(view, link)) {
@@ -120,9 +122,6 @@ public final class Pusher implements Planner.Replies {
     NodeView view = fleet.find(link.life().node());
     if (view == null && state.find(link.life().node()) != null) {
       // Its removal is being committed, and it must not join again as a stranger.
-      return;
-    } else if (state.wasRemoved(link.life(), link.pingedVersion() > 0)) {
-      link.send(new ReportMessage.Rejected(Planner.REMOVED));
       return;
     }
     long boot = view == null ? 0 : view.life().boot();
@@ -268,6 +267,7 @@ public final class Pusher implements Planner.Replies {
     NodeLink link = fleet.link(view);
     // A later version would take the place of the one with which it accuses.
     if (link == null
+        || !link.hasPingedSince(state.doubts().lastLeap())
         || state.hasForgotten(link.knownVersion())
         || link.backlogBytes() > MAX_BACKLOG_BYTES) {
       return;

@@ -434,7 +434,14 @@ public final class ClusterState {
    */
   public boolean wasRemoved(Member life, boolean registered) {
     NodeRecord last = removed.get(life.node());
-    return last != null && (registered || last.life().equals(life));
+    if (last == null) {
+      return false;
+    }
+    // Any other that was admitted may have joined since, under managers that are forgotten.
+    boolean mayBeEarlier =
+        last.life().isLost()
+            || last.earlierBoots().stream().anyMatch(earlier -> earlier.member().equals(life));
+    return last.life().equals(life) || (registered && mayBeEarlier);
   }
 
   public Collection<NodeRecord> removedNodes() {

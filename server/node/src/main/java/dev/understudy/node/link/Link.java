@@ -25,6 +25,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   /** For how many setbacks a link must have been steady before its silence is a surprise. */
   private static final int PUNCTUAL_SETBACKS = 7;
 
+  final GoBetween.Peer asPeer = new GoBetween.Peer();
   private final Links links;
   private final Environment env;
   private final int peer;
@@ -257,6 +258,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     steadyAt = answeredAt;
 
     sendHeartbeat(true);
+    links.goBetween.onUp(this);
     links.listener.onUp(this);
   }
 
@@ -281,6 +283,8 @@ public final class Link implements Channel.Handler<PeerMessage> {
     spokeNanos = links.clock.turnNanos();
     if (message instanceof Heartbeat beat) {
       onHeartbeat(beat);
+    } else if (message instanceof PeerMessage.OfManagers errand) {
+      links.goBetween.onMessage(this, errand);
     } else {
       carriesData = true;
       links.listener.onMessage(this, (PeerMessage.ToReplica) message);

@@ -7,6 +7,7 @@ import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
@@ -35,6 +36,7 @@ public final class Links {
   final Observer observer;
   final Listener listener;
   final DiskWatch disk;
+  final GoBetween goBetween;
   PeerMessage.Health health = PeerMessage.Health.WELL;
 
   /** When this node's own link last looked full, on the awake clock. */
@@ -84,6 +86,7 @@ public final class Links {
     this.disk = new DiskWatch(parts);
     this.ids = new IdPressure(env, parts.state());
     this.managers = parts.managers();
+    this.goBetween = new GoBetween(env, managers);
     this.observer = parts.observer();
     this.listener = listener;
     this.patienceNanos = timing.suspicionNanos();
@@ -102,6 +105,14 @@ public final class Links {
     Link link = byPeer.get(peer);
     if (link != null) {
       link.send(message);
+    }
+  }
+
+  /** Gives a peer the managers' word, if this node has a link to it. */
+  public void passOn(ReportMessage.ForPeer message) {
+    Link link = byPeer.get(message.life().node());
+    if (link != null) {
+      goBetween.passOn(link, message);
     }
   }
 
@@ -191,6 +202,7 @@ public final class Links {
       mostCongestedAt = awake;
     }
     complain(awake);
+    goBetween.onTick(byPeer.values());
     long lateNanos = now - LATE_HEARTBEATS * timing.heartbeatNanos();
     managers.measureStrain(
         health == PeerMessage.Health.SATURATED

@@ -71,6 +71,21 @@ public sealed interface PeerMessage {
     private static final Health[] ALL = values();
   }
 
+  /** Between a node that reaches no leader and a peer that does. See {@link GoBetween}. */
+  sealed interface OfManagers extends PeerMessage {}
+
+  /** The sender's era, once on each connection and after each change, unless it has no leap. */
+  record InEra(Era era) implements OfManagers {}
+
+  /** Asks the receiver to tell the managers of that era how far the sender knows their log. */
+  record Testimony(Era era, long knownVersion) implements OfManagers {}
+
+  /** Their answer, if they have forgotten none of it. */
+  record Cleared(Era era, long knownVersion) implements OfManagers {}
+
+  /** The managers of that era have registered another process as the receiver's node. */
+  record Replaced(Era era) implements OfManagers {}
+
   /** A message for one replica. */
   sealed interface ToReplica extends PeerMessage, AboutPartition {}
 
@@ -189,7 +204,11 @@ public sealed interface PeerMessage {
           .with(Fetch.class)
           .with(Fetched.class, EntryCodecs::encodeFetched, EntryCodecs::decodeFetched)
           .with(Withdraw.class)
-          .with(Resigned.class);
+          .with(Resigned.class)
+          .with(InEra.class)
+          .with(Testimony.class)
+          .with(Cleared.class)
+          .with(Replaced.class);
 
   private static void encodeHeartbeat(Heartbeat beat, Encoder out) {
     out.putLong(beat.sentNanos).putLong(beat.sentWallMillis);

@@ -14,11 +14,12 @@ import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.EntryId;
+import dev.understudy.protocol.Era;
 import dev.understudy.protocol.Invariant;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
-import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Versions;
 import dev.understudy.state.PartitionState;
@@ -32,7 +33,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -42,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  * All of a registered node's replicas. It decides which configurations count, and routes events.
  */
 public final class Replicas implements Links.Listener {
+  private static final Comparator<Configure> BY_VERSION =
+      Comparator.comparingLong(news -> news.config().version());
   private static final int BUSIEST_REPORTED = 8;
   private static final long PROBE_INTERVAL_NANOS = 1_000_000_000L;
 
@@ -74,6 +79,9 @@ public final class Replicas implements Links.Listener {
   /** The last word on partitions that have left, which keeps a stale primary from reviving them. */
   private final Map<Integer, Config> departed = new HashMap<>();
 
+  /** What peers have passed on from an era that this node is not in yet. */
+  private final Map<Integer, Configure> ofLaterEra = new TreeMap<>();
+
   private final Set<Integer> diverged = new TreeSet<>();
   private final List<Primary> recentlyCalled = new ArrayList<>();
   private final Map<Replica, Long> damagedSinceNanos = new LinkedHashMap<>();
@@ -82,6 +90,7 @@ public final class Replicas implements Links.Listener {
   private final IntConsumer onRouteChanged;
   private List<Primary> watched = new ArrayList<>();
   private Encoder scratch = new Encoder(256);
+  private Era reconsideredIn = Era.FIRST;
   private long lastTicket;
   private long probedNanos;
   private long loadSinceNanos;
@@ -139,6 +148,10 @@ public final class Replicas implements Links.Listener {
   /** An operator lets a stopped partition go on, if it is led here. With -1, all of them. */
   public void resume(int partition) {
     stops.resume(partition);
+  }
+
+  public void passOn(ReportMessage.ForPeer message) {
+    links.passOn(message);
   }
 
   /** A write has waited that long, since that term. */
@@ -361,7 +374,10 @@ public final class Replicas implements Links.Listener {
   }
 
   private void onOpen(Link link, PeerMessage.Open open) {
-    onRelayed(open.news());
+    if (!onRelayed(open.news())) {
+      link.send(new PeerMessage.Withdraw(open.partition(), open.ticket()));
+      return;
+    }
     Replica replica = byPartition.get(open.partition());
     if (replica != null) {
       replica.onOpen(link, open);
@@ -374,21 +390,35 @@ public final class Replicas implements Links.Listener {
     link.send(new PeerMessage.Withdraw(open.partition(), open.ticket()));
   }
 
-  private void onRelayed(Configure news) {
+  /** Returns false if it gives this node's place to another process, so that this must not ack. */
+  private boolean onRelayed(Configure news) {
     Config config = news.config();
     boolean believed = parts.managers().believesPeerOf(news.era());
-    if (!isNews(config) || parts.managers().era().isAfter(news.era())) {
-      return;
+    Era own = parts.managers().era();
+    if (!isNews(config) || own.isAfter(news.era())) {
+      return true;
+    } else if (news.era().isAfter(own)) {
+      ofLaterEra.merge(config.partition(), news, BinaryOperator.maxBy(BY_VERSION));
     }
-    // Also by a later era, which a replaced process could learn of only from the managers.
     Config known = configOf(config.partition());
     if (Lives.namesALaterOne(config, known, self, parts.log().earlierBoots())) {
-      String name = NodeIds.processName(self.node());
-      parts.env().halt("another process has registered as " + name + ", and has taken its place");
+      parts.managers().stopIfReplacedIn(news.era());
+      return false;
     } else if (believed) {
       news.addresses().forEach(parts.managers()::learnAddress);
       parts.managers().learnVersion(config.version());
       adopt(config);
+    }
+    return true;
+  }
+
+  /** A peer passes most configurations on only once. */
+  private void reconsiderRelayed() {
+    if (!reconsideredIn.equals(parts.managers().era())) {
+      reconsideredIn = parts.managers().era();
+      List<Configure> waiting = List.copyOf(ofLaterEra.values());
+      ofLaterEra.clear();
+      waiting.forEach(this::onRelayed);
     }
   }
 
@@ -447,6 +477,7 @@ public final class Replicas implements Links.Listener {
       probeDisk(now);
     }
     stops.onTick(now);
+    reconsiderRelayed();
     if (watched.isEmpty()) {
       return;
     }

@@ -6,6 +6,7 @@ import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Era;
 import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.Suspicion;
@@ -257,6 +258,44 @@ public final class ManagerSession implements Managers {
   }
 
   @Override
+  public long knownVersion() {
+    return heard.get();
+  }
+
+  @Override
+  public boolean hasLeader() {
+    return group.hasLeader();
+  }
+
+  @Override
+  public long spreadNanos() {
+    return group.spreadNanos();
+  }
+
+  @Override
+  public void passOn(ReportMessage word) {
+    if (group.hasLeader()) {
+      group.leaderOrAll().forEach(link -> link.send(word));
+    }
+  }
+
+  @Override
+  public void onCleared(Era theirs, long knownVersion) {
+    if (knownVersion == heard.get() && theirs.epoch() == era.epoch() && theirs.isAfter(era)) {
+      env.reached("a node enters an era through a peer");
+      era = theirs;
+    }
+  }
+
+  @Override
+  public void stopIfReplacedIn(Era theirs) {
+    if (theirs.mayReplaceOneOf(era)) {
+      String name = NodeIds.processName(log.self().node());
+      env.halt("another process has registered as " + name + ", and has taken its place");
+    }
+  }
+
+  @Override
   public void learnAddress(NodeAddress address) {
     addresses.putIfAbsent(address.node(), address.address());
   }
@@ -403,6 +442,10 @@ public final class ManagerSession implements Managers {
         onSynced(link, synced, configs);
       } else if (message instanceof ReportMessage.Probe) {
         link.send(new ReportMessage.Ack(syncedVersion));
+      } else if (message instanceof ReportMessage.Summons) {
+        link.ask(ping());
+      } else if (message instanceof ReportMessage.ForPeer forPeer) {
+        node.onWordFor(forPeer);
       } else if (message instanceof ReportMessage.Invite invite) {
         onInvite(link, invite);
       } else if (message instanceof ReportMessage.NotLeader follower) {

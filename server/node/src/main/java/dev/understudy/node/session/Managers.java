@@ -8,6 +8,7 @@ import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.report.ReportMessage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,26 @@ public interface Managers {
   /** A peer has passed on a configuration of that version. */
   void learnVersion(long version);
 
+  /** The highest version that this node has heard of. */
+  long knownVersion();
+
+  boolean hasLeader();
+
+  /** Over how long the whole fleet must spread a message for the leader. */
+  long spreadNanos();
+
+  /** Sends word of a peer to the leader, if one is known. */
+  void passOn(ReportMessage word);
+
+  /** Enters that era, unless this node has learnt more since it said what it knows. */
+  void onCleared(Era theirs, long knownVersion);
+
+  /**
+   * Managers of that era name another process as this node. It stops, unless they may only have
+   * forgotten this one.
+   */
+  void stopIfReplacedIn(Era theirs);
+
   /** The node, as the conversation needs it. */
   interface Listener {
     /** The partitions with data on this disk, ascending. */
@@ -116,6 +137,8 @@ public interface Managers {
 
     /** All that the node needs from its disk is read, and it first speaks to a manager. */
     default void onArriving() {}
+
+    default void onWordFor(ReportMessage.ForPeer message) {}
 
     Vitals vitals();
   }

@@ -3,6 +3,7 @@ package dev.understudy.node.session;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.protocol.report.ReportMessage;
@@ -88,6 +89,10 @@ final class Recollection {
   private void refuse(ManagerLink link, ReportMessage message) {
     if (message instanceof ReportMessage.FromLeader || message instanceof ReportMessage.NotLeader) {
       link.send(new RebuildMessage.Outdated(log.cluster(), epoch()));
+      if (message instanceof ReportMessage.NotLeader blank) {
+        // A manager that has lost its disk is in no epoch, and names whoever coordinates a rebuild.
+        group.learn(blank.managers().stream().filter(each -> each.node() == NodeIds.NONE).toList());
+      }
       if (message instanceof ReportMessage.FromLeader && warnedInEpoch != epoch()) {
         warnedInEpoch = epoch();
         env.reached("a node refuses managers of an earlier epoch");
