@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Code that runs in the emulator gets time, randomness and I/O only from its environment. */
 class ReplayRulesTest {
+  private static final String CONTEXT_LOADER = "dev.understudy.service.ContextLoader";
+
   private static final String FORBIDDEN_TYPES =
       String.join(
           "|",
@@ -51,8 +53,23 @@ class ReplayRulesTest {
           noClasses()
               .that()
               .doNotHaveFullyQualifiedName("dev.understudy.state.calls.CallingThread")
+              .and()
+              .doNotHaveFullyQualifiedName(CONTEXT_LOADER)
               .should()
               .dependOnClassesThat(nameMatching(FORBIDDEN_TYPES).as("reach the real world")),
+          noClasses()
+              .that()
+              .haveFullyQualifiedName(CONTEXT_LOADER)
+              .should()
+              .accessTargetWhere(
+                  describe(
+                      "the target is more of the real world than the thread's context loader",
+                      access ->
+                          access.getTargetOwner().getName().matches(FORBIDDEN_TYPES)
+                              && !access
+                                  .getName()
+                                  .matches("currentThread|[gs]etContextClassLoader")))
+              .allowEmptyShould(true),
           noClasses()
               .should()
               .accessTargetWhere(

@@ -132,6 +132,10 @@ public final class BoundService implements Service {
     return new SchemaGate(Schema.decode(enabledSchema), partitions);
   }
 
+  private ContextLoader inOwnContext() {
+    return new ContextLoader(implementation.getClassLoader());
+  }
+
   private TypedMethod runnerOf(Heading heading) {
     return runners[description.positionOf(heading)];
   }
@@ -194,9 +198,11 @@ public final class BoundService implements Service {
             "the log calls a method that this version of " + description.name() + " lacks",
             unknown);
       }
-      byte[] result = method.run(instance, command);
-      heading.requireReadable(result);
-      return result;
+      try (ContextLoader unused = inOwnContext()) {
+        byte[] result = method.run(instance, command);
+        heading.requireReadable(result);
+        return result;
+      }
     }
 
     @Override
@@ -213,7 +219,9 @@ public final class BoundService implements Service {
     public void save(DataOutput out) throws IOException {
       if (instance instanceof HeapState<?> heap) {
         Encoder bytes = new Encoder(256);
-        (repeatsEarlierRelease ? earlierState : state).writer().write(heap.save(), bytes);
+        try (ContextLoader unused = inOwnContext()) {
+          (repeatsEarlierRelease ? earlierState : state).writer().write(heap.save(), bytes);
+        }
         out.writeInt(bytes.length());
         out.write(bytes.array(), 0, bytes.length());
       }
@@ -228,7 +236,9 @@ public final class BoundService implements Service {
       if (instance instanceof HeapState<?> heap) {
         byte[] bytes = new byte[in.readInt()];
         in.readFully(bytes);
-        ((HeapState<Object>) heap).load(state.reader().read(new Decoder(bytes)));
+        try (ContextLoader unused = inOwnContext()) {
+          ((HeapState<Object>) heap).load(state.reader().read(new Decoder(bytes)));
+        }
       }
     }
   }

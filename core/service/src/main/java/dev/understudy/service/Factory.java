@@ -30,7 +30,7 @@ final class Factory {
   private final Invoker constructor;
   private final List<Function<Offers, @Nullable Object>> sources = new ArrayList<>();
   private final Map<String, Schema.Choice> choices = new TreeMap<>();
-  private final List<Shape> codecs = new ArrayList<>();
+  private final List<StoredType> codecs = new ArrayList<>();
   private boolean usesStore;
   private boolean usesContext;
 
@@ -79,7 +79,7 @@ final class Factory {
       AnnotatedType value = generic.getAnnotatedActualTypeArguments()[0];
       JavaType stored = JavaTypes.ofCodec(value);
       JavaType earlier = JavaTypes.ofEarlierCodec(value);
-      codecs.add(stored.shape());
+      codecs.add(new StoredType(value.getType().getTypeName(), stored.shape()));
       return offers ->
           new ValueCodec(
               () -> offers.repeatsEarlierRelease.getAsBoolean() ? earlier : stored, offers.guard);
@@ -135,7 +135,7 @@ final class Factory {
     return List.copyOf(choices.values());
   }
 
-  List<Shape> codecs() {
+  List<StoredType> codecs() {
     return codecs.stream().distinct().toList();
   }
 
@@ -143,6 +143,8 @@ final class Factory {
       Store store, WriteContext context, RowGuard guard, BooleanSupplier repeatsEarlierRelease) {
     Offers offers = new Offers(store, context, guard, repeatsEarlierRelease);
     Object[] arguments = sources.stream().map(source -> source.apply(offers)).toArray();
-    return Objects.requireNonNull(constructor.invokeUnchecked(null, arguments));
+    try (ContextLoader unused = new ContextLoader(type.getClassLoader())) {
+      return Objects.requireNonNull(constructor.invokeUnchecked(null, arguments));
+    }
   }
 }

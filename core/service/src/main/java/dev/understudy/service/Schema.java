@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param versions of a heap service's code: the one to run, then any others that a node keeps. A
  *     store service has one: a node's own, or in the enabled schema the first that any node had.
  *     They are encoded last, where a client need not know of them.
- * @param codecs the shapes of the service's codecs, or null if an earlier release made the schema.
+ * @param codecs what the service's codecs store, or null if an earlier release made the schema.
  *     They are encoded among the versions, in whole longs, so that its clients pass over them.
  */
 public record Schema(
@@ -30,7 +30,7 @@ public record Schema(
     Shape state,
     List<Choice> settings,
     List<Long> versions,
-    @Nullable List<Shape> codecs) {
+    @Nullable List<StoredType> codecs) {
   private static final int FORMAT = 1;
 
   /** Ends the versions, as none of them would be this but by a chance of 2^-64. */
@@ -130,7 +130,7 @@ public record Schema(
     if (codecs != null) {
       int start = out.length();
       out.putLong(CODECS_FOLLOW).putVar(codecs.size());
-      codecs.forEach(codec -> codec.encode(out));
+      codecs.forEach(codec -> codec.shape().encode(out.putString(codec.name())));
       while ((out.length() - start) % Long.BYTES != 0) {
         out.putByte(0);
       }
@@ -166,11 +166,14 @@ public record Schema(
       settings.add(new Choice(in.getString(), in.getString(), in.getBoolean()));
     }
     List<Long> versions = new ArrayList<>();
-    List<Shape> codecs = null;
+    List<StoredType> codecs = null;
     while (codecs == null && in.remaining() > 0) {
       long next = in.getLong();
       if (next == CODECS_FOLLOW) {
-        codecs = Stream.generate(() -> Shape.decode(in, 0)).limit(in.getCount()).toList();
+        codecs =
+            Stream.generate(() -> new StoredType(in.getString(), Shape.decode(in, 0)))
+                .limit(in.getCount())
+                .toList();
       } else {
         versions.add(next);
       }

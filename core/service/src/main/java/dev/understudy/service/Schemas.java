@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,8 +53,8 @@ public final class Schemas {
       return "the cluster keeps %s, but this node keeps %s.%s"
           .formatted(describeState(enabled), describeState(node), HOW_TO_EVOLVE);
     }
-    for (Shape stored : codecsOf(enabled)) {
-      if (codecsOf(node).stream().noneMatch(stored::isContinuedBy)) {
+    for (StoredType stored : codecsOf(enabled)) {
+      if (shapesFor(stored, enabled, node).noneMatch(stored.shape()::isContinuedBy)) {
         return lacksCodec(node, stored);
       }
     }
@@ -97,7 +98,7 @@ public final class Schemas {
     }
     for (byte[] bytes : admittedSchemas) {
       Schema admitted = Schema.decode(bytes);
-      List<Shape> lost = unrelatedCodecs(admitted, node);
+      List<StoredType> lost = unrelatedCodecs(admitted, node);
       if (!lost.isEmpty() && !unrelatedCodecs(node, admitted).isEmpty()) {
         return lacksCodec(node, lost.get(0));
       }
@@ -106,16 +107,23 @@ public final class Schemas {
   }
 
   /** Those of one schema of which the other has no earlier or later version. */
-  private static List<Shape> unrelatedCodecs(Schema one, Schema other) {
+  private static List<StoredType> unrelatedCodecs(Schema one, Schema other) {
     return codecsOf(one).stream()
         .filter(
             mine ->
-                codecsOf(other).stream()
-                    .noneMatch(theirs -> mine.isContinuedBy(theirs) || theirs.isContinuedBy(mine)))
+                shapesFor(mine, one, other)
+                    .noneMatch(
+                        theirs ->
+                            mine.shape().isContinuedBy(theirs)
+                                || theirs.isContinuedBy(mine.shape())))
         .toList();
   }
 
-  private static String lacksCodec(Schema node, Shape stored) {
+  private static Stream<Shape> shapesFor(StoredType codec, Schema own, Schema other) {
+    return codec.candidates(codecsOf(own), codecsOf(other)).stream().map(StoredType::shape);
+  }
+
+  private static String lacksCodec(Schema node, StoredType stored) {
     return ("the cluster may hold rows from a Codec of %s, but this node's codecs are %s. A new"
             + " version may add optional fields at the end, and enum constants; it must keep"
             + " the rest, and the order of the constants in a set or among a map's keys. For"
@@ -186,21 +194,20 @@ public final class Schemas {
     return Schema.decode(schema).codecs() != null;
   }
 
-  private static List<Shape> codecsOf(Schema schema) {
+  private static List<StoredType> codecsOf(Schema schema) {
     return Objects.requireNonNullElse(schema.codecs(), List.of());
   }
 
-  /** A codec has no name, so any of one node's may be a version of any of the other's. */
-  private static @Nullable List<Shape> commonCodecs(Schema one, Schema other) {
+  private static @Nullable List<StoredType> commonCodecs(Schema one, Schema other) {
     if (one.codecs() == null || other.codecs() == null) {
       return null;
     }
-    Set<Shape> shared = new LinkedHashSet<>();
-    for (Shape mine : codecsOf(one)) {
-      for (Shape theirs : codecsOf(other)) {
-        Shape both = mine.common(theirs);
-        if (both != null && both.isContinuedBy(theirs)) {
-          shared.add(both);
+    Set<StoredType> shared = new LinkedHashSet<>();
+    for (StoredType mine : codecsOf(one)) {
+      for (StoredType theirs : mine.candidates(codecsOf(one), codecsOf(other))) {
+        Shape both = mine.shape().common(theirs.shape());
+        if (both != null && both.isContinuedBy(theirs.shape())) {
+          shared.add(new StoredType(mine.name().equals(theirs.name()) ? mine.name() : "", both));
         }
       }
     }

@@ -27,6 +27,13 @@ public final class Services {
    *     it
    */
   public static BoundService bind(Class<?> implementation, Map<String, String> settings) {
+    // Reading its types runs the initialisers of its enums.
+    try (ContextLoader unused = new ContextLoader(implementation.getClassLoader())) {
+      return bindInContext(implementation, settings);
+    }
+  }
+
+  private static BoundService bindInContext(Class<?> implementation, Map<String, String> settings) {
     Factory factory = new Factory(implementation, settings);
     Contract contract =
         Contract.of(interfaceOf(implementation), each -> ParameterNames.of(each, implementation));

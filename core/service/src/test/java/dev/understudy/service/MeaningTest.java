@@ -153,6 +153,59 @@ class MeaningTest {
   }
 
   @Test
+  void anotherCodecOfTheOldShapeDoesNotHideAChange() throws Exception {
+    String twins = "record Done(String from, String to) {} record Pending(%s) {}";
+    String both = "Codec<Done> done, Codec<Pending> pending";
+    byte[] old = withCodecs(twins.formatted("String from, String to"), both);
+    byte[] swapped = withCodecs(twins.formatted("String to, String from"), both);
+    byte[] grown = withCodecs(twins.formatted("String from, String to, Optional<Long> n"), both);
+
+    assertNotNull(Schemas.objection(swapped, old));
+    assertNotNull(Schemas.objectionAfter(swapped, List.of(old)));
+    assertNull(Schemas.objection(grown, old));
+    assertNull(Schemas.objectionAfter(grown, List.of(old)));
+    byte[] mixed = Schemas.toEnable(List.of(grown, old), old);
+    assertNull(Schemas.objection(old, mixed));
+    assertNull(Schemas.objection(grown, mixed));
+    assertNotNull(Schemas.objection(swapped, mixed));
+  }
+
+  @Test
+  void anOldShapeMayBeKeptUnderANewName() throws Exception {
+    byte[] old = withCodecs("record Row(String from, String to) {}", "Codec<Row> rows");
+    byte[] next =
+        withCodecs(
+            "record Row(long id) {} record OldRow(String from, String to) {}",
+            "Codec<Row> rows, Codec<OldRow> earlier");
+
+    assertNull(Schemas.objection(next, old));
+    assertNull(Schemas.objectionAfter(next, List.of(old)));
+    for (List<byte[]> nodes : List.of(List.of(old, next), List.of(next, old))) {
+      byte[] mixed = Schemas.toEnable(nodes, old);
+      assertNull(Schemas.objection(old, mixed));
+      assertNull(Schemas.objection(next, mixed));
+    }
+  }
+
+  private byte[] withCodecs(String records, String parameters) throws Exception {
+    Path classes = Files.createTempDirectory(scratch, "classes");
+    String source =
+        """
+        import dev.understudy.api.*;
+        import java.util.*;
+        interface Pay { @Read default int look(@Key String key) { return 0; } }
+        record Code(Store store, %s) implements Pay {}
+        %s
+        """
+            .formatted(parameters, records);
+    Path file = Files.writeString(classes.resolve("Source.java"), source);
+    assertEquals(0, ToolProvider.getSystemJavaCompiler().run(null, null, null, file.toString()));
+    try (URLClassLoader loader = new URLClassLoader(new URL[] {classes.toUri().toURL()})) {
+      return schemaOf(loader.loadClass("Code"));
+    }
+  }
+
+  @Test
   void whatACodecAddsBindsOnlyOnceEveryNodeHasIt() {
     byte[] old = schemaOf(WithRow.class);
     byte[] next = schemaOf(WithNoted.class);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.understudy.runtime.DurableFiles;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.ContextLoader;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
 import dev.understudy.service.Versions;
@@ -167,7 +168,7 @@ public final class KeptVersions {
     }
     try {
       Class<?> type =
-          Class.forName(classOf(version), true, LeashedLoader.confinedTo(entriesOf(version)));
+          ContextLoader.initialise(classOf(version), LeashedLoader.confinedTo(entriesOf(version)));
       return new ReloadingService(Services.bindWithThoseItHas(type, settings));
     } catch (IOException | ClassNotFoundException failure) {
       throw new IllegalStateException("cannot load " + homeOf(version) + ": " + failure, failure);

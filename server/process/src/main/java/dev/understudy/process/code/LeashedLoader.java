@@ -15,6 +15,7 @@ import java.util.Enumeration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassTooLargeException;
@@ -33,6 +34,10 @@ import org.objectweb.asm.Type;
  */
 public final class LeashedLoader extends URLClassLoader {
   private static final int MAJOR_VERSION_OFFSET = 6;
+
+  /** A jar may bundle these, but must see the framework's annotations, and write to its log. */
+  private static final Pattern SHARED =
+      Pattern.compile("(dev/understudy|org/jspecify|org/slf4j)/.*");
 
   private final boolean followsManifests;
 
@@ -62,6 +67,27 @@ public final class LeashedLoader extends URLClassLoader {
   private LeashedLoader(URL[] entries, boolean followsManifests) {
     super(entries, LeashedLoader.class.getClassLoader());
     this.followsManifests = followsManifests;
+  }
+
+  /** The service's own libraries come before those that Understudy happens to use too. */
+  @Override
+  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+    synchronized (getClassLoadingLock(name)) {
+      return findLoadedClass(name) == null && findOwn(name.replace('.', '/') + ".class") != null
+          ? findClass(name)
+          : super.loadClass(name, resolve);
+    }
+  }
+
+  @Override
+  public @Nullable URL getResource(String name) {
+    URL own = findOwn(name);
+    return own != null ? own : super.getResource(name);
+  }
+
+  private @Nullable URL findOwn(String name) {
+    URL own = SHARED.matcher(name).matches() ? null : findResource(name);
+    return own != null && getPlatformClassLoader().getResource(name) == null ? own : null;
   }
 
   @Override

@@ -6,11 +6,13 @@ import dev.understudy.process.code.KeptVersions;
 import dev.understudy.process.code.LeashedLoader;
 import dev.understudy.process.code.ReloadingService;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.ContextLoader;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
 import java.io.File;
 import java.io.IOException;
+import java.net.URL;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -71,16 +73,17 @@ public final class ServiceOptions {
 
   /** Binds the service for a node, from a copy of its code that no deployment replaces. */
   public BoundService bindCopyIn(Path nodeDirectory) throws IOException {
-    if (className != null && isOnlyOnClasspath(className)) {
+    if (className != null && isTakenFromClasspath(className)) {
       loader = KeptVersions.copyOf(nodeDirectory, className, entries().toList());
     }
     return bind();
   }
 
-  private boolean isOnlyOnClasspath(String name) throws IOException {
+  private boolean isTakenFromClasspath(String name) throws IOException {
     String file = name.replace('.', '/') + ".class";
     try (LeashedLoader given = new LeashedLoader(entries().toList())) {
-      return given.findResource(file) != null && given.getParent().getResource(file) == null;
+      URL own = given.findResource(file);
+      return own != null && own.toString().equals(String.valueOf(given.getResource(file)));
     }
   }
 
@@ -105,7 +108,7 @@ public final class ServiceOptions {
       loader = new LeashedLoader(entries().toList());
     }
     try {
-      return Class.forName(name, true, loader);
+      return ContextLoader.initialise(name, loader);
     } catch (ClassNotFoundException | LinkageError missing) {
       throw new IllegalArgumentException(
           "cannot load "

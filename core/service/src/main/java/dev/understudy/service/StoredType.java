@@ -1,0 +1,29 @@
+package dev.understudy.service;
+
+import java.util.List;
+
+/**
+ * What one of a service's codecs stores.
+ *
+ * @param name of its Java type, or empty if the nodes have it under different names
+ */
+public record StoredType(String name, Shape shape) {
+  /**
+   * Those of another version that may be this codec, whose own version has those peers. A type may
+   * have been renamed, but two that both versions know by their names are different ones.
+   */
+  List<StoredType> candidates(List<StoredType> peers, List<StoredType> others) {
+    return others.stream()
+        .filter(other -> other.name.equals(name) || !isNamedIn(others) || !other.isNamedIn(peers))
+        .toList();
+  }
+
+  private boolean isNamedIn(List<StoredType> types) {
+    return types.stream().anyMatch(type -> type.name.equals(name));
+  }
+
+  @Override
+  public String toString() {
+    return (shape + " " + name).strip();
+  }
+}
