@@ -11,3 +11,15 @@
 **Tests.** The two in `TlsTest` whose names begin with `aNewPair`.
 
 **The twins,** from a second tester: a pair with no `OU`, or without `clientAuth` or `serverAuth`, was still taken, since the trial handshake trusts anyone. Those are now checked too. `TlsTest.aNewPairMustNameItsRightsAndAllowWhatTheyNeed` failed before.
+
+## Another holder, a key that may not sign, and `ca.pem` beside an unfit pair
+
+**Found by** a third tester of the keys. A node took up another node's or a client's pair, or one whose key usage lacks `digitalSignature`, and was cut off. And while a pair was refused, so was a new `ca.pem`:
+the old authority stayed trusted, and peers with new keys were shut out.
+
+**Cause.** The check did not know who the process is, and read only the extended key usage. The three files were taken or refused as one.
+
+**Fix.** A new pair must pass for its process, and allow signing. When a pair is refused, missing or expired, the authorities are taken alone. A later pair is still compared with the last whole set,
+or the loss of the old authority would have waived the check of its chain.
+
+**Tests.** `TlsTest.aNewPairThatNamesAnotherHolderIsNotTakenUp` and the two after it.

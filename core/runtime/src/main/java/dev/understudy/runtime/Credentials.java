@@ -2,6 +2,7 @@ package dev.understudy.runtime;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -40,6 +41,7 @@ final class Credentials {
   private static final String SERVER_AUTH = "1.3.6.1.5.5.7.3.1";
   private static final String CLIENT_AUTH = "1.3.6.1.5.5.7.3.2";
   private static final String ANY_USE = "2.5.29.37.0";
+  private static final int DIGITAL_SIGNATURE_BIT = 0;
 
   private static final Duration LONGEST_NOTICE = Duration.ofDays(30);
 
@@ -66,6 +68,12 @@ final class Credentials {
           bytesOf(directory.resolve(Tls.AUTHORITY + ".pem")),
           bytesOf(certificate),
           bytesOf(directory.resolve(role + ".key")));
+    }
+
+    /** The same pair, with what {@code ca.pem} holds now. */
+    Pem withLatestAuthority() {
+      Path file = certificateFile.resolveSibling(Tls.AUTHORITY + ".pem");
+      return new Pem(certificateFile, bytesOf(file), certificate, key);
     }
 
     private static byte[] bytesOf(Path file) {
@@ -105,19 +113,22 @@ final class Credentials {
 
   /** Throws {@link SetupException} unless the files make a usable set. */
   static Credentials of(Pem pem) {
-    Credentials made;
-    try {
-      made = new Credentials(pem);
-    } catch (GeneralSecurityException | IOException | IllegalArgumentException bad) {
-      throw new SetupException(
-          "cannot use the keys in " + pem.certificateFile().getParent() + ": " + bad.getMessage(),
-          bad);
-    }
+    Credentials made = evenIfExpired(pem);
     Instant now = Instant.now();
     if (made.own.isOver(now)) {
       throw new SetupException(made.own.describe(now) + ": put a new one and its key there");
     }
     return made;
+  }
+
+  static Credentials evenIfExpired(Pem pem) {
+    try {
+      return new Credentials(pem);
+    } catch (GeneralSecurityException | IOException | IllegalArgumentException bad) {
+      throw new SetupException(
+          "cannot use the keys in " + pem.certificateFile().getParent() + ": " + bad.getMessage(),
+          bad);
+    }
   }
 
   private Credentials(Pem pem) throws GeneralSecurityException, IOException {
@@ -156,11 +167,11 @@ final class Credentials {
   }
 
   /**
-   * Throws {@link SetupException} for a new pair with which no connection could be made. A change
+   * Throws {@link SetupException} for a new pair with which that holder could not work. A change
    * of the authorities alone always counts, and so may a pair whose own were never in {@code
    * ca.pem}.
    */
-  void requireFitToReplace(Credentials earlier) {
+  void requireFitToReplace(Credentials earlier, Identity holder) {
     if (Arrays.equals(chain, earlier.chain)) {
       return;
     } else if (!trusts(List.of(chain)) && earlier.trusts(List.of(earlier.chain))) {
@@ -169,12 +180,20 @@ final class Credentials {
     } else if (!TrialHandshake.succeedsWith(acceptingAnyone)) {
       throw new SetupException("TLS cannot use the kind of key in " + own.file());
     }
-    requireUsesOfItsRights((X509Certificate) chain[0]);
+    requireRightsAndUses(chain[0], holder);
   }
 
-  private void requireUsesOfItsRights(X509Certificate certificate) {
+  private void requireRightsAndUses(X509Certificate certificate, Identity holder) {
     try {
-      Rights rights = Subjects.read(certificate.getSubjectX500Principal().getName()).rights();
+      Identity named = Subjects.read(certificate.getSubjectX500Principal().getName());
+      if (!passesFor(named, holder)) {
+        throw new SetupException(own.file() + " names " + named + ", but this is " + holder);
+      }
+      boolean[] keyUsage = certificate.getKeyUsage();
+      if (keyUsage != null && !keyUsage[DIGITAL_SIGNATURE_BIT]) {
+        throw new SetupException(own.file() + " has a key usage without digitalSignature");
+      }
+      Rights rights = named.rights();
       List<String> needed =
           rights.isServer() || rights == Rights.GATEWAY
               ? List.of(CLIENT_AUTH, SERVER_AUTH)
@@ -186,6 +205,13 @@ final class Credentials {
     } catch (SSLPeerUnverifiedException | CertificateParsingException unfit) {
       throw new SetupException(own.file() + " cannot be used: " + unfit.getMessage());
     }
+  }
+
+  private static boolean passesFor(Identity named, Identity holder) {
+    return named.equals(holder)
+        || holder.rights() == Rights.CLIENT
+        || (holder.rights() == Rights.GATEWAY && named.rights().isServer())
+        || (holder.rights().namesItsHolder() && named.rights() == Rights.SERVER);
   }
 
   boolean keepsAuthoritiesOf(Credentials earlier) {

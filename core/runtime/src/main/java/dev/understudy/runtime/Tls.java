@@ -43,6 +43,10 @@ public final class Tls {
   private final Identity holder;
   private volatile Credentials current;
   private Credentials.Pem inUse;
+
+  /** What a new pair is compared with. Authorities that were taken alone must not lower the bar. */
+  private Credentials lastWholeSet;
+
   private boolean warnedOfSharing;
   private final TrustedPeers peers = new TrustedPeers();
   private final Map<String, Instant> warned = new HashMap<>();
@@ -51,7 +55,8 @@ public final class Tls {
     this.directory = directory;
     this.holder = holder;
     inUse = readFiles();
-    current = Credentials.of(inUse);
+    lastWholeSet = Credentials.of(inUse);
+    current = lastWholeSet;
   }
 
   /**
@@ -158,13 +163,29 @@ public final class Tls {
       Credentials.Pem found = readFiles();
       if (!found.isSameAs(inUse)) {
         Credentials renewed = Credentials.of(found);
-        renewed.requireFitToReplace(current);
+        renewed.requireFitToReplace(lastWholeSet, holder);
+        lastWholeSet = renewed;
         current = renewed;
         inUse = found;
         LOG.info("new connections use the new keys in {}", directory);
       }
     } catch (SetupException unusable) {
       warn("the earlier keys stay in use: " + unusable.getMessage());
+      reloadAuthorities();
+    }
+  }
+
+  /** A bad pair must neither keep an old authority trusted, nor shut out a new one's holders. */
+  private void reloadAuthorities() {
+    try {
+      Credentials.Pem found = inUse.withLatestAuthority();
+      if (!found.isSameAs(inUse)) {
+        current = Credentials.evenIfExpired(found);
+        inUse = found;
+        LOG.info("new connections use the new authorities in {}, with the earlier pair", directory);
+      }
+    } catch (SetupException unusable) {
+      warn("the earlier authorities stay in use: " + unusable.getMessage());
     }
   }
 

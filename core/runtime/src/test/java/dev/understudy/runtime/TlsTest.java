@@ -29,6 +29,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -37,15 +38,20 @@ import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class TlsTest {
+  private static final Identity SERVER = Identity.any(Rights.SERVER);
+
   private final Loops loops = new Loops();
   private final Address address = Loops.freeAddress();
   @TempDir private Path scratch;
@@ -109,10 +115,10 @@ class TlsTest {
         Credentials.of(
             new Credentials.Pem(file, old.authority(), fresh.certificate(), fresh.key()));
 
-    assertThrows(SetupException.class, () -> onlyPair.requireFitToReplace(inUse));
-    Credentials.of(fresh).requireFitToReplace(inUse);
+    assertThrows(SetupException.class, () -> onlyPair.requireFitToReplace(inUse, SERVER));
+    Credentials.of(fresh).requireFitToReplace(inUse, SERVER);
     Credentials.of(new Credentials.Pem(file, fresh.authority(), old.certificate(), old.key()))
-        .requireFitToReplace(inUse);
+        .requireFitToReplace(inUse, SERVER);
   }
 
   @Test
@@ -158,14 +164,75 @@ class TlsTest {
             selfSigned("CN=server"),
             selfSigned("OU=server", dial),
             selfSigned("OU=server", listen))) {
-      assertThrows(SetupException.class, () -> unfit.requireFitToReplace(server));
+      assertThrows(SetupException.class, () -> unfit.requireFitToReplace(server, SERVER));
     }
-    selfSigned("OU=server", dial, listen).requireFitToReplace(server);
-    selfSigned("OU=gateway").requireFitToReplace(server);
-    selfSigned("OU=client", dial).requireFitToReplace(selfSigned("OU=client"));
+    selfSigned("OU=server", dial, listen).requireFitToReplace(server, SERVER);
+    selfSigned("OU=gateway").requireFitToReplace(server, Identity.any(Rights.GATEWAY));
+    selfSigned("OU=client", dial).requireFitToReplace(selfSigned("OU=client"), Identity.any(Rights.CLIENT));
+  }
+
+  @Test
+  void aNewPairThatNamesAnotherHolderIsNotTakenUp() throws Exception {
+    Identity node = new Identity(Rights.NODE, 1);
+    Credentials inUse = selfSigned(Subjects.of(node));
+    for (String other :
+        List.of("OU=client", "OU=gateway", "OU=server,OU=node:2", "OU=server,OU=manager:1")) {
+      Credentials unfit = selfSigned(other);
+      assertThrows(SetupException.class, () -> unfit.requireFitToReplace(inUse, node), other);
+    }
+    selfSigned("OU=server").requireFitToReplace(inUse, node);
+    selfSigned(Subjects.of(node)).requireFitToReplace(selfSigned("OU=server"), node);
+
+    Credentials client = selfSigned("OU=client");
+    for (Rights role : List.of(Rights.GATEWAY, Rights.OPERATOR)) {
+      Credentials own = selfSigned(Subjects.of(Identity.any(role)));
+      assertThrows(SetupException.class, () -> client.requireFitToReplace(own, Identity.any(role)));
+      own.requireFitToReplace(client, Identity.any(Rights.CLIENT));
+    }
+  }
+
+  @Test
+  void aNewPairWhoseKeyMayNotSignIsNotTakenUp() throws Exception {
+    Credentials inUse = selfSigned("OU=server");
+    Credentials unfit = selfSigned("OU=server", KeyUsage.keyAgreement);
+
+    assertThrows(SetupException.class, () -> unfit.requireFitToReplace(inUse, SERVER));
+    selfSigned("OU=server", KeyUsage.digitalSignature).requireFitToReplace(inUse, SERVER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"missing", "mismatched", "unchained"})
+  void newAuthoritiesCountBesideAPairThatIs(String flaw) throws Exception {
+    Path keys = keys("keys", Duration.ofDays(1));
+    Path fresh = keys("fresh", Duration.ofDays(2));
+    Path foreign = keys("foreign", Duration.ofDays(3));
+    Tls tls = Tls.load(keys, Rights.SERVER);
+    Map<String, Instant> before = tls.expiries();
+    switch (flaw) {
+      case "missing" -> Files.delete(keys.resolve("server.key"));
+      case "mismatched" -> copy(fresh, keys, "server.pem");
+      default -> copy(foreign, keys, "server.pem", "server.key");
+    }
+    copy(fresh, keys, "ca.pem");
+
+    while (tls.expiries().equals(before)) {
+      Thread.sleep(20);
+    }
+    Thread.sleep(1500);
+
+    assertEquals(before.get("server.pem"), tls.expiries().get("server.pem"));
+    copy(fresh, keys, "server.pem", "server.key");
+    while (!tls.expiries().equals(Tls.load(fresh, Rights.SERVER).expiries())) {
+      Thread.sleep(200);
+    }
   }
 
   private static Credentials selfSigned(String subject, KeyPurposeId... uses) throws Exception {
+    return selfSigned(subject, 0, uses);
+  }
+
+  private static Credentials selfSigned(String subject, int keyUsage, KeyPurposeId... uses)
+      throws Exception {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(256);
     KeyPair pair = generator.generateKeyPair();
@@ -176,6 +243,9 @@ class TlsTest {
             name, BigInteger.ONE, Date.from(Instant.EPOCH), tomorrow, name, pair.getPublic());
     if (uses.length > 0) {
       builder.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses));
+    }
+    if (keyUsage != 0) {
+      builder.addExtension(Extension.keyUsage, true, new KeyUsage(keyUsage));
     }
     var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate());
     byte[] certificate = pem("CERTIFICATE", builder.build(signer).getEncoded()).getBytes(UTF_8);
