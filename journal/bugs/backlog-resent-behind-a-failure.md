@@ -16,6 +16,8 @@
   The connection closes there (`FailedKeys.isPastBacklog`). A repeated id counts too, or a program that only retries would be shut out. Reads have no date, and run again once the connection is calm.
 - A command that is too large or finds no room no longer breaks the stream. `CommandAssembler` counts it and those behind it, keeping no bytes. When all earlier ones are answered, the connection closes if none has failed. Otherwise each gets an error.
 
+Another tester showed the same with a pipeline on a slow link whose later part went to other keys, and whose ids were dated 20 s ahead. So dates are corrected by the most that the connection's ids have been ahead.
+
 **The twin.** Withholding a failure from a closing connection also applied after a protocol error, and its reset lost the replies of commands that had run. 6434e623 sent them. Nonsense comes from no library, so nothing is withheld then, and a command that is too large is skipped.
 
 **Not chosen.** Never closing: a shared connection would lose the key for good. Never telling a failure: a write with an expired id would be resent without end. Opening the key at a new write: a slow loader that reads only at its end makes such writes too.

@@ -17,6 +17,8 @@
 **Found by** a third tester of the keys. A node took up another node's or a client's pair, or one whose key usage lacks `digitalSignature`, and was cut off. And while a pair was refused, so was a new `ca.pem`:
 the old authority stayed trusted, and peers with new keys were shut out.
 
+The key that may not sign was taken only with the JDK's TLS. BoringSSL already refused it in the trial handshake.
+
 **Cause.** The check did not know who the process is, and read only the extended key usage. The three files were taken or refused as one.
 
 **Fix.** A new pair must pass for its process, and allow signing. When a pair is refused, missing or expired, the authorities are taken alone. A later pair is still compared with the last whole set,

@@ -222,6 +222,11 @@ public final class Connection implements AutoCloseable {
   }
 
   private void startSubmitted() {
+    if (stopping) {
+      // The closed client would refuse them in a later turn, which may never come.
+      refuseSubmitted();
+      return;
+    }
     for (int i = 0; i < CALLS_PER_TURN; i++) {
       Submission<?> call = submitted.poll();
       if (call == null) {

@@ -167,9 +167,8 @@ final class Credentials {
   }
 
   /**
-   * Throws {@link SetupException} for a new pair with which that holder could not work. A change
-   * of the authorities alone always counts, and so may a pair whose own were never in {@code
-   * ca.pem}.
+   * Throws {@link SetupException} for a new pair with which that holder could not work. A change of
+   * the authorities alone always counts, and so may a pair whose own were never in {@code ca.pem}.
    */
   void requireFitToReplace(Credentials earlier, Identity holder) {
     if (Arrays.equals(chain, earlier.chain)) {
@@ -177,10 +176,11 @@ final class Credentials {
     } else if (!trusts(List.of(chain)) && earlier.trusts(List.of(earlier.chain))) {
       throw new SetupException(
           own.file() + " is not valid yet, or lacks a chain to an authority in ca.pem");
-    } else if (!TrialHandshake.succeedsWith(acceptingAnyone)) {
-      throw new SetupException("TLS cannot use the kind of key in " + own.file());
     }
     requireRightsAndUses(chain[0], holder);
+    if (!TrialHandshake.succeedsWith(acceptingAnyone)) {
+      throw new SetupException("TLS cannot use the kind of key in " + own.file());
+    }
   }
 
   private void requireRightsAndUses(X509Certificate certificate, Identity holder) {

@@ -168,7 +168,8 @@ class TlsTest {
     }
     selfSigned("OU=server", dial, listen).requireFitToReplace(server, SERVER);
     selfSigned("OU=gateway").requireFitToReplace(server, Identity.any(Rights.GATEWAY));
-    selfSigned("OU=client", dial).requireFitToReplace(selfSigned("OU=client"), Identity.any(Rights.CLIENT));
+    selfSigned("OU=client", dial)
+        .requireFitToReplace(selfSigned("OU=client"), Identity.any(Rights.CLIENT));
   }
 
   @Test
@@ -191,12 +192,15 @@ class TlsTest {
     }
   }
 
+  /** The trial handshake finds this out only where TLS is BoringSSL's, and not the JDK's. */
   @Test
   void aNewPairWhoseKeyMayNotSignIsNotTakenUp() throws Exception {
     Credentials inUse = selfSigned("OU=server");
-    Credentials unfit = selfSigned("OU=server", KeyUsage.keyAgreement);
+    Credentials unfit = selfSigned("OU=server", KeyUsage.keyEncipherment);
 
-    assertThrows(SetupException.class, () -> unfit.requireFitToReplace(inUse, SERVER));
+    var refusal =
+        assertThrows(SetupException.class, () -> unfit.requireFitToReplace(inUse, SERVER));
+    assertTrue(refusal.getMessage().contains("digitalSignature"), refusal.getMessage());
     selfSigned("OU=server", KeyUsage.digitalSignature).requireFitToReplace(inUse, SERVER);
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns commands such as {@code INBOX.APPEND alice hi} into calls to the hosted service. */
 final class Catalog {
-  private static final long MOST_AHEAD_MILLIS = 300_000;
+  static final long MOST_AHEAD_MILLIS = 300_000;
 
   /**
    * A call that is ready to be made.

@@ -22,9 +22,14 @@ import org.jspecify.annotations.Nullable;
 final class FailedKeys {
   private static final long CHECK_EVERY_NANOS = 1_000_000_000;
   private static final int MOST_CHECKS = 60;
-  private static final long MOST_CLOSED_MILLIS = MOST_CHECKS * CHECK_EVERY_NANOS / 1_000_000;
 
-  /** By how much the clock that dates a client's ids may be ahead. */
+  /** How long a program that keeps making writes is refused. It has had time to read the error. */
+  private static final long MOST_CLOSED_MILLIS = 10_000;
+
+  /** More between two checks may be a backlog, if there are no ids to tell by. */
+  private static final int TRICKLE_BYTES = 32 << 10;
+
+  /** By how much the clock that dates a client's ids may be ahead without showing it. */
   private static final long CLOCK_ERROR_MILLIS = 1000;
 
   private static final int MOST_CHARS = 2 << 20;
@@ -91,6 +96,8 @@ final class FailedKeys {
   private @Nullable RequestId latestFailedId;
   private long closedSinceNanos;
   private long latestRefusalNanos;
+  private long bytesSinceCheck;
+  private long clockAheadMillis;
   private boolean givesIds;
   private boolean stopping;
 
@@ -167,6 +174,7 @@ final class FailedKeys {
    */
   boolean admit(Catalog.Invocation call, boolean keyIsBusy) {
     givesIds |= call.id() != null;
+    bytesSinceCheck += call.command().length + OVERHEAD_CHARS;
     Owed owed = byKey.get(call.key());
     if (owed != null && isOwedNext(call, keyIsBusy)) {
       owed.takeNext();
@@ -194,14 +202,16 @@ final class FailedKeys {
    */
   boolean isPastBacklog(
       Catalog.Invocation call, boolean keyIsBusy, ToLongFunction<RequestId> ageMillis) {
+    RequestId id = call.id();
+    long age = id == null ? 0 : ageMillis.applyAsLong(id);
+    clockAheadMillis = Math.min(Math.max(clockAheadMillis, -age), Catalog.MOST_AHEAD_MILLIS);
     if (isEmpty() || !call.method().write() || !isDue() || isOwedNext(call, keyIsBusy)) {
       return false;
     }
-    RequestId id = call.id();
     if (id == null || id.equals(latestFailedId) || failedIds.contains(id)) {
       return true;
     }
-    long age = ageMillis.applyAsLong(id);
+    age += clockAheadMillis;
     return age < millisSince(latestRefusalNanos) - CLOCK_ERROR_MILLIS
         || age < millisSince(closedSinceNanos) - MOST_CLOSED_MILLIS;
   }
@@ -217,11 +227,15 @@ final class FailedKeys {
 
   private void drainOnceCalm(int checksLeft) {
     long startedBefore = pipeline.started();
+    bytesSinceCheck = 0;
     Runnable check =
         () -> {
-          calm = !troubled && pipeline.answered() >= startedBefore;
+          boolean caughtUp = pipeline.answered() >= startedBefore;
+          calm = !troubled && caughtUp;
           troubled = false;
-          watching = !isEmpty() && !calm && checksLeft > 1;
+          boolean trickles = bytesSinceCheck < TRICKLE_BYTES;
+          boolean over = calm || (!givesIds && isDue() && trickles && caughtUp);
+          watching = !isEmpty() && !over && checksLeft > 1;
           if (watching) {
             drainOnceCalm(checksLeft - 1);
           } else if (!isEmpty() && (stopping || !givesIds)) {

@@ -119,6 +119,11 @@ final class Session extends ChannelInboundHandlerAdapter
   /** Set at a failure that the client must not hear of. It gets no reply from there on. */
   private boolean mute;
 
+  /**
+   * The unanswered writes without an id that have run or may. Their replies cannot be had again.
+   */
+  private int unrepeatable;
+
   private boolean mutedACall;
   private boolean finished;
   private @Nullable Object lastWords;
@@ -144,6 +149,7 @@ final class Session extends ChannelInboundHandlerAdapter
     /** Whether nothing may take effect behind it on its key. */
     boolean failed;
 
+    boolean isUnrepeatable;
     boolean awaitsNews;
     Catalog.@Nullable Invocation invocation;
     @Nullable Object reply;
@@ -174,6 +180,12 @@ final class Session extends ChannelInboundHandlerAdapter
       reply = Replies.Failure.notRun(Objects.requireNonNull(invocation).id() != null, reason);
       invocation = null;
       failed = true;
+      setUnrepeatable(false);
+    }
+
+    void setUnrepeatable(boolean now) {
+      unrepeatable += (now ? 1 : 0) - (isUnrepeatable ? 1 : 0);
+      isUnrepeatable = now;
     }
   }
 
@@ -340,6 +352,7 @@ final class Session extends ChannelInboundHandlerAdapter
       flushSoon();
       return;
     }
+    exchange.setUnrepeatable(exchange.writes() && exchange.invocation.id() == null);
     // Results that would find no room are best not asked for.
     exchange.expectedResultBytes = budget.expectedResultBytes(exchange.invocation.method());
     pipelinedBytes += exchange.expectedResultBytes;
@@ -633,7 +646,8 @@ final class Session extends ChannelInboundHandlerAdapter
     while (hasReplyDue() && out.readableBytes() < BATCH_BYTES) {
       Exchange done = exchanges.remove();
       answered++;
-      mute |= done.failed && leavesCommandsUnanswered();
+      mute |= done.failed && unrepeatable == 0 && leavesCommandsUnanswered();
+      done.setUnrepeatable(false);
       mutedACall |= mute && done.called;
       if (!mute) {
         Replies.write(done.reply, done.resp3, out);

@@ -13,6 +13,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailedKeysTest implements FailedKeys.Pipeline {
   private static final Signature WRITE =
@@ -51,12 +52,51 @@ class FailedKeysTest implements FailedKeys.Pipeline {
   }
 
   @Test
-  void aProgramThatKeepsMakingWritesGetsANewConnectionAfterAMinute() {
+  void aProgramThatKeepsMakingWritesGetsANewConnectionInTime() {
     failAWrite();
-    while (!endsAt(writeMadeAt(nowMillis))) {
+    assertEquals(11_000, millisUntilANewWriteEndsIt(0));
+  }
+
+  @Test
+  void soDoesOneWithoutIds() {
+    assertTrue(millisUntilDrained(5) < 15_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without ids, so many writes look like a backlog",
+      withExceptions = AssertionError.class)
+  void soDoesABusyOneWithoutIds() {
+    assertTrue(millisUntilDrained(5000) < 15_000);
+  }
+
+  private long millisUntilDrained(int writesASecond) {
+    keys.onFailure(write(null), position++);
+    while (!drained) {
+      for (int i = 0; i < writesASecond; i++) {
+        assertFalse(endsAt(write(null)));
+      }
       passASecond();
     }
-    assertEquals(61_000, nowMillis);
+    return nowMillis;
+  }
+
+  @Test
+  void aClockThatIsAheadDoesNotMakeABacklogLookNew() {
+    assertFalse(keys.isPastBacklog(writeMadeAt(20_000), false, id -> -20_000));
+    failAWrite();
+    while (nowMillis < 5000) {
+      passASecond();
+    }
+    assertFalse(endsAt(writeMadeAt(20_000)));
+    assertTrue(millisUntilANewWriteEndsIt(20_000) < 15_000);
+  }
+
+  private long millisUntilANewWriteEndsIt(long aheadMillis) {
+    while (!endsAt(writeMadeAt(nowMillis + aheadMillis))) {
+      passASecond();
+    }
+    return nowMillis;
   }
 
   @Test

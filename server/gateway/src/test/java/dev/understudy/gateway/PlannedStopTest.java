@@ -75,12 +75,32 @@ class PlannedStopTest extends GatewayFixture {
   @Test
   void theEndIsNotOrderlyIfACommandThatRanLosesItsReplyWithAFailure() throws Exception {
     RespClient client = connect();
-    client.send("DOCS.PUT d 1", "DOCS.PUT other x", "QUIT", "DOCS.PUT d 2");
+    client.send(withId("DOCS.PUT d 1"), withId("DOCS.PUT other x"), "QUIT", withId("DOCS.PUT d 2"));
     StubCluster.Call failing = cluster.nextCall();
     cluster.nextCall().returns("ran");
     Thread.sleep(500);
     failing.refuse();
     assertEquals(List.of("reset"), client.readAll());
+  }
+
+  /** It cannot be repeated, and a busy client may take a reset for an orderly end. */
+  @Test
+  void aWriteWithoutAnIdNeverLosesItsReplyWithAFailure() throws Exception {
+    RespClient client = connect();
+    client.send("DOCS.PUT d 1", "DOCS.PUT d 2", "DOCS.PUT other x");
+    StubCluster.Call open = cluster.nextCall();
+    cluster.nextCall().returns("ran");
+    CompletableFuture<Boolean> stop = stop(Duration.ofMinutes(1));
+    Thread.sleep(5000);
+    client.send("DOCS.PUT d 3");
+    Thread.sleep(500);
+    open.returns("one");
+    assertEquals(List.of("one", "-REFUSED the gateway is stopping", "ran"), client.readAll());
+    assertTrue(stop.join());
+  }
+
+  private static String withId(String write) {
+    return write + " ID " + RespClient.newId();
   }
 
   @Test
