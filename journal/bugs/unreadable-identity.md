@@ -7,3 +7,5 @@
 **Not fixed.** Without its newest segment a node cannot know what it has acknowledged, and going on as a new disk would give that up on a read that may work later. `charter` and `heard` have no second copy on the node, and hold what it has promised and what accuses restored managers. An operator may delete either, which is as if it had been torn.
 
 **Tests.** `FailedReadsTest.anIdentityThatCannotBeReadIsRestoredFromAWholeLog` and `besideDamageItStopsTheNode`.
+
+**Tried since.** Reading `charter` or `heard` again for 5 s, and then setting it aside as a damaged one. It worked, and was taken back: a node whose read fails for 6 s then forgets its promise to a rebuild, which is [a bug that was fixed before](failed-stat-taken-for-a-missing-file.md).

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,15 +64,7 @@ class BackupHistoryTest {
     source.run("backup", "--to", backup).exits(0);
     Path interrupted = interruptedTwin();
 
-    source.down();
-    Linux.deleteTree(source.directory.resolve("node-0"));
-    source.up("--timeout=0");
-    while (!source.run("status").exits(0).contains("1 of 1 nodes up, 2 of 2 partitions serving")) {
-      JsonNode offer = source.run("recover", "--json").json();
-      if (offer.get("empty").asInt() == 2) {
-        source.run("recover", "--accept-loss", offer.get("version")).exits(0);
-      }
-    }
+    loseAllAndRecover();
     source.run("call", "append", "ann", "new").exits(0);
     source.run("call", "append", "ann", "newer").exits(0);
 
@@ -81,6 +74,76 @@ class BackupHistoryTest {
     source.run("backup", "--to", scratch.resolve("other")).exits(0);
     target.up().run("restore", "--from", backup).exits(0);
     assertEquals(List.of("kept"), target.inbox("ann"));
+  }
+
+  @Test
+  void anExportDoesNotGoOnInTheHistoryOfARecovery() throws Exception {
+    source.up().run("call", "append", userIn(0), "exported").exits(0);
+    source.run("call", "append", userIn(1), "lost").exits(0);
+
+    String failure =
+        Interruptions.exportOvertaken(
+            scratch.resolve("transit"),
+            () -> {
+              loseAllAndRecover();
+              source.run("call", "append", userIn(1), "new").exits(0);
+              return source.run("call", "append", userIn(1), "newer").exits(0);
+            },
+            source.option());
+
+    assertTrue(failure.contains("partition 1 has lost entries since this export began"), failure);
+  }
+
+  private static String userIn(int partition) {
+    return Stream.iterate("a", name -> name + "b")
+        .filter(name -> Partitioning.partitionOf(name, 2) == partition)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void loseAllAndRecover() throws Exception {
+    source.down();
+    Linux.deleteTree(source.directory.resolve("node-0"));
+    source.up("--timeout=0");
+    while (!source.run("status").exits(0).contains("1 of 1 nodes up, 2 of 2 partitions serving")) {
+      JsonNode offer = source.run("recover", "--json").json();
+      if (offer.get("empty").asInt() == 2) {
+        source.run("recover", "--accept-loss", offer.get("version")).exits(0);
+      }
+    }
+  }
+
+  @Test
+  void twoDirectoriesInTurnCoverAllTimeAndKeepOneArchiveEach() throws Exception {
+    Path other = scratch.resolve("other");
+    source.up().run("backup", "--to", backup, "--archive=0").exits(0);
+    source.run("call", "append", "ann", "first").exits(0);
+    Instant betweenWrites;
+    try (Run earlier =
+        source.run("backup", "--to", other, "--archive=600").awaitOutput("The archive goes on")) {
+      source.run("call", "append", "ann", "second").exits(0);
+      betweenWrites = Instant.now();
+      try (Run later = archive()) {
+        source.run("call", "append", "ann", "third").exits(0);
+        awaitArchived(later);
+      }
+      awaitArchived(earlier, other);
+    }
+
+    try (Stream<Path> files = Files.list(backup)) {
+      assertEquals(
+          2,
+          files
+              .filter(file -> file.toString().contains(".archive"))
+              .filter(file -> !file.toString().endsWith(".new"))
+              .count());
+    }
+    target.up().run("restore", "--from", other, "--at", betweenWrites).exits(0);
+    assertEquals(List.of("second", "first"), target.inbox("ann"));
+    target.down();
+    target = new OneNode(scratch, "later");
+    target.up().run("restore", "--from", backup).exits(0);
+    assertEquals(List.of("third", "second", "first"), target.inbox("ann"));
   }
 
   @Test
@@ -304,8 +367,12 @@ class BackupHistoryTest {
   }
 
   private void awaitArchived(Run archiving) throws Exception {
+    awaitArchived(archiving, backup);
+  }
+
+  private static void awaitArchived(Run archiving, Path directory) throws Exception {
     Instant now = Instant.now();
-    while (!Interruptions.reach(backup).isAfter(now)) {
+    while (!Interruptions.reach(directory).isAfter(now)) {
       assertTrue(archiving.process().isAlive());
       Waiting.millis(50);
     }

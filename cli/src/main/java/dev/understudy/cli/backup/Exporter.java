@@ -1,6 +1,8 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
+import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.GuardedStore;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -27,14 +29,28 @@ public final class Exporter {
    */
   public long export(Path scratch, int atOnce) throws IOException {
     Sweep sweep = new Sweep(partitions.count);
-    List<Long> ends =
-        sweep.run(
-            "asking the primaries", Sweep.QUESTIONS_AT_ONCE, at -> partitions.end(at).index());
+    List<Position> ends =
+        sweep.run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::end);
     try (Fetcher fetcher = new Fetcher(partitions, scratch, atOnce, sweep)) {
-      sweep.run("exporting", atOnce, at -> print(fetcher.fetch(at, ends.get(at), () -> {})));
+      sweep.run(
+          "exporting",
+          atOnce,
+          at ->
+              print(
+                  fetcher.fetch(
+                      at, ends.get(at), position -> requireHeld(at, position), () -> {})));
     }
     out.flush();
     return rows;
+  }
+
+  private void requireHeld(int partition, Position position) {
+    if (!partitions.trace(partition, position).holds()) {
+      throw new Failure(
+          ("partition %d has lost entries since this export began, as after `recover`. What was"
+                  + " printed is only a part. Run the command again.")
+              .formatted(partition));
+    }
   }
 
   private synchronized Manifest.Part print(SnapshotFile file) throws IOException {

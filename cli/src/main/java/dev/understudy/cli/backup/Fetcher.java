@@ -57,11 +57,27 @@ final class Fetcher implements AutoCloseable {
   }
 
   /**
-   * A state at or after an index, in a file of the scratch directory that is not yet synced.
+   * A state that has all through a position, in a file of the scratch directory that is not yet
+   * synced. An index alone would not show that, since it is used again after a forced recovery.
    *
+   * @param requireHeld throws unless the partition's history still passes through a position
    * @param watchdog runs every second, and throws if waiting has become pointless
    */
-  SnapshotFile fetch(int partition, long minIndex, Runnable watchdog) {
+  SnapshotFile fetch(
+      int partition, Position end, Consumer<Position> requireHeld, Runnable watchdog) {
+    // A history that has lost that position might never get as far again.
+    requireHeld.accept(end);
+    SnapshotFile copy = copy(partition, end.index(), watchdog);
+    // A copy from another term follows that position only if one history has both.
+    requireHeld.accept(copy.position());
+    if (copy.position().term() != end.term()) {
+      requireHeld.accept(end);
+    }
+    return copy;
+  }
+
+  /** The same for a state at or after an index, in whichever history. */
+  SnapshotFile copy(int partition, long minIndex, Runnable watchdog) {
     Fetch fetch = new Fetch(scratch.resolve("draft-" + partition), sources(partition, false));
     fetches.put(partition, fetch);
     env.execute(

@@ -73,7 +73,7 @@ public final class Reopener {
     if (standing.stage() != Stage.LOADING) {
       return standing;
     }
-    SnapshotFile loaded = fetcher.fetch(partition, standing.position().index(), () -> {});
+    SnapshotFile loaded = fetcher.copy(partition, standing.position().index(), () -> {});
     Steps steps =
         new Steps(RestoreStep.GIVING_UP, standing.steps(), (step, bytes) -> take(partition, step));
     loaded.read((group, key, value) -> steps.accept(group, key, NOTHING));

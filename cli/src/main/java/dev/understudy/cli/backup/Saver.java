@@ -187,17 +187,11 @@ public final class Saver {
 
   private Manifest.Part fetch(Fetcher fetcher, int partition, Position end, Runnable watchdog)
       throws IOException {
-    // A history that has lost that position might never get as far again.
-    requireHeld(partition, end);
-    SnapshotFile draft = fetcher.fetch(partition, end.index(), watchdog);
+    SnapshotFile draft =
+        fetcher.fetch(partition, end, position -> requireHeld(partition, position), watchdog);
     SnapshotFile.Contents contents = draft.check();
     if (contents.isHalfRestored()) {
       throw Partitions.beingRestored(partition);
-    }
-    // A copy from another term follows the planned position only if one history has both.
-    requireHeld(partition, draft.position());
-    if (draft.position().term() != end.term()) {
-      requireHeld(partition, end);
     }
     DurableFiles.sync(draft.path());
     Path target = directory.file(partition, draft.position()).path();

@@ -78,6 +78,7 @@ public final class Witnesses {
   }
 
   private LogMessage ask(Address member, int partition, Position after) {
-    return cluster.askAboutLogs(member, tag -> new LogMessage.Ask(tag, partition, after, false));
+    return cluster.askAboutLogs(
+        member, tag -> new LogMessage.Ask(tag, partition, after, false, List.of()));
   }
 }

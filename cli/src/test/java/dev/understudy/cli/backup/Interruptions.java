@@ -7,11 +7,14 @@ import dev.understudy.cli.support.Failure;
 import dev.understudy.state.ids.Restoration.Stage;
 import dev.understudy.state.machine.RestoreStep;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
 
@@ -47,6 +50,23 @@ public final class Interruptions {
       List<Cut> cuts = restorer.check();
       caller.call();
       return assertThrows(Failure.class, () -> restorer.restore(cuts)).getMessage();
+    }
+  }
+
+  /** Lets a caller in as an export prints its first row, and returns why the export then fails. */
+  public static String exportOvertaken(Path scratch, Callable<?> caller, String... clusterOptions) {
+    FutureTask<?> once = new FutureTask<>(caller);
+    OutputStream out =
+        new OutputStream() {
+          @Override
+          public void write(int unused) {
+            once.run();
+          }
+        };
+    try (Partitions partitions = connect(clusterOptions)) {
+      Exporter exporter = new Exporter(partitions, out);
+      return String.valueOf(
+          assertThrows(CompletionException.class, () -> exporter.export(scratch, 1)).getCause());
     }
   }
 

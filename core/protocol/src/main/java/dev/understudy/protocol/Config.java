@@ -144,11 +144,13 @@ public record Config(
   /**
    * Whether an operator has let a later term begin without writes that may have been acknowledged.
    * A primary that the members do not yet name may not have reported its doubts.
+   *
+   * @param harmless write-offs after which the asker has had all that was acknowledged
    */
-  public boolean mayHaveGivenUpSince(long earlierTerm) {
+  public boolean mayHaveGivenUpSince(long earlierTerm, List<WrittenOff> harmless) {
     return forcedAt > earlierTerm
         || (term > earlierTerm
-            && !evidence.writtenOff().isEmpty()
+            && !harmless.containsAll(evidence.writtenOff())
             && (!members.contains(primary)
                 || evidence.openings().doubted().stream()
                     .anyMatch(opening -> opening.term() > earlierTerm)));

@@ -83,6 +83,12 @@ public interface NodeLog {
   /** Replaces the saved marks of other nodes. It does not move this node's own mark. */
   void witness(List<Mark> marks);
 
+  /**
+   * Says that the disk has refused a write, and may be full. What is kept for absent members then
+   * goes, since they can take a full copy and this node cannot do without room.
+   */
+  void makeRoom();
+
   /** Syncs a batch even if nothing has changed, so that a hung disk shows as a stall. */
   void probe();
 

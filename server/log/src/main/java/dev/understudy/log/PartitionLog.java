@@ -84,7 +84,8 @@ public interface PartitionLog {
 
   /**
    * Asks to keep the entries after this index for an absent member. It is honoured until the log
-   * reaches its size limit. {@link Long#MAX_VALUE} withdraws the request.
+   * reaches its size limit or must {@link NodeLog#makeRoom make room}. {@link Long#MAX_VALUE}
+   * withdraws the request.
    */
   void retainAfter(long index);
 

@@ -39,6 +39,7 @@ final class Segments {
   private final Disk disk;
   private final LongSupplier fullBytes;
   private final Runnable onSpareReady;
+  private final Runnable onRefused;
   private final TreeMap<Long, Segment> live = new TreeMap<>();
   private final ArrayDeque<Segment> retired = new ArrayDeque<>();
   private @Nullable DiskFile file;
@@ -46,18 +47,21 @@ final class Segments {
   private boolean preparing;
   private boolean warned;
   private int lastNumber;
+  private long noSurplusUntilNanos;
 
   Segments(
       Environment env,
       LongSupplier fullBytes,
       List<Segment> found,
       int lastNumber,
-      Runnable onSpareReady) {
+      Runnable onSpareReady,
+      Runnable onRefused) {
     this.env = env;
     this.disk = env.disk();
     this.fullBytes = fullBytes;
     this.lastNumber = lastNumber;
     this.onSpareReady = onSpareReady;
+    this.onRefused = onRefused;
     found.forEach(segment -> live.put(segment.start, segment));
   }
 
@@ -176,7 +180,8 @@ final class Segments {
 
   /** Keeps the file of a segment that no durable state needs for reuse, or deletes it. */
   void retire(Segment segment) {
-    if (segment.failed || segment.fileBytes < fullBytes.getAsLong()) {
+    boolean isUnwanted = retired.size() >= KEPT_RETIRED && env.nanos() < noSurplusUntilNanos;
+    if (isUnwanted || segment.failed || segment.fileBytes < fullBytes.getAsLong()) {
       delete(segment);
       return;
     }
@@ -184,6 +189,11 @@ final class Segments {
     if (retired.size() > KEPT_RETIRED) {
       env.schedule(SURPLUS_NANOS, () -> deleteIfUnused(segment));
     }
+  }
+
+  /** For a while, the space of retired segments goes back to the disk at once. */
+  void keepNoSurplus() {
+    noSurplusUntilNanos = env.nanos() + SURPLUS_NANOS;
   }
 
   private void deleteIfUnused(Segment segment) {
@@ -251,6 +261,8 @@ final class Segments {
       return;
     }
     warn("prepare " + next.name(), failure);
+    // The segment in use still has room for the manifest, without which none can be dropped.
+    onRefused.run();
     delete(next);
     if (old != null) {
       delete(old);

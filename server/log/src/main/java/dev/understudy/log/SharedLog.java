@@ -101,7 +101,13 @@ public final class SharedLog implements NodeLog {
     proofs = new Proofs(env, self, earlierBoots, scan.cleanStop);
     writer = new BatchWriter(this, salt, scan.sequence, scan.position);
     segments =
-        new Segments(env, this::segmentBytes, scan.segments, found.lastNumber(), writer::flush);
+        new Segments(
+            env,
+            this::segmentBytes,
+            scan.segments,
+            found.lastNumber(),
+            writer::flush,
+            this::makeRoom);
     reader = new EntryReader(this);
     trimmer = new Trimmer(this, settings);
   }
@@ -244,6 +250,11 @@ public final class SharedLog implements NodeLog {
   @Override
   public List<Mark> witnessed() {
     return witnessed;
+  }
+
+  @Override
+  public void makeRoom() {
+    trimmer.makeRoom();
   }
 
   @Override

@@ -52,16 +52,29 @@ final class Trimmer {
     reviewSoon();
   }
 
+  /** The tail stays in any case, so a log that is no longer has nothing to gain. */
+  void makeRoom() {
+    if (log.segments.count() > 1 && leavesTail()) {
+      log.all().forEach(partition -> partition.retainAfter(Long.MAX_VALUE));
+      log.segments.keepNoSurplus();
+      // Writes are using up the room that the manifest needs.
+      reviewAfter(0);
+    }
+  }
+
   void reviewSoon() {
     if (!soon) {
-      soon = true;
-      if (timer != null) {
-        timer.cancel();
-      }
       // A review visits every partition, so it must be rarer where there are thousands.
-      long delayNanos = Math.max(SOON_NANOS, SOON_NANOS_PER_PARTITION * log.all().size());
-      timer = log.env.schedule(delayNanos, this::review);
+      reviewAfter(Math.max(SOON_NANOS, SOON_NANOS_PER_PARTITION * log.all().size()));
     }
+  }
+
+  private void reviewAfter(long delayNanos) {
+    soon = true;
+    if (timer != null) {
+      timer.cancel();
+    }
+    timer = log.env.schedule(delayNanos, this::review);
   }
 
   private void review() {

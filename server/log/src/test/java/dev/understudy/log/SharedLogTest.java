@@ -140,6 +140,21 @@ class SharedLogTest {
   }
 
   @Test
+  void theyGoWhenTheDiskHasNoMoreRoom() {
+    host.partition(0).retainAfter(0);
+    load(0, 500);
+    host.partition(0).checkpointed(host.partition(0).lastIndex());
+    long capacity = host.log().sizeBytes();
+
+    for (int batch = 0; batch < 1000; batch++) {
+      host.drive.fill(host.log().sizeBytes() >= capacity);
+      load(0, 1);
+    }
+
+    assertEquals(30_000, host.partition(0).durableIndex());
+  }
+
+  @Test
   void aPartitionThatCannotCheckpointDoesNotPinTheLog() {
     host.append(1, 3000);
     long largest = load(0, 4000);

@@ -272,6 +272,11 @@ public final class NodeStates implements NodeState {
 
   private final class EngineEvents implements Host.Events {
     @Override
+    public void onNotStored() {
+      log.makeRoom();
+    }
+
+    @Override
     public Owner owner() {
       return new Owner(log.cluster() == 0 ? clusterOfStates : log.cluster(), log.self().node());
     }

@@ -105,6 +105,28 @@ class NodeStatesTest {
 
   @ParameterizedTest
   @EnumSource
+  void aStateThatFindsNoRoomEndsTheKeepingOfEntriesForOthers(Kind kind) {
+    StateRig rig = new StateRig(world, kind);
+    rig.log.partition(0).retainAfter(0);
+    for (int batch = 0; batch < 60; batch++) {
+      rig.add(0, 20);
+      world.runFor(Duration.ofMillis(10));
+    }
+    rig.checkpoint(0);
+    List<Integer> others = List.of(1, 2, 3, 4);
+    others.forEach(partition -> rig.add(partition, 1));
+    world.runFor(Duration.ofSeconds(2));
+    assertEquals(0, rig.log.partition(0).baseIndex());
+
+    rig.machine.drive().fill(true);
+    others.forEach(rig::checkpoint);
+    world.runFor(Duration.ofSeconds(1));
+
+    assertTrue(rig.log.partition(0).baseIndex() > 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aCopyCarriesRequestIdsAndOutlivesALogThatIsBehindIt(Kind kind) {
     StateRig source = new StateRig(world, kind);
     StateRig target = new StateRig(world, kind);

@@ -10,6 +10,7 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.wire.Switchboard;
@@ -19,11 +20,14 @@ import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchiveTest implements LogTail.Listener {
   private List<Address> members = List.of();
   private boolean caughtUp;
+  private boolean managersAnswer = true;
+  private long archivedIndex;
   private final List<LogTail.Break> breaks = new ArrayList<>();
 
   @Test
@@ -122,21 +126,114 @@ class ArchiveTest implements LogTail.Listener {
     }
   }
 
+  @Test
+  void aWriteOffFromBeforeItBeganDoesNotEndItAtALaterReboot() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      int gone = story.backups().get(0);
+      List<Integer> left = List.of(story.primary(), story.backups().get(1));
+      List.of(0, 1, 2).forEach(node -> story.stop(node, Machine::powerLoss));
+      left.forEach(story::start);
+      story.run(ofSeconds(10));
+      new StoryOperator(story).writeOff(gone);
+      story.client.append("after the write-off");
+      members = List.of(story.node(story.primary()).address());
+      startArchiver(story, lastCommitted(story));
+      story.run(ofSeconds(2));
+
+      left.forEach(node -> story.stop(node, Machine::powerLoss));
+      left.forEach(story::start);
+      story.client.append("after the reboot");
+      members = List.of(story.node(story.primary()).address());
+      story.run(ofSeconds(5));
+
+      assertEquals(List.of(), breaks);
+      assertEquals(lastCommitted(story).index(), archivedIndex);
+    }
+  }
+
+  @Test
+  void itFindsANewPrimaryThoughNoManagerAnswersIt() {
+    try (Story story = new Story(1)) {
+      int first = story.primary();
+      members =
+          Stream.concat(Stream.of(first), story.backups().stream())
+              .map(node -> story.node(node).address())
+              .toList();
+      startArchiver(story);
+      story.run(ofSeconds(2));
+
+      managersAnswer = false;
+      story.stop(first, Machine::kill);
+      story.client.append("since");
+      story.run(ofSeconds(10));
+
+      assertEquals(lastCommitted(story).index(), archivedIndex);
+    }
+  }
+
+  /** One read covers a few megabytes of the log, which other partitions have filled here. */
+  @Test
+  void anAnswerIsFilledFromSeveralReads() {
+    try (Story story = new Story(1, "fleet.partitions", 2)) {
+      String quiet = userIn(0);
+      story.client.send("append", quiet, "first").await();
+      for (int large = 0; large < 6; large++) {
+        story.client.send("append", userIn(1), "x".repeat(900_000)).await();
+      }
+      for (int small = 0; small < 12; small++) {
+        story.client.send("append", quiet, "later").await();
+      }
+      story.run(ofSeconds(2));
+      members = List.of(story.node(story.config(quiet).primary().node()).address());
+      startArchiver(story);
+
+      story.run(ofSeconds(2));
+
+      assertTrue(archivedIndex > 13);
+      assertEquals(
+          1, story.count(Seen.sent(LogMessage.Found.class, found -> !found.runs().isEmpty())));
+    }
+  }
+
+  private static String userIn(int partition) {
+    return Stream.iterate("a", name -> name + "b")
+        .filter(name -> Partitioning.partitionOf(name, 2) == partition)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Position lastCommitted(Story story) {
+    long index = 1;
+    for (long next = 1; next < 20; next++) {
+      index = story.count(Seen.applied(next)) > 0 ? next : index;
+    }
+    return new Position(index, story.config().term());
+  }
+
   private Machine startArchiver(Story story) {
+    return startArchiver(story, Position.EMPTY);
+  }
+
+  private Machine startArchiver(Story story, Position after) {
     Machine archiver = story.world.add("archiver");
     Environment env = archiver.start();
     Switchboard switchboard = new Switchboard(env, 0, Member.NOBODY);
-    env.schedule(0, () -> LogTail.start(env, switchboard, List.of(Position.EMPTY), this));
+    env.schedule(0, () -> LogTail.start(env, switchboard, List.of(after), this));
     return archiver;
   }
 
   @Override
   public void locate(int partition, Consumer<List<Address>> then) {
-    then.accept(members);
+    if (managersAnswer) {
+      then.accept(members);
+    }
   }
 
   @Override
-  public void onEntries(int partition, Entries run, byte[] schema) {}
+  public void onEntries(int partition, Entries run, byte[] schema) {
+    archivedIndex = run.lastIndex();
+  }
 
   @Override
   public void onCaughtUp(int partition, long wallMillis) {

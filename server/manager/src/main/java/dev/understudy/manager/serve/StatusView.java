@@ -382,6 +382,12 @@ public final class StatusView {
             .limit(Math.max(0, SAMPLE - warnings.size()))
             .forEach(each -> warnings.add(Resumptions.warning(entry.record().node(), each)));
       }
+      if (report != null && report.diskStopped() && warnings.size() < SAMPLE) {
+        warnings.add(
+            NodeIds.processName(entry.record().node())
+                + " last said that its disk takes no writes. If that is full, free space and do not"
+                + " run `recover`: the node comes back by itself, with all its writes");
+      }
       if (report != null && !report.diverged().isEmpty() && warnings.size() < SAMPLE) {
         warnings.add(
             NodeIds.processName(entry.record().node())

@@ -17,8 +17,10 @@ import dev.understudy.service.Service;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -120,31 +122,78 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
       from.send(new LogMessage.NotNow(tag));
     } else if (ask.ofPrimary()
         && config != null
-        && config.mayHaveGivenUpSince(ask.after().term())) {
+        && config.mayHaveGivenUpSince(ask.after().term(), ask.harmless())) {
       from.send(new LogMessage.Forked(tag));
     } else if (after < log.baseIndex()) {
       from.send(
           new LogMessage.Gone(tag, new Position(log.baseIndex(), log.termAt(log.baseIndex()))));
     } else if (!ask.after().isIn(log)) {
       from.send(ask.ofPrimary() ? new LogMessage.Forked(tag) : new LogMessage.NotNow(tag));
-    } else if (after >= committed) {
-      from.send(ask.ofPrimary() ? found(ask, committed, List.of()) : new LogMessage.NotNow(tag));
     } else {
+      // A write-off that comes while the log is read may have taken later writes.
+      List<Config.WrittenOff> writtenOff =
+          config != null && log.termAt(committed) == config.term()
+              ? config.evidence().writtenOff()
+              : List.of();
+      Consumer<List<Entry>> answer =
+          entries ->
+              from.send(
+                  entries.isEmpty() && (after < committed || !ask.ofPrimary())
+                      ? new LogMessage.NotNow(tag)
+                      : found(ask, committed, entries, writtenOff));
       Position end = new Position(committed, log.termAt(committed));
-      log.read(
-          after + 1,
-          ANSWER_BYTES,
-          entries -> {
-            // The log may have been cut back meanwhile, and filled by another history.
-            long limit = ask.after().isIn(log) && end.isIn(log) ? committed : 0;
-            List<Entry> kept = entries.stream().filter(each -> each.index() <= limit).toList();
-            from.send(kept.isEmpty() ? new LogMessage.NotNow(tag) : found(ask, committed, kept));
-          });
+      new Gathering(log, ask.after(), end, answer).goOn();
+    }
+  }
+
+  /** Fills an answer. One read may give a single entry, and each answer costs a round trip. */
+  private static final class Gathering {
+    /** Each may wait for the disk, and the asker's patience is limited. */
+    private static final int MOST_READS = 8;
+
+    private final PartitionLog log;
+    private final Position after;
+    private final Position end;
+    private final Consumer<List<Entry>> then;
+    private final List<Entry> entries = new ArrayList<>();
+    private int roomBytes = ANSWER_BYTES;
+    private int reads;
+
+    Gathering(PartitionLog log, Position after, Position end, Consumer<List<Entry>> then) {
+      this.log = log;
+      this.after = after;
+      this.end = end;
+      this.then = then;
+    }
+
+    void goOn() {
+      long next = after.index() + entries.size() + 1;
+      if (next > end.index() || roomBytes <= 0 || ++reads > MOST_READS) {
+        then.accept(entries);
+      } else {
+        log.read(next, roomBytes, this::onRead);
+      }
+    }
+
+    private void onRead(List<Entry> read) {
+      // The log may have been cut back meanwhile, and filled by another history.
+      if (read.isEmpty() || !after.isIn(log) || !end.isIn(log)) {
+        then.accept(entries);
+        return;
+      }
+      for (Entry entry : read) {
+        if (entry.index() <= end.index()) {
+          entries.add(entry);
+          roomBytes -= entry.weightBytes();
+        }
+      }
+      goOn();
     }
   }
 
   /** A term ends with its primary's process, so it never runs more than that one's code has. */
-  private LogMessage found(LogMessage.Ask ask, long committed, List<Entry> entries) {
+  private LogMessage found(
+      LogMessage.Ask ask, long committed, List<Entry> entries, List<Config.WrittenOff> writtenOff) {
     byte[] enabled = enabledSchema.get();
     if (!Arrays.equals(enabled, comparedSchema)) {
       comparedSchema = enabled;
@@ -153,7 +202,8 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
     Config config = replicas.configOf(ask.partition());
     long coveredTerm =
         isAllEnabled && config != null && config.primary().equals(logs.self()) ? config.term() : 0;
-    return new LogMessage.Found(ask.tag(), committed, Entries.of(entries), enabled, coveredTerm);
+    return new LogMessage.Found(
+        ask.tag(), committed, Entries.of(entries), enabled, coveredTerm, writtenOff);
   }
 
   @Override

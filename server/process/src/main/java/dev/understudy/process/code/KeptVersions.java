@@ -1,5 +1,6 @@
 package dev.understudy.process.code;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.understudy.runtime.DurableFiles;
@@ -33,11 +34,15 @@ import java.util.stream.Stream;
  */
 public final class KeptVersions {
   private static final String CLASS = "class.txt";
+  private static final String NAME = "\\p{XDigit}{16}";
+  private static final String MEND_FIRST =
+      "Write into it the name of the first version that this node ran, or delete it if the cluster never ran release 0.1.0";
 
   private final Path directory;
   private final Path first;
   private final Map<String, String> settings;
   private final Map<Long, Service> loaded = new ConcurrentHashMap<>();
+  private volatile long firstVersion;
 
   private KeptVersions(Path nodeDirectory, Map<String, String> settings) {
     directory = nodeDirectory.resolve("versions");
@@ -143,28 +148,40 @@ public final class KeptVersions {
   }
 
   private List<Long> list(long own) throws IOException {
-    long head =
-        DurableFiles.exists(first)
-            ? HexFormat.fromHexDigitsToLong(Files.readString(first).strip())
-            : own;
-    List<Long> kept = new ArrayList<>(List.of(head));
+    firstVersion = DurableFiles.exists(first) ? readFirst() : own;
+    List<Long> kept = new ArrayList<>(List.of(firstVersion));
     try (Stream<Path> homes = Files.list(directory)) {
       homes
           .map(home -> home.getFileName().toString())
-          .filter(name -> name.matches("\\p{XDigit}{16}"))
+          .filter(name -> name.matches(NAME))
           .filter(name -> DurableFiles.exists(directory.resolve(name).resolve(CLASS)))
           .sorted()
           .map(HexFormat::fromHexDigitsToLong)
-          .filter(version -> version != head)
+          .filter(version -> version != firstVersion)
           .forEach(kept::add);
     }
     return kept;
   }
 
+  /** No other version may stand in for it, since old entries would then run with other code. */
+  private long readFirst() throws IOException {
+    String name = Files.readString(first, ISO_8859_1).strip();
+    if (!name.matches(NAME)) {
+      throw new IllegalArgumentException(first + " is damaged. " + MEND_FIRST);
+    }
+    return HexFormat.fromHexDigitsToLong(name);
+  }
+
   private Service load(long version) {
     if (!isIntact(version)) {
+      String orFirst =
+          version == firstVersion
+              ? ". If none has it, " + first + " is damaged. " + MEND_FIRST
+              : "";
       throw new IllegalStateException(
-          homeOf(version) + " is missing or damaged. Copy it from another node's directory");
+          homeOf(version)
+              + " is missing or damaged. Copy it from another node's directory"
+              + orFirst);
     }
     try {
       Class<?> type =

@@ -3,6 +3,7 @@ package dev.understudy.process.code;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Store;
 import dev.understudy.process.options.ServiceOptions;
@@ -13,6 +14,7 @@ import dev.understudy.service.StateMachine;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.service.Versions;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReference;
@@ -107,6 +109,19 @@ public class ReloadingServiceTest {
     ((Versions) host("OnHeap")).onAdmitted();
 
     assertEquals(3, count(host("OnHeap").open(UNUSED), "k"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "12ab", "\u00ff\u0000 torn", "0123456789abcdef"})
+  void aGarbledNameOfTheFirstVersionIsPointedOut(String garbled) throws IOException {
+    ((Versions) host("OnHeap")).onAdmitted();
+    Path first = root.resolve("node/versions/first.txt");
+    Files.writeString(first, garbled, StandardCharsets.ISO_8859_1);
+
+    RuntimeException refusal =
+        assertThrows(RuntimeException.class, () -> count(host("OnHeap").open(UNUSED), "k"));
+
+    assertTrue(refusal.toString().contains(first + " is damaged"), refusal.toString());
   }
 
   @Test

@@ -2,13 +2,18 @@ package dev.understudy.state.archive;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.Config.WrittenOff;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.machine.Position;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows every partition's committed log through failovers, and gives each entry once, in order.
@@ -28,7 +33,10 @@ public final class LogTail {
 
   /** Tells the way, and takes what is found. */
   public interface Listener {
-    /** Gives a partition's members as they are now, the primary first. There may be none. */
+    /**
+     * Gives a partition's members as they are now, the primary first. There may be none. It may
+     * take long.
+     */
     void locate(int partition, Consumer<List<Address>> then);
 
     /** The schema is that of a service that can read what the entries wrote. */
@@ -81,16 +89,55 @@ public final class LogTail {
 
     private long goalMillis;
 
+    /** The write-offs that can have lost nothing once the goal is reached. */
+    private List<WrittenOff> harmlessAtGoal = List.of();
+
+    private List<WrittenOff> harmless = List.of();
+
+    /** Takes the route that is being looked up, if one is. */
+    private @Nullable Consumer<List<Address>> onRoute;
+
     Cursor(int partition, Position at) {
       this.partition = partition;
       this.at = at;
     }
 
+    /** Partitions serve without managers, so the members are tried in turn while those are slow. */
     void locate() {
-      listener.locate(partition, this::onLocated);
+      long question = settled;
+      Consumer<List<Address>> once =
+          found -> {
+            if (settled == question) {
+              onLocated(found);
+            }
+          };
+      env.schedule(ROUTE_PAUSE_NANOS, () -> once.accept(withNextFirst(members)));
+      lookUp(once);
+    }
+
+    private static List<Address> withNextFirst(List<Address> known) {
+      List<Address> turned = new ArrayList<>(known);
+      Collections.rotate(turned, -1);
+      return turned;
+    }
+
+    /** One look-up at a time, or they would pile up. The latest to ask gets its result. */
+    private void lookUp(Consumer<List<Address>> then) {
+      boolean isUnderWay = onRoute != null;
+      onRoute = then;
+      if (!isUnderWay) {
+        listener.locate(
+            partition,
+            found -> {
+              Consumer<List<Address>> latest = Objects.requireNonNull(onRoute);
+              onRoute = null;
+              latest.accept(found);
+            });
+      }
     }
 
     private void onLocated(List<Address> found) {
+      settled++;
       members = found;
       if (found.isEmpty()) {
         retry();
@@ -105,7 +152,7 @@ public final class LogTail {
           ROUTE_PAUSE_NANOS,
           () -> {
             if (settled == question) {
-              listener.locate(partition, found -> onRouteWhileWaiting(question, member, found));
+              lookUp(found -> onRouteWhileWaiting(question, member, found));
             }
           });
     }
@@ -118,7 +165,6 @@ public final class LogTail {
       if (found.isEmpty() || (member == 0 ? place == 0 : place >= 0)) {
         watchRoute(question, member);
       } else {
-        settled++;
         onLocated(found);
       }
     }
@@ -134,7 +180,7 @@ public final class LogTail {
       watchRoute(question, member);
       links.ask(
           members.get(member),
-          tag -> new LogMessage.Ask(tag, partition, at, member == 0),
+          tag -> new LogMessage.Ask(tag, partition, at, member == 0, harmless),
           PATIENCE_NANOS,
           answer -> {
             if (settled != question) {
@@ -169,9 +215,11 @@ public final class LogTail {
       if (fromPrimary && (goalIndex == Long.MAX_VALUE || at.index() >= found.committedIndex())) {
         goalIndex = found.committedIndex();
         goalMillis = askedMillis;
+        harmlessAtGoal = found.writtenOff();
       }
       if (at.index() >= goalIndex) {
         goalIndex = Long.MAX_VALUE;
+        harmless = harmlessAtGoal;
         listener.onCaughtUp(partition, goalMillis);
       }
       if (!fromPrimary || at.index() < found.committedIndex()) {

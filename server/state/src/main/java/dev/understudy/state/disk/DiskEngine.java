@@ -226,6 +226,9 @@ public final class DiskEngine implements Engine {
       env.log(Environment.Level.INFO, "The disk store can be flushed again.");
     }
     failing = failure != null;
+    if (failing) {
+      host.events().onNotStored();
+    }
   }
 
   private void onBatch(WriteBack.Report report) {
@@ -256,6 +259,7 @@ public final class DiskEngine implements Engine {
       mend(() -> writeBack.startOver(all), () -> all.forEach(each -> each.state.reportAnyDamage()));
     } else {
       env.reached("disk store takes no writes");
+      host.events().onNotStored();
       env.schedule(RETRY_NANOS, () -> mend(writeBack::resume, () -> {}));
     }
   }

@@ -33,6 +33,9 @@ public record Host(
 
     void onDamaged(int partition, String reason);
 
+    /** A state could not be stored, perhaps for lack of room. */
+    default void onNotStored() {}
+
     /** A restore has closed the partition, or it is no longer closed here. */
     default void onRestoring(int partition, boolean isClosed) {}
 

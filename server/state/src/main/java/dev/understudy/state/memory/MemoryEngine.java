@@ -117,6 +117,9 @@ public final class MemoryEngine implements Engine {
                   .formatted(partition, failure.getMessage()));
     }
     failing = failure != null;
+    if (failing) {
+      host.events().onNotStored();
+    }
   }
 
   private final class AroundBatches implements WorkQueue.Batches {

@@ -52,6 +52,13 @@ public final class ArchiveCheck {
     final TreeSet<Long> writeIndexes = new TreeSet<>();
     final List<Saved> backups = new ArrayList<>();
     long throughNanos;
+
+    /** That of the last archived entry, when the archive last caught up. */
+    long reachedTerm;
+
+    /** It has caught up with a primary of this term or a later one. */
+    long caughtUpInTerm;
+
     boolean isBroken;
   }
 
@@ -86,6 +93,11 @@ public final class ArchiveCheck {
   public void onCaughtUp(int partition, long nanos) {
     Followed followed = partitions.get(partition);
     followed.throughNanos = nanos;
+    followed.caughtUpInTerm = followed.reachedTerm;
+    followed.reachedTerm =
+        followed.archived.isEmpty()
+            ? 0
+            : followed.archived.get(followed.archived.size() - 1).term();
     Map.Entry<Long, Long> committed = followed.committedByNanos.lowerEntry(nanos);
     Long firstMissing = followed.writeIndexes.higher((long) followed.archived.size());
     if (committed != null && firstMissing != null && firstMissing <= committed.getValue()) {
@@ -98,11 +110,18 @@ public final class ArchiveCheck {
 
   public void onBroken(int partition, LogTail.Break cause) {
     partitions.get(partition).isBroken = true;
-    // Nobody can tell whether a write-off has lost a write that the archive had yet to fetch.
-    if (cause == LogTail.Break.FORKED
-        && !checkers.configurations().hasLostAVoterToAWriteOff(partition)) {
+    if (cause == LogTail.Break.FORKED && !mayHaveMissedAWrittenOffWrite(partition)) {
       report(partition, "the archive was told of another history");
     }
+  }
+
+  /**
+   * Nobody can tell whether a term that began after a write-off lacks a write that the archive had
+   * yet to fetch. Once it has caught up in such a term, there is none.
+   */
+  private boolean mayHaveMissedAWrittenOffWrite(int partition) {
+    long writtenOffAt = checkers.configurations().writtenOffAt(partition);
+    return writtenOffAt > partitions.get(partition).caughtUpInTerm;
   }
 
   public void onSaved(int partition, Saved saved) {

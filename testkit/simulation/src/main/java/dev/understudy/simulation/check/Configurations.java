@@ -2,6 +2,7 @@ package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.Config;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +13,14 @@ public final class Configurations {
   private final LongSupplier clock;
   private final Verdicts verdicts;
   private final BitSet changed = new BitSet();
-  private final BitSet writtenOff = new BitSet();
+  private final long[] writtenOffAt;
   private long changes;
   private int underReplicated;
   private long wholeSince;
 
   Configurations(int partitions, int replicas, LongSupplier clock, Verdicts verdicts) {
     newest = new Config[partitions];
+    writtenOffAt = new long[partitions];
     this.replicas = replicas;
     this.clock = clock;
     this.verdicts = verdicts;
@@ -37,8 +39,9 @@ public final class Configurations {
       return false;
     }
     newest[config.partition()] = config;
-    if (!config.evidence().writtenOff().isEmpty()) {
-      writtenOff.set(config.partition());
+    List<Config.WrittenOff> earlier = known == null ? List.of() : known.evidence().writtenOff();
+    if (!earlier.containsAll(config.evidence().writtenOff())) {
+      writtenOffAt[config.partition()] = config.version();
     }
     if (known != null) {
       changes++;
@@ -67,8 +70,9 @@ public final class Configurations {
     return changed.get(partition);
   }
 
-  boolean hasLostAVoterToAWriteOff(int partition) {
-    return writtenOff.get(partition);
+  /** The version at which a member or voucher was last written off, or 0. */
+  long writtenOffAt(int partition) {
+    return writtenOffAt[partition];
   }
 
   public int partitions() {

@@ -12,12 +12,15 @@ import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Config.Solo;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Openings;
 import dev.understudy.protocol.Write;
+import dev.understudy.state.archive.LogTail;
 import dev.understudy.workload.history.Request;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +48,7 @@ class CheckersTest {
   private EntryId floor = EntryId.START;
   private Solo solo = Solo.FORBIDDEN;
   private List<Integer> formers = List.of();
+  private List<Config.WrittenOff> writtenOff = List.of();
 
   CheckersTest() {
     for (int node = 0; node < 4; node++) {
@@ -76,7 +80,7 @@ class CheckersTest {
             formers.stream().map(CheckersTest::life).toList(),
             List.of(),
             List.of(),
-            new Config.Evidence(floor, formers, List.of()),
+            new Config.Evidence(floor, formers, Openings.NONE, List.of(), writtenOff),
             false,
             NodeIds.NONE,
             solo,
@@ -439,5 +443,24 @@ class CheckersTest {
     public long leaderFailedNanos() {
       return -1;
     }
+  }
+
+  @Test
+  void aWriteOffExcusesTheEndOfAnArchiveOnlyUntilItHasCaughtUpInALaterTerm() {
+    ArchiveCheck archive = new ArchiveCheck(1, checkers, verdicts);
+    configure(1, 0, 1, 2);
+    writtenOff = List.of(new Config.WrittenOff(3, 1, 1));
+    configure(2, 1, 2, 0);
+    world.runFor(Duration.ofMillis(1));
+    archive.onBroken(0, LogTail.Break.FORKED);
+    assertBroken();
+
+    archive.onArchived(0, Entries.of(List.of(new Entry(2, 1, 0, 0, null))).get(0));
+    archive.onCaughtUp(0, world.nanos());
+    archive.onCaughtUp(0, world.nanos());
+    configure(3, 2, 1, 0);
+    world.runFor(Duration.ofMillis(1));
+    archive.onBroken(0, LogTail.Break.FORKED);
+    assertBroken("backup");
   }
 }
