@@ -18,6 +18,6 @@ The probe remains for replicas whose samples differ in order. It no longer makes
 
 **Cost.** One more load and save where the first changed anything. The probe at a load, which is gone, took two or more. A log that 6434e623 wrote on top of a reversed queue no longer replays to the same results, so that partition stops until `resume`.
 
-**Still open.** A `load` that loses the order, as by sorting, cannot be undone, and is not noticed, as in 6434e623. Take two services with the same writes, `save` and `load`, one of which has a read that lists the queue, and the other a read that sums it. Until that read is called, nothing tells their runs apart, and the second must go on. A hash table that is written by hand, and is no `Map` or `Set`, can still pass for a queue.
+**Left to [a later fix](load-loses-an-order.md).** A `load` that loses the order, as by sorting, cannot be undone by another load. Take two services with the same writes, `save` and `load`, one of which has a read that lists the queue, and the other a read that sums it. Until that read is called, nothing tells their runs apart, and the second must go on. A hash table that is written by hand, and is no `Map` or `Set`, can still pass for a queue.
 
-**Tests.** `HeapOrderTest.copiesThatLoadAQueueBackwardsAnswerInTheOrderThatWasSaved`, `soDoesANewVersionThatLoadsItBackwards` and `aHashTableThatPassesForAQueueRaisesNoAlarm`, and `LoadedOrderTest`. `copiesWhoseLoadSortsAQueueDoNotAnswerFromIt` is expected to fail.
+**Tests.** `HeapOrderTest.copiesThatLoadAQueueBackwardsAnswerInTheOrderThatWasSaved`, `soDoesANewVersionThatLoadsItBackwards` and `aHashTableThatPassesForAQueueRaisesNoAlarm`, and `LoadedOrderTest`.

@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import java.lang.reflect.Array;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,7 +63,7 @@ final class Fields {
     return digest;
   }
 
-  private static Collection<?> partsOf(Object value) {
+  private Collection<?> partsOf(Object value) {
     if (value instanceof Collection<?> items) {
       return items;
     } else if (value instanceof Map<?, ?> map) {
@@ -72,6 +73,7 @@ final class Fields {
     } else if (value instanceof Object[] array) {
       return Arrays.asList(array);
     } else if (value.getClass().isArray()) {
+      stepsLeft -= Array.getLength(value) / Long.BYTES;
       return List.of(Arrays.deepHashCode(new Object[] {value}));
     }
     List<@Nullable Object> parts = new ArrayList<>();

@@ -10,6 +10,8 @@ import java.io.DataInputStream;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +24,9 @@ public final class VersionedMachine implements StateMachine {
 
   /** The same, with {@link OutdatedCallers} in front. */
   private static final int FORMAT_WITH_CALLERS = -3;
+
+  /** That again, with a {@link Layout} behind. */
+  private static final int FORMAT_WITH_LAYOUT = -4;
 
   private final OutdatedCallers outdated = new OutdatedCallers();
   private final Versions versions;
@@ -36,10 +41,12 @@ public final class VersionedMachine implements StateMachine {
   private boolean repeatsEarlierRelease;
   private OrderProbe probe = new OrderProbe(this::reload);
   private boolean hasLoadedOtherContent;
-  private boolean isBetweenVersions;
+  private boolean isGivenUp;
 
   /** What was loaded, until its first use. A save may be slow, and a load cannot be set aside. */
-  private byte @Nullable [] unchecked;
+  private @Nullable Loaded unchecked;
+
+  private record Loaded(byte[] state, byte[] layout) {}
 
   /**
    * A digest of the state, and how many bytes it took to save.
@@ -65,18 +72,22 @@ public final class VersionedMachine implements StateMachine {
   }
 
   /**
-   * Passes the state to another version, by the old one's save and the new one's load. The heap may
-   * have no room for both instances, so a load that fails leaves none.
+   * Passes the state to another version, by the old one's save and the new one's load. That gets no
+   * {@link Layout}, since its code may need the order that its load makes.
    */
   public void switchTo(long next) throws IOException {
-    byte[] saved = saved(machine());
+    replaceBy(next, saved(machine()));
+    probe = new OrderProbe(this::reload);
+  }
+
+  /** The heap may have no room for both instances, so a load that fails leaves none. */
+  private void replaceBy(long next, byte[] saved) throws IOException {
     machine = null;
-    isBetweenVersions = true;
+    isGivenUp = true;
     machine = loaded(next, saved);
-    isBetweenVersions = false;
+    isGivenUp = false;
     version = next;
     restoreOrder(saved);
-    probe = new OrderProbe(this::reload);
   }
 
   public Sample sample() throws IOException {
@@ -191,25 +202,41 @@ public final class VersionedMachine implements StateMachine {
 
   @Override
   public void save(DataOutput out) throws IOException {
-    if (outdated.isEmpty()) {
-      out.writeInt(FORMAT);
-    } else {
-      out.writeInt(FORMAT_WITH_CALLERS);
-      outdated.save(out);
-    }
+    out.writeInt(FORMAT_WITH_LAYOUT);
+    outdated.save(out);
     out.writeLong(version);
     out.writeInt(memo.length);
     out.write(memo);
-    machine().save(out);
+    DataOutputStream counted = new DataOutputStream(streamTo(out));
+    machine().save(counted);
+    byte[] layout = Layout.of(machine().instance(), counted.size());
+    out.writeInt(layout.length);
+    out.write(layout);
+  }
+
+  private static OutputStream streamTo(DataOutput out) {
+    return new OutputStream() {
+      @Override
+      public void write(int value) throws IOException {
+        out.write(value);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        out.write(bytes, offset, length);
+      }
+    };
   }
 
   @Override
   public void load(DataInput in) throws IOException {
     int length = in.readInt();
-    if (length == FORMAT_WITH_CALLERS) {
+    boolean hasLayout = length == FORMAT_WITH_LAYOUT;
+    boolean hasCallers = hasLayout || length == FORMAT_WITH_CALLERS;
+    if (hasCallers) {
       outdated.load(in);
     }
-    if (length == FORMAT || length == FORMAT_WITH_CALLERS) {
+    if (hasCallers || length == FORMAT) {
       version = in.readLong();
       memo = readBytes(in, in.readInt());
       length = in.readInt();
@@ -220,7 +247,7 @@ public final class VersionedMachine implements StateMachine {
     in.readFully(saved, Integer.BYTES, length);
     machine = loaded(version, saved);
     savedBytes = saved.length;
-    unchecked = saved;
+    unchecked = new Loaded(saved, hasLayout ? readBytes(in, in.readInt()) : Layout.NONE);
   }
 
   /**
@@ -278,17 +305,25 @@ public final class VersionedMachine implements StateMachine {
   }
 
   private void checkLoad() {
-    byte[] saved = unchecked;
-    if (saved != null) {
-      unchecked = null;
-      hasLoadedOtherContent = !restoreOrder(saved);
+    Loaded saved = unchecked;
+    if (saved == null) {
+      return;
+    }
+    unchecked = null;
+    hasLoadedOtherContent = !restoreOrder(saved.state);
+    if (!Layout.restore(saved.layout, machine().instance(), saved.state.length)) {
+      try {
+        replaceBy(version, saved.state);
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
     }
   }
 
   private StateMachine machine() {
     checkLoad();
-    if (isBetweenVersions) {
-      throw new IllegalStateException("the state was given up for a version that cannot load it");
+    if (isGivenUp) {
+      throw new IllegalStateException("the instance was given up for a load that failed");
     } else if (machine == null) {
       machine = code(version).open(store);
     }

@@ -277,9 +277,6 @@ public class HeapOrderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A service whose answers do not show the order saves and loads in the same way",
-      withExceptions = AssertionError.class)
   void copiesWhoseLoadSortsAQueueDoNotAnswerFromIt() {
     BoundService sorting = Services.bind(Sorting.class);
     rig = new HeapRig(QUEUE, sorting);
@@ -288,6 +285,24 @@ public class HeapOrderTest {
     rig.run(3);
 
     rig.nodes.get(copyToBackups(2, sorting)).kill();
+
+    assertEquals("[2, 1]", rig.call("all", "k"));
+    rig.restartAll(sorting);
+    assertEquals("[2, 1]", rig.call("all", "k"));
+    assertEquals(List.of(), rig.alarms);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new version's load may sort on purpose",
+      withExceptions = AssertionError.class)
+  void norDoesANewVersionWhoseLoadSortsIt() {
+    BoundService sorting = Services.bind(Sorting.class);
+    rig = new HeapRig(QUEUE, new Versions(List.of(1L), 1, name -> sorting, () -> {}));
+    rig.call("push", "k", 2);
+    rig.call("push", "k", 1);
+
+    rig.restartAll(new Versions(List.of(1L, 2L), 2, name -> sorting, () -> {}));
 
     assertNotEquals("[1, 2]", rig.call("all", "k"));
   }

@@ -9,6 +9,7 @@ import dev.understudy.api.Read;
 import dev.understudy.api.Write;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
+import dev.understudy.service.Versions;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -199,14 +200,24 @@ public class HeapValuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "What is loaded has the natural order",
-      withExceptions = AssertionError.class)
   void aLoadedSetKeepsApartTheDecimalsThatTheSavedOneWould() {
     BoundService adopting = Services.bind(Adopting.class);
     rig = new HeapRig(adopting, adopting);
     rig.call("offer", "k", new BigDecimal("1.5"));
     replaceEveryDisk(adopting);
+
+    assertEquals(2, rig.call("offer", "k", new BigDecimal("1.50")));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new version's load may need the tree that it is given",
+      withExceptions = AssertionError.class)
+  void alsoInANewVersion() {
+    BoundService adopting = Services.bind(Adopting.class);
+    rig = new HeapRig(adopting, new Versions(List.of(1L), 1, name -> adopting, () -> {}));
+    rig.call("offer", "k", new BigDecimal("1.5"));
+    rig.restartAll(new Versions(List.of(1L, 2L), 2, name -> adopting, () -> {}));
 
     assertEquals(2, rig.call("offer", "k", new BigDecimal("1.50")));
   }
@@ -248,9 +259,6 @@ public class HeapValuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "What is loaded has the natural order",
-      withExceptions = AssertionError.class)
   void soDoesEachLoadedMap() {
     BoundService adopting = Services.bind(AdoptingMaps.class);
     rig = new HeapRig(adopting, adopting);
