@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.Spliterator;
 
-/** What an answer may show of a collection or a map besides its content. Checkpoints number them. */
+/**
+ * What an answer may show of a collection or a map besides its content. Checkpoints number them.
+ */
 enum CollectionKind {
   /** Nothing: its order is chance, or follows from its keys. */
   TABLE,

@@ -42,6 +42,8 @@ public final class VersionedMachine implements StateMachine {
   private OrderProbe probe = new OrderProbe(this::reload);
   private boolean hasLoadedOtherContent;
   private boolean isGivenUp;
+  private long fallback = Versions.UNNAMED;
+  private boolean hasFallenBack;
 
   /** What was loaded, until its first use. A save may be slow, and a load cannot be set aside. */
   private @Nullable Loaded unchecked;
@@ -74,20 +76,32 @@ public final class VersionedMachine implements StateMachine {
   /**
    * Passes the state to another version, by the old one's save and the new one's load. That gets no
    * {@link Layout}, since its code may need the order that its load makes.
+   *
+   * @param mayFail whether it fails too if the new version cannot save the state and load that
+   *     again, so that no restart and no later version would get past it
    */
-  public void switchTo(long next) throws IOException {
-    replaceBy(next, saved(machine()));
+  public void switchTo(long next, boolean mayFail) throws IOException {
+    replaceBy(next, saved(machine()), mayFail);
     probe = new OrderProbe(this::reload);
   }
 
   /** The heap may have no room for both instances, so a load that fails leaves none. */
-  private void replaceBy(long next, byte[] saved) throws IOException {
+  private void replaceBy(long next, byte[] saved, boolean mayFail) throws IOException {
     machine = null;
     isGivenUp = true;
     machine = loaded(next, saved);
     isGivenUp = false;
     version = next;
-    restoreOrder(saved);
+    restoreOrder(saved, mayFail);
+  }
+
+  /** Has {@link #load} try that version, unless it is unnamed, if the state's own fails. */
+  public void fallBackTo(long other) {
+    fallback = other;
+  }
+
+  public boolean hasFallenBack() {
+    return hasFallenBack;
   }
 
   public Sample sample() throws IOException {
@@ -245,9 +259,19 @@ public final class VersionedMachine implements StateMachine {
     }
     byte[] saved = ByteBuffer.allocate(Integer.BYTES + length).putInt(length).array();
     in.readFully(saved, Integer.BYTES, length);
-    machine = loaded(version, saved);
+    byte[] layout = hasLayout ? readBytes(in, in.readInt()) : Layout.NONE;
+    try {
+      machine = loaded(version, saved);
+    } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError failure) {
+      if (fallback == Versions.UNNAMED || fallback == version) {
+        throw failure;
+      }
+      machine = loaded(fallback, saved);
+      version = fallback;
+      hasFallenBack = true;
+    }
     savedBytes = saved.length;
-    unchecked = new Loaded(saved, hasLayout ? readBytes(in, in.readInt()) : Layout.NONE);
+    unchecked = new Loaded(saved, hasFallenBack ? Layout.NONE : layout);
   }
 
   /**
@@ -257,7 +281,7 @@ public final class VersionedMachine implements StateMachine {
    *
    * @return whether the content is that of the saved state
    */
-  private boolean restoreOrder(byte[] saved) {
+  private boolean restoreOrder(byte[] saved, boolean mayFail) {
     try {
       byte[] savedAgain = saved(machine());
       if (Arrays.equals(saved, savedAgain)) {
@@ -272,6 +296,9 @@ public final class VersionedMachine implements StateMachine {
       }
       return before == once || before == twice;
     } catch (IOException | RuntimeException unsaved) {
+      if (mayFail) {
+        throw new IllegalStateException("it cannot save and load again: " + unsaved, unsaved);
+      }
       return false;
     }
   }
@@ -310,10 +337,10 @@ public final class VersionedMachine implements StateMachine {
       return;
     }
     unchecked = null;
-    hasLoadedOtherContent = !restoreOrder(saved.state);
+    hasLoadedOtherContent = !restoreOrder(saved.state, false);
     if (!Layout.restore(saved.layout, machine().instance(), saved.state.length)) {
       try {
-        replaceBy(version, saved.state);
+        replaceBy(version, saved.state, false);
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }

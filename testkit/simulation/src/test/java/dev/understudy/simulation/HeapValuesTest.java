@@ -307,6 +307,25 @@ public class HeapValuesTest {
     assertTrue(String.valueOf(rig.call("blank", "k")).contains("it changed nothing"));
   }
 
+  public static class Wordy extends Papers {
+    @Override
+    public String cut(String key, String text, int length) {
+      return super.cut(key, text, length).repeat(key.equals("k") && length == 2 ? 3 << 20 : 1);
+    }
+  }
+
+  @Test
+  void soIsOneWhoseResultIsTooLong() {
+    rig = new HeapRig(PAPERS, Services.bind(Wordy.class));
+    rig.call("cut", "k", "abc", 1);
+
+    Object answer = rig.call("cut", "k", "abc", 2);
+
+    assertEquals("a", rig.call("preview", "k"));
+    assertTrue(answer.toString().contains("returned over 4 MiB; it changed nothing"));
+    assertEquals(List.of(), rig.alarms);
+  }
+
   @Test
   void ofWritesThatAreOpenTogetherOnlyThoseThatSpoilTheStateAreDropped() {
     rig = new HeapRig(PAPERS, PAPERS);

@@ -129,8 +129,8 @@ final class Attester {
         return;
       }
     }
-    if (stop instanceof Stop.Doubted) {
-      resumptionIndex = primary.writes.log(stop.resumption());
+    if (stop instanceof Stop.Doubted && rerun instanceof HeapCalls calls) {
+      resumptionIndex = primary.writes.log(calls.resumptionOf(stop));
       replica.node.alarm(
           replica.partition,
           "goes on, though no replica is known to agree with its last primary: " + stop.describe());
@@ -142,8 +142,10 @@ final class Attester {
   /** An operator accepts that answers may change. */
   void resume() {
     // Nothing else can be got past, and a store's replicas could not apply the note.
-    if (impasse != null && primary.isServing() && replica.state.rerun() instanceof HeapCalls) {
-      resumptionIndex = primary.writes.log(impasse.resumption());
+    if (impasse != null
+        && primary.isServing()
+        && replica.state.rerun() instanceof HeapCalls calls) {
+      resumptionIndex = primary.writes.log(calls.resumptionOf(impasse));
       replica.node.alarm(
           replica.partition, "is resumed by an operator after: " + impasse.describe());
       impasse = null;

@@ -2,8 +2,6 @@ package dev.understudy.state.calls;
 
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
-import dev.understudy.protocol.Write;
-import dev.understudy.service.Dropped;
 import dev.understudy.state.calls.Instance.CallRows;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.work.Invocation;
@@ -67,9 +65,7 @@ final class StoreCall extends Invocation {
           request.isWrite() && !request.write().onlyReads()
               ? instance.write(request.entry(), request.write())
               : instance.read(request.bytes());
-      if (Dropped.isOverlong(result)) {
-        throw new Breach("returned over " + (Write.MAX_COMMAND_BYTES >> 20) + " MiB");
-      }
+      requireFits(result);
     } finally {
       returned = true;
       if (chargedReadBytes > 0) {

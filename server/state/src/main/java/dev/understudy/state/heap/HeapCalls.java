@@ -136,6 +136,16 @@ public final class HeapCalls implements Rerun {
     rereadAtNanos = host.env().nanos() + pauseNanos;
   }
 
+  /** As {@link Resumptions#rescuerOf}. */
+  public long rescuerOf(long checkpointIndex) {
+    return resumptions.rescuerOf(checkpointIndex);
+  }
+
+  /** The note with which a primary gets past that stop. */
+  public Note.Resumption resumptionOf(Stop stop) {
+    return stop.resumption(Versions.of(host.service()).own());
+  }
+
   void alarm(String text) {
     host.env().log(Environment.Level.ALARM, "partition " + partition + " " + text);
   }
@@ -410,15 +420,21 @@ public final class HeapCalls implements Rerun {
       this.entry = entry;
       note = Note.of(entry);
       this.answer = answer;
-      skipReason = resumptions.skipReason(entry.index());
+      skipReason =
+          note instanceof Note.Use
+                  && pass.hasFallenBack()
+                  && resumptions.isBeforeRescue(entry.index())
+              ? "that version cannot load the state"
+              : resumptions.skipReason(entry.index());
       heedsChecks = resumptions.heedsChecksAt(entry.index());
       heedsDoubts = resumptions.heedsDoubtsAt(entry.index());
       isGivenUp =
           skipReason == null
               && !retries.covers(entry.index())
               && slowWrites.isGivenUp(partition, entry.index());
-      // Only a primary can have a write skipped, and only one whose result nobody has seen.
-      mayBeDropped = isPrimary && note instanceof Note.Held && !hasEndedWell();
+      // Only a primary can have an entry skipped, and only one whose result nobody has seen.
+      mayBeDropped =
+          isPrimary && (note instanceof Note.Held || note instanceof Note.Use) && !hasEndedWell();
     }
 
     @Override

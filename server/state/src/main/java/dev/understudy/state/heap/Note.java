@@ -96,6 +96,17 @@ public sealed interface Note {
     }
   }
 
+  /**
+   * A checkpoint that its own version cannot load is loaded by this one, which then runs the
+   * entries before this note too. Their checks still count.
+   */
+  record Rescue(long version) implements Resumption {
+    @Override
+    public boolean mayChangeAnswers() {
+      return false;
+    }
+  }
+
   Codec<Note> CODEC =
       new Family<Note>()
           .with(Use.class)
@@ -106,7 +117,8 @@ public sealed interface Note {
           .with(Ask.class)
           .with(Trust.class)
           .with(Held.class)
-          .with(Check.class);
+          .with(Check.class)
+          .with(Rescue.class);
 
   static @Nullable Note of(Entry entry) {
     Note note = entry.note().length == 0 ? null : CODEC.decode(new Decoder(entry.note()));

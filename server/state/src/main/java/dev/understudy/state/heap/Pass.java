@@ -8,6 +8,7 @@ import dev.understudy.service.Dropped;
 import dev.understudy.service.Service;
 import dev.understudy.service.VersionedMachine;
 import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Invocation.Breach;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -76,6 +77,10 @@ final class Pass {
     return instance.hasLoadedOtherContent();
   }
 
+  boolean hasFallenBack() {
+    return instance.hasFallenBack();
+  }
+
   long version() {
     return instance.version();
   }
@@ -90,7 +95,8 @@ final class Pass {
    * @param skipReason null unless the service's code is to be left out
    * @param heedsChecks false if an operator has accepted the differences up to here
    * @param heedsDoubts false if a later entry says to go on whatever reads have shown
-   * @param mayBeDropped whether a write fails if it is found to leave a state that cannot be saved
+   * @param mayBeDropped whether it fails if it returns too much, or is found to leave a state that
+   *     cannot be saved
    */
   Outcome apply(
       Entry entry,
@@ -121,6 +127,9 @@ final class Pass {
     Status status = machine.status();
     Write write = entry.write();
     if (write != null) {
+      if (mayBeDropped) {
+        Invocation.requireFits(result);
+      }
       Throwable unsaved = mustStaySavable ? tryToSave() : null;
       if (unsaved != null && mayBeDropped) {
         throw new Breach("left a state that cannot be saved: " + unsaved);
@@ -138,7 +147,7 @@ final class Pass {
       return sample(entry.index(), skipReason != null);
     }
     boolean switched =
-        note instanceof Note.Use use && skipReason == null && use(use, entry.index());
+        note instanceof Note.Use use && skipReason == null && use(use, entry.index(), mayBeDropped);
     return new Outcome(status, result, 0, null, switched, ledger.takeOrderAlarm(), null);
   }
 
@@ -201,13 +210,13 @@ final class Pass {
   }
 
   /** Returns whether the state has passed from one version to another. */
-  private boolean use(Note.Use use, long index) {
+  private boolean use(Note.Use use, long index, boolean mayBeDropped) {
     try {
       if (index == 1) {
         instance.beginWith(use.version());
       } else if (use.switches(version(), index)) {
         isKnownSavable = false;
-        instance.switchTo(use.version());
+        instance.switchTo(use.version(), mayBeDropped);
         return true;
       }
       return false;

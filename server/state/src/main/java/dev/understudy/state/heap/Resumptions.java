@@ -1,5 +1,6 @@
 package dev.understudy.state.heap;
 
+import dev.understudy.service.Versions;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,8 @@ final class Resumptions {
   private long lastIndex;
   private long lastAcceptIndex;
   private long lastTrustIndex;
+  private long lastRescueIndex;
+  private long rescueVersion = Versions.UNNAMED;
 
   private record Skipped(long noteIndex, String reason) {}
 
@@ -26,6 +29,9 @@ final class Resumptions {
     }
     if (resumption instanceof Note.Trust) {
       lastTrustIndex = index;
+    } else if (resumption instanceof Note.Rescue rescue) {
+      lastRescueIndex = index;
+      rescueVersion = rescue.version();
     } else if (resumption instanceof Note.Skip skip) {
       skipped.put(skip.index(), new Skipped(index, skip.reason()));
       return skip.mayChangeAnswers() || !heldBack.holds(skip.index());
@@ -37,6 +43,15 @@ final class Resumptions {
   @Nullable String skipReason(long index) {
     Skipped skip = skipped.isEmpty() ? null : skipped.get(index);
     return skip == null ? null : skip.reason;
+  }
+
+  /** The version that may load a checkpoint at that index in place of its own, if any may. */
+  long rescuerOf(long checkpointIndex) {
+    return isBeforeRescue(checkpointIndex) ? rescueVersion : Versions.UNNAMED;
+  }
+
+  boolean isBeforeRescue(long index) {
+    return index < lastRescueIndex;
   }
 
   boolean heedsChecksAt(long index) {

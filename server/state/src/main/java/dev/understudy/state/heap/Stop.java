@@ -5,8 +5,8 @@ public sealed interface Stop {
   /** For an operator, who is told the partition besides. */
   String describe();
 
-  /** How an operator ends it. */
-  Note.Resumption resumption();
+  /** How an operator ends it, on a node with that version of the code. */
+  Note.Resumption resumption(long ownVersion);
 
   /**
    * An entry's code threw an error or broke a limit, and may have left the state half changed.
@@ -20,7 +20,7 @@ public sealed interface Stop {
     }
 
     @Override
-    public Note.Resumption resumption() {
+    public Note.Resumption resumption(long ownVersion) {
       return skip(true);
     }
 
@@ -32,7 +32,7 @@ public sealed interface Stop {
   /** The state is not the one that the primary had. */
   record Differs(String describe) implements Stop {
     @Override
-    public Note.Resumption resumption() {
+    public Note.Resumption resumption(long ownVersion) {
       return new Note.Accept();
     }
   }
@@ -44,16 +44,16 @@ public sealed interface Stop {
    */
   record Doubted(String describe) implements Stop {
     @Override
-    public Note.Resumption resumption() {
+    public Note.Resumption resumption(long ownVersion) {
       return new Note.Trust();
     }
   }
 
-  /** Its checkpoint or log cannot be loaded, and is kept. A resumption only tries again. */
+  /** Its checkpoint or log cannot be loaded, and is kept. A resumption tries again. */
   record Unloadable(String describe) implements Stop {
     @Override
-    public Note.Resumption resumption() {
-      return new Note.Trust();
+    public Note.Resumption resumption(long ownVersion) {
+      return new Note.Rescue(ownVersion);
     }
   }
 }

@@ -22,6 +22,7 @@ final class CheckpointLoad {
   private final Checkpoint checkpoint;
   private final String name;
   private final ContentsBuilder builder;
+  private final long rescuer;
   private final Outcome outcome;
   private DiskFile file;
   private long offset;
@@ -40,7 +41,8 @@ final class CheckpointLoad {
     void onUnreadable(String reason);
   }
 
-  CheckpointLoad(Host host, Packs packs, Checkpoint checkpoint, Outcome outcome) {
+  CheckpointLoad(Host host, Packs packs, Checkpoint checkpoint, long rescuer, Outcome outcome) {
+    this.rescuer = rescuer;
     this.packs = packs;
     this.checkpoint = checkpoint;
     pack = Objects.requireNonNull(checkpoint.pack);
@@ -89,7 +91,7 @@ final class CheckpointLoad {
         () -> decode(bytes, atEnd),
         nextLength -> {
           if (atEnd) {
-            Attempt.offload(env, builder::build, this::onBuilt, this::onRefused);
+            Attempt.offload(env, () -> builder.build(rescuer), this::onBuilt, this::onRefused);
           } else {
             read(nextLength);
           }

@@ -1,5 +1,7 @@
 package dev.understudy.state.memory;
 
+import dev.understudy.service.VersionedMachine;
+import dev.understudy.service.Versions;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.GroupTable;
@@ -42,9 +44,17 @@ final class ContentsBuilder {
   }
 
   Contents build() {
+    return build(Versions.UNNAMED);
+  }
+
+  /** That version, if it is named, loads a heap state that its own cannot. */
+  Contents build(long rescuer) {
     Contents contents = new Contents(host, table, position, reader.ids());
     if (!host.service().usesStore()) {
       try {
+        if (contents.machine.instance() instanceof VersionedMachine versioned) {
+          versioned.fallBackTo(rescuer);
+        }
         reader.heap().loadInto(contents.machine.instance());
       } catch (IOException
           | RuntimeException

@@ -4,6 +4,7 @@ import dev.understudy.env.Completion;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.service.Versions;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.Rerun;
 import dev.understudy.state.Unreadable;
@@ -421,7 +422,9 @@ final class MemoryState implements LiveState {
                 .schedule(REREAD_NANOS, () -> engine.loads.take(MemoryState.this::load));
           }
         };
-    new CheckpointLoad(engine.host, engine.files.packs, engine.files.current(partition), outcome)
+    long rescuer = heap == null ? Versions.UNNAMED : heap.rescuerOf(durable.index());
+    new CheckpointLoad(
+            engine.host, engine.files.packs, engine.files.current(partition), rescuer, outcome)
         .start();
   }
 }

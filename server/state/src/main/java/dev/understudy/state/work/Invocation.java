@@ -1,5 +1,7 @@
 package dev.understudy.state.work;
 
+import dev.understudy.protocol.Write;
+import dev.understudy.service.Dropped;
 import dev.understudy.service.VersionGap;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
@@ -37,6 +39,13 @@ public abstract class Invocation {
     /** Takes what the call did, as in "ran for over 5 s". */
     public Breach(String what) {
       super(what, null, false, false);
+    }
+  }
+
+  /** Fails a call whose result stands for one that was too long. */
+  public static void requireFits(byte[] result) {
+    if (Dropped.isOverlong(result)) {
+      throw new Breach("returned over " + (Write.MAX_COMMAND_BYTES >> 20) + " MiB");
     }
   }
 
