@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.ListIterator;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -171,7 +170,6 @@ final class FieldWalk {
             && !(value instanceof Buffer)
             && (value instanceof Comparable<?>
                 || value instanceof Number
-                || value instanceof AtomicBoolean
                 || value instanceof BitSet
                 || value instanceof Pattern);
     return showsAllInText ? ofText(value.toString(), value) : null;
