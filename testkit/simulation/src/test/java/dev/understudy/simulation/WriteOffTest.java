@@ -53,6 +53,24 @@ class WriteOffTest {
   }
 
   @Test
+  void aStandInThatIsStillCopyingIsNotPassedOffAsACopy() {
+    try (Story story =
+        Story.withSmallLog(1, "disk", "64KB", "fleet.nodes", 4, "fleet.ballast", "500MB")) {
+      story.client.append("saved");
+      int last = story.primary();
+      story.backups().forEach(backup -> story.stop(backup, Machine::kill));
+      int standIn = story.standIn();
+      List.of(last, standIn).forEach(node -> story.stop(node, Machine::powerLoss));
+      story.start(standIn);
+      story.run(ofSeconds(10));
+
+      StoryOperator operator = new StoryOperator(story);
+      String stakes = operator.ask(writeOff(List.of(last), false), Progress.class).text();
+      assertContains("1 partitions keep only members that lack the state", stakes);
+    }
+  }
+
+  @Test
   void allUnavailablePartitionsAreRecoveredAtOnce() {
     try (Story story = new Story(1, "fleet.partitions", 6)) {
       StoryOperator operator = leaveOnlyAFormer(story);

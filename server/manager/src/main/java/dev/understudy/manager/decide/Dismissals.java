@@ -75,7 +75,9 @@ final class Dismissals {
    */
   private boolean isExcused(Member member, Draft draft) {
     Health health = facts.view(member).health();
-    return (health == Health.SLOW || health == Health.LEAVING)
+    return (health == Health.SLOW
+            || health == Health.LEAVING
+            || facts.stuckCopies.isFillingInVain(draft, member.node()))
         && member.node() != draft.primary().node()
         && draft.successor == NodeIds.NONE
         && facts.view(draft.primary()).health() != Health.LEAVING;

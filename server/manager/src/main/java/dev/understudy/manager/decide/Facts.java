@@ -27,6 +27,7 @@ final class Facts {
   final Surveys surveys;
   final Silence silence;
   final Yields yields;
+  final StuckCopies stuckCopies;
   private final Backoff following;
 
   Facts(
@@ -38,6 +39,7 @@ final class Facts {
     this.surveys = surveys;
     this.silence = silence;
     yields = new Yields(agenda, fleet);
+    stuckCopies = new StuckCopies(agenda, fleet);
     following = new Backoff(agenda, SECOND_NANOS / 10, 60 * SECOND_NANOS);
   }
 
@@ -138,7 +140,9 @@ final class Facts {
 
   /** When the node may next be made a learner of this partition. */
   long mayLearnAtNanos(Draft draft, NodeView view) {
-    return Math.max(mayFollowAtNanos(draft, view.node()), fleet.probationEndNanos(view));
+    return Math.max(
+        Math.max(mayFollowAtNanos(draft, view.node()), fleet.probationEndNanos(view)),
+        stuckCopies.untilNanos(draft, view.node()));
   }
 
   /** Whether the node has been found not to follow, a moment ago. */

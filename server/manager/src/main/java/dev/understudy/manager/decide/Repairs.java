@@ -35,6 +35,9 @@ final class Repairs {
       recallFormers(draft);
       return;
     }
+    if (led) {
+      giveUpStuckCopies(draft);
+    }
     draft.learners.removeIf(
         learner -> learner.node() != draft.primary().node() && !isUsable(learner, draft));
     if (draft.learners.isEmpty() && draft.members().size() <= facts.replicas()) {
@@ -65,6 +68,20 @@ final class Repairs {
   void tryMove(Draft draft, int from, NodeView to) {
     if (facts.agenda.now() >= facts.mayLearnAtNanos(draft, to) && startCopy(draft, to)) {
       draft.outgoing = from;
+    }
+  }
+
+  /** A copy keeps trying while no other node could take its place. */
+  private void giveUpStuckCopies(Draft draft) {
+    for (int node : draft.config().holderIds()) {
+      if (node != draft.primary().node()
+          && facts.stuckCopies.isNews(draft, node)
+          && ((draft.isMember(node) && !draft.learners.isEmpty())
+              || chooseTarget(draft, holders(draft)) != NodeIds.NONE)) {
+        facts.agenda.reached("manager: a copy that gets nowhere is given up");
+        facts.stuckCopies.passOver(draft, node);
+        draft.removeLearner(node);
+      }
     }
   }
 
@@ -161,20 +178,23 @@ final class Repairs {
     }
   }
 
-  private boolean copyToAnyone(Draft draft, int[] staying) {
+  private int chooseTarget(Draft draft, int[] staying) {
     long now = facts.agenda.now();
-    int chosen =
-        facts
-            .state
-            .placement()
-            .chooseHolder(
-                staying,
-                node ->
-                    !draft.isHolder(node)
-                        && !fleet.isMute(fleet.view(node))
-                        && now >= facts.mayLearnAtNanos(draft, fleet.view(node)));
+    return facts
+        .state
+        .placement()
+        .chooseHolder(
+            staying,
+            node ->
+                !draft.isHolder(node)
+                    && !fleet.isMute(fleet.view(node))
+                    && now >= facts.mayLearnAtNanos(draft, fleet.view(node)));
+  }
+
+  private boolean copyToAnyone(Draft draft, int[] staying) {
+    int chosen = chooseTarget(draft, staying);
     if (chosen == NodeIds.NONE) {
-      facts.agenda.reviewAt(draft.partition, now + RETRY_NANOS);
+      facts.agenda.reviewAt(draft.partition, facts.agenda.now() + RETRY_NANOS);
       return false;
     }
     return copyOrWait(draft, fleet.view(chosen));
@@ -207,7 +227,13 @@ final class Repairs {
         .toList();
   }
 
-  private static int[] holders(Draft draft) {
-    return draft.config().holderIds();
+  /** Those that hold the partition, or are expected to. */
+  private int[] holders(Draft draft) {
+    int[] all = draft.config().holderIds();
+    return draft.completeMembers().size() == draft.members().size()
+        ? all
+        : Arrays.stream(all)
+            .filter(node -> !facts.stuckCopies.isFillingInVain(draft, node))
+            .toArray();
   }
 }

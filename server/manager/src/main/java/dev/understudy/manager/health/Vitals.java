@@ -3,6 +3,7 @@ package dev.understudy.manager.health;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
+import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.StoppedReplica;
@@ -45,6 +46,11 @@ public final class Vitals {
     remember(view, report);
     fleet.strains().onReport(view, report.strain());
     fleet.witness(new Mark(view.life(), report.markPosition()));
+    for (CopyProgress copy : report.copies()) {
+      if (copy.stuck() && fleet.state.hasPartition(copy.partition())) {
+        agenda.review(copy.partition());
+      }
+    }
     Health health = view.health();
     if (report.diskStopped()) {
       if (health != Health.DOWN) {

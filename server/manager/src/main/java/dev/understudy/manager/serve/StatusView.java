@@ -10,6 +10,7 @@ import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
@@ -387,6 +388,13 @@ public final class StatusView {
             NodeIds.processName(entry.record().node())
                 + " last said that its disk takes no writes. If that is full, free space and do not"
                 + " run `recover`: the node comes back by itself, with all its writes");
+      }
+      if (report != null
+          && report.copies().stream().anyMatch(CopyProgress::stuck)
+          && warnings.size() < SAMPLE) {
+        warnings.add(
+            NodeIds.processName(entry.record().node())
+                + " cannot fetch or store its copies: check its free space, and that it can dial other nodes");
       }
       if (report != null && !report.diverged().isEmpty() && warnings.size() < SAMPLE) {
         warnings.add(

@@ -38,6 +38,8 @@ final class WriteOffs {
     DOUBTED_COPIES(
         "go on from rebooted nodes; writes are lost only if all of those run on old images of their disks"),
     STILL_WAITING("still wait for other nodes"),
+    NO_STATE(
+        "keep only members that lack the state, and stay unavailable until a node with it returns, or `understudy recover`"),
     NO_MEMBER("have no member left, and stay unavailable until `understudy recover`");
 
     final String text;
@@ -122,6 +124,8 @@ final class WriteOffs {
     List<Member> rest = config.members().stream().filter(m -> !gone.contains(m.node())).toList();
     if (rest.isEmpty()) {
       return Stake.NO_MEMBER;
+    } else if (rest.stream().noneMatch(member -> config.isComplete(member.node()))) {
+      return Stake.NO_STATE;
     } else if (!view.isUnavailable(config) || wait.absent().isEmpty()) {
       return Stake.NONE;
     }

@@ -3,6 +3,7 @@ package dev.understudy.state.copy;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Encoder;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,8 @@ final class Assembler {
     void onImported(long bytes);
 
     void onFinished();
+
+    void onNotStored(IOException failure);
 
     void onFailed(String reason);
   }
@@ -176,7 +179,7 @@ final class Assembler {
       if (failure == null) {
         next.run();
       } else {
-        listener.onFailed("it cannot be stored: " + failure.getMessage());
+        listener.onNotStored(failure);
       }
     };
   }

@@ -5,6 +5,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** One try at fetching a partition from one source. The receiver sets the pace by giving credit. */
@@ -20,6 +21,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
   private Timer ticker;
   private CopyMessage.@Nullable Offer offer;
   private @Nullable Assembler assembler;
+  private boolean greeted;
   private boolean queued;
   private boolean allArrived;
   private boolean stopped;
@@ -74,6 +76,11 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
   }
 
   @Override
+  public void onOpen(Channel<CopyMessage> opened, Hello hello) {
+    greeted = true;
+  }
+
+  @Override
   public void onClosed(Channel<CopyMessage> from, Channel.Ending ending, String reason) {
     onFailed(reason);
   }
@@ -90,7 +97,16 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
   }
 
   @Override
+  public void onNotStored(IOException failure) {
+    transfer.onTroubleHere();
+    onFailed("it cannot be stored: " + failure.getMessage());
+  }
+
+  @Override
   public void onFailed(String reason) {
+    if (!greeted) {
+      transfer.onTroubleHere();
+    }
     transfer.onAttemptFailed(source, reason);
   }
 

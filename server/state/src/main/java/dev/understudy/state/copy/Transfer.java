@@ -15,6 +15,9 @@ final class Transfer {
   private static final int LONGEST_PATIENCE_SECONDS = 120;
   private static final int FAILURES_TO_WARN = 120;
 
+  /** Longer than a failover of its source, or than most lost links stay lost. */
+  private static final long STUCK_NANOS = 20_000_000_000L;
+
   final int partition;
   final Spool spool;
   long minIndex;
@@ -41,6 +44,12 @@ final class Transfer {
   private long totalBytes;
   private long importedAtTick;
   private long bytesPerSecond;
+
+  /** The most that any attempt has imported, and for how long attempts have failed here since. */
+  private long furthestBytes;
+
+  private long troubledSinceNanos;
+  private long troubledNanos;
 
   Transfer(Copies copies, int partition, Spool spool) {
     this.copies = copies;
@@ -89,7 +98,20 @@ final class Transfer {
 
   CopyProgress progress() {
     return new CopyProgress(
-        partition, importedBytes, Math.max(importedBytes, totalBytes), bytesPerSecond);
+        partition,
+        importedBytes,
+        Math.max(importedBytes, totalBytes),
+        bytesPerSecond,
+        troubledNanos >= STUCK_NANOS && importedBytes <= furthestBytes);
+  }
+
+  /** This attempt is failing for a reason that another receiver might not have. */
+  void onTroubleHere() {
+    if (troubledSinceNanos == 0 || importedBytes > furthestBytes) {
+      troubledSinceNanos = env.nanos();
+      furthestBytes = importedBytes;
+    }
+    troubledNanos = env.nanos() - troubledSinceNanos;
   }
 
   void onStarted(long total, long alreadyBytes, boolean resuming) {

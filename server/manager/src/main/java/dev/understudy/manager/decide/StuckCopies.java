@@ -1,0 +1,46 @@
+package dev.understudy.manager.decide;
+
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.work.Agenda;
+import dev.understudy.manager.work.Backoff;
+import dev.understudy.protocol.report.ReportMessage;
+
+/** Nodes that cannot fetch or store a partition's full copy, and are passed over for a while. */
+final class StuckCopies {
+  private static final long FIRST_NANOS = 30_000_000_000L;
+  private static final long LONGEST_NANOS = 240_000_000_000L;
+
+  private final Fleet fleet;
+  private final Backoff passedOver;
+
+  StuckCopies(Agenda agenda, Fleet fleet) {
+    this.fleet = fleet;
+    passedOver = new Backoff(agenda, FIRST_NANOS, LONGEST_NANOS);
+  }
+
+  /** Whether the node says so, and is not passed over yet. */
+  boolean isNews(Draft draft, int node) {
+    ReportMessage.Report report = fleet.view(node).report();
+    return report != null
+        && report.copies().stream()
+            .anyMatch(copy -> copy.stuck() && copy.partition() == draft.partition)
+        && !isPassedOver(draft, node);
+  }
+
+  void passOver(Draft draft, int node) {
+    passedOver.strike(Backoff.key(draft.partition, node));
+  }
+
+  /** Whether it is a member that still lacks the state, and should be replaced. */
+  boolean isFillingInVain(Draft draft, int node) {
+    return draft.isFilling(node) && isPassedOver(draft, node);
+  }
+
+  long untilNanos(Draft draft, int node) {
+    return passedOver.untilNanos(Backoff.key(draft.partition, node));
+  }
+
+  private boolean isPassedOver(Draft draft, int node) {
+    return passedOver.isActive(Backoff.key(draft.partition, node));
+  }
+}
