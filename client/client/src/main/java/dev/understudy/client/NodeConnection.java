@@ -334,7 +334,7 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
 
   @Override
   public void onClosed(Channel<CallMessage> from, Channel.Ending ending, String reason) {
-    lose(links.env.nanos(), ending != Channel.Ending.BROKEN, reason);
+    lose(links.env.nanos(), ending != Channel.Ending.BROKEN && !from.wasAccepted(), reason);
   }
 
   /** Hears from a rival connection, which becomes the link's own when it is greeted. */

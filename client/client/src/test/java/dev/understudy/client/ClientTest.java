@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
+import dev.understudy.env.Identity;
+import dev.understudy.env.Rights;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Route;
@@ -59,6 +61,22 @@ class ClientTest {
     Write applied = cluster.applied.get(0);
     assertEquals(id, new RequestId(applied.client(), applied.sequence(), applied.issuedMillis()));
     assertEquals(0, cluster.lookups);
+  }
+
+  /** A first call follows the greeting at once, so the node has it before the client objects. */
+  @Test
+  void aWriteToANodeWithAnothersCertificateIsNotSaidToHaveHadNoEffect() {
+    cluster.appoint(new Route(2, 0, List.of()));
+    Client client = cluster.connect(ClientSettings.DEFAULTS.withTimeoutNanos(500_000_000L));
+    int node = cluster.nodes.size();
+    cluster.nodes.add(cluster.new Node(node));
+    cluster.nodes.get(node).machine.certify(new Identity(Rights.NODE, 9));
+    cluster.appoint(new Route(3, node, List.of()));
+
+    client.write("k", COMMAND, record);
+
+    expect(ofMillis(600), Outcome.UNKNOWN);
+    assertEquals(1, cluster.applied.size());
   }
 
   @Test

@@ -2,6 +2,8 @@ package dev.understudy.gateway;
 
 import dev.understudy.client.Chain;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -13,9 +15,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyQueue<T extends KeyQueue.Member> {
   /** A chain logs their results, whose size is only a guess until the first ones have come. */
-  private static final int MOST_OPEN_READS = 128;
+  static final int MOST_OPEN_READS = 128;
 
   private final ArrayDeque<T> waiting = new ArrayDeque<>(2);
+
+  /** By method: whether all results that reads have brought here were small. */
+  private final Map<Integer, Boolean> returnedLittle = new HashMap<>();
+
   private int open;
   private int openReads;
   private int writes;
@@ -60,6 +66,15 @@ final class KeyQueue<T extends KeyQueue.Member> {
     open--;
     openReads -= command.writes() ? 0 : 1;
     writes -= command.writes() ? 1 : 0;
+  }
+
+  void onRead(int method, boolean small) {
+    returnedLittle.merge(method, small, Boolean::logicalAnd);
+  }
+
+  /** Null until a read of that method has ended here. */
+  @Nullable Boolean hasReturnedLittle(int method) {
+    return returnedLittle.get(method);
   }
 
   /** Gives up those that wait. */

@@ -94,6 +94,9 @@ final class Session extends ChannelInboundHandlerAdapter
   private long heldResultBytes;
   private boolean flushDue;
 
+  /** The open reads in chains whose key has not shown how much they return, on all keys. */
+  private int untriedReads;
+
   /** Whether the client has ever sent a command while a call was unanswered. */
   private boolean pipelines;
 
@@ -168,7 +171,15 @@ final class Session extends ChannelInboundHandlerAdapter
     public boolean fitsInChain() {
       Signature method = Objects.requireNonNull(invocation).method();
       return catalog.takesChains()
-          && (method.write() || budget.expectedResultBytes(method) <= CHAINED_RESULT_BYTES);
+          && (method.write()
+              || (budget.expectedResultBytes(method) <= CHAINED_RESULT_BYTES
+                  && Objects.requireNonNullElse(
+                      keyReturnsLittle(), untriedReads < KeyQueue.MOST_OPEN_READS)));
+    }
+
+    @Nullable Boolean keyReturnsLittle() {
+      Catalog.Invocation call = Objects.requireNonNull(invocation);
+      return Objects.requireNonNull(queues.get(call.key())).hasReturnedLittle(call.method().id());
     }
 
     @Override
@@ -448,6 +459,8 @@ final class Session extends ChannelInboundHandlerAdapter
     Catalog.Invocation call = Objects.requireNonNull(exchange.invocation);
     exchange.called = true;
     exchange.calledNanos = cluster.environment().nanos();
+    boolean untried = chain != null && !exchange.writes() && exchange.keyReturnsLittle() == null;
+    untriedReads += untried ? 1 : 0;
     // Commands behind a chained read may have run by the time that it could run again.
     boolean repeatable = chain == null && !call.method().write();
     CompletableFuture<byte[]> answer =
@@ -456,6 +469,7 @@ final class Session extends ChannelInboundHandlerAdapter
             : cluster.callIn(chain, call.method(), call.command(), call.id());
     answer.whenComplete(
         (result, failure) -> {
+          untriedReads -= untried ? 1 : 0;
           try {
             onDone(exchange, repeatable, result, failure);
           } catch (RuntimeException bug) {
@@ -474,6 +488,10 @@ final class Session extends ChannelInboundHandlerAdapter
       return;
     }
     budget.onResult(call.method(), result.length);
+    KeyQueue<Exchange> queue = Objects.requireNonNull(queues.get(call.key()));
+    if (!exchange.writes()) {
+      queue.onRead(call.method().id(), result.length <= CHAINED_RESULT_BYTES);
+    }
     boolean known = call.method().knowsAllOf(result);
     boolean large = result.length > SMALL_RESULT_BYTES;
     boolean goesStraightOut = large && exchange.position == answered && takesReplies();
@@ -483,7 +501,7 @@ final class Session extends ChannelInboundHandlerAdapter
       flushSoon();
       return;
     }
-    Objects.requireNonNull(queues.get(call.key())).onDone(exchange);
+    queue.onDone(exchange);
     exchange.invocation = null;
     int freedBytes = Math.max(0, exchange.roomBytes - FINISHED_COMMAND_BYTES);
     exchange.roomBytes -= freedBytes;

@@ -38,6 +38,7 @@ public final class Channel<M> {
 
   private boolean sendsPieces;
   private boolean greeted;
+  private boolean dialAccepted;
   private boolean fromOutside;
 
   /** Hears from one channel. After {@link Channel#close} it hears nothing. */
@@ -175,6 +176,11 @@ public final class Channel<M> {
     return greeted && connection != null;
   }
 
+  /** Whether the other side accepted this dial, and so read on, even if this side then objected. */
+  public boolean wasAccepted() {
+    return dialAccepted;
+  }
+
   public void close() {
     flush();
     if (connection != null) {
@@ -286,6 +292,7 @@ public final class Channel<M> {
         end(Ending.REJECTED, String.valueOf(bad.getMessage()));
         return;
       }
+      dialAccepted = hello.refusal().isEmpty();
       Identity listener = Objects.requireNonNull(connection).identity();
       String objection = switchboard.objection(hello);
       if (objection.isEmpty()) {
