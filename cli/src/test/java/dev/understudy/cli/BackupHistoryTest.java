@@ -78,27 +78,20 @@ class BackupHistoryTest {
 
   @Test
   void anExportDoesNotGoOnInTheHistoryOfARecovery() throws Exception {
-    source.up().run("call", "append", userIn(0), "exported").exits(0);
-    source.run("call", "append", userIn(1), "lost").exits(0);
+    source.up().run("call", "append", OneNode.keyIn(0), "exported").exits(0);
+    source.run("call", "append", OneNode.keyIn(1), "lost").exits(0);
 
     String failure =
         Interruptions.exportOvertaken(
             scratch.resolve("transit"),
             () -> {
               loseAllAndRecover();
-              source.run("call", "append", userIn(1), "new").exits(0);
-              return source.run("call", "append", userIn(1), "newer").exits(0);
+              source.run("call", "append", OneNode.keyIn(1), "new").exits(0);
+              return source.run("call", "append", OneNode.keyIn(1), "newer").exits(0);
             },
             source.option());
 
     assertTrue(failure.contains("partition 1 has lost entries since this export began"), failure);
-  }
-
-  private static String userIn(int partition) {
-    return Stream.iterate("a", name -> name + "b")
-        .filter(name -> Partitioning.partitionOf(name, 2) == partition)
-        .findFirst()
-        .orElseThrow();
   }
 
   private void loseAllAndRecover() throws Exception {

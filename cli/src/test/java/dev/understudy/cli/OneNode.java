@@ -1,20 +1,36 @@
 package dev.understudy.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.understudy.protocol.Partitioning;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The smallest real cluster: a manager, a node and two partitions. */
 final class OneNode {
   final Path directory;
   private final Path scratch;
+  private final int nodes;
   private String address = "";
 
   OneNode(Path scratch, String name) {
+    this(scratch, name, 1);
+  }
+
+  /** With two nodes, each has one of the partitions. */
+  OneNode(Path scratch, String name, int nodes) {
+    this.nodes = nodes;
     this.scratch = scratch;
     directory = scratch.resolve(name);
+  }
+
+  static String keyIn(int partition) {
+    return Stream.iterate("a", name -> name + "b")
+        .filter(name -> Partitioning.partitionOf(name, 2) == partition)
+        .findFirst()
+        .orElseThrow();
   }
 
   OneNode up(Object... options) throws Exception {
@@ -24,7 +40,7 @@ final class OneNode {
 
   Run starting(Object... options) throws IOException {
     List<Object> all = new ArrayList<>(List.of("cluster", "up", "--dir", directory, "--small"));
-    all.addAll(List.of("--nodes=1", "--managers=1", "--replicas=1", "--partitions=2"));
+    all.addAll(List.of("--nodes=" + nodes, "--managers=1", "--replicas=1", "--partitions=2"));
     all.addAll(List.of(options));
     return Run.start(scratch, all.toArray());
   }

@@ -106,6 +106,22 @@ public final class Schemas {
     return null;
   }
 
+  /**
+   * What is needed to read all that a node writes. That takes its own codecs, though they may not
+   * be enabled yet.
+   */
+  public static byte[] writtenBy(byte[] nodeSchema, byte[] enabledSchema) {
+    if (enabledSchema.length == 0) {
+      return enabledSchema;
+    }
+    Schema on = Schema.decode(enabledSchema);
+    List<StoredType> own = Schema.decode(nodeSchema).codecs();
+    return !on.usesStore() || own == null
+        ? enabledSchema
+        : new Schema(on.name(), on.methods(), on.state(), on.settings(), on.versions(), own)
+            .encode();
+  }
+
   /** Those of one schema of which the other has no earlier or later version. */
   private static List<StoredType> unrelatedCodecs(Schema one, Schema other) {
     return codecsOf(one).stream()

@@ -36,6 +36,7 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
   private final String description;
   private final Supplier<byte[]> enabledSchema;
   private byte[] comparedSchema = {};
+  private byte[] writtenSchema = {};
   private boolean isAllEnabled;
 
   private LogCalls(
@@ -109,7 +110,7 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
         config == null || readIndex > log.lastIndex()
             ? new LogMessage.NotNow(trace.tag())
             : new LogMessage.Traced(
-                trace.tag(), trace.position().precedesEndOf(log, config), enabledSchema.get()));
+                trace.tag(), trace.position().precedesEndOf(log, config), writtenSchema()));
   }
 
   private void read(Channel<LogMessage> from, LogMessage.Ask ask, long readIndex) {
@@ -191,19 +192,25 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
     }
   }
 
-  /** A term ends with its primary's process, so it never runs more than that one's code has. */
-  private LogMessage found(
-      LogMessage.Ask ask, long committed, List<Entry> entries, List<Config.WrittenOff> writtenOff) {
+  private byte[] writtenSchema() {
     byte[] enabled = enabledSchema.get();
     if (!Arrays.equals(enabled, comparedSchema)) {
       comparedSchema = enabled;
+      writtenSchema = Schemas.writtenBy(ownSchema, enabled);
       isAllEnabled = Schemas.objection(enabled, ownSchema) == null;
     }
+    return writtenSchema;
+  }
+
+  /** A term ends with its primary's process, so it never runs more than that one's code has. */
+  private LogMessage found(
+      LogMessage.Ask ask, long committed, List<Entry> entries, List<Config.WrittenOff> writtenOff) {
+    byte[] schema = writtenSchema();
     Config config = replicas.configOf(ask.partition());
     long coveredTerm =
         isAllEnabled && config != null && config.primary().equals(logs.self()) ? config.term() : 0;
     return new LogMessage.Found(
-        ask.tag(), committed, Entries.of(entries), enabled, coveredTerm, writtenOff);
+        ask.tag(), committed, Entries.of(entries), schema, coveredTerm, writtenOff);
   }
 
   @Override

@@ -28,7 +28,7 @@ public sealed interface LogMessage {
   /**
    * The next entries, which need not reach the commit point.
    *
-   * @param schema the enabled one, which covers them
+   * @param schema the enabled one with the answering node's codecs, which covers them
    * @param coveredTerm the schema also covers all that will ever be logged through this term
    * @param writtenOff voters whose acknowledged writes are all covered by a primary's commit point
    */
@@ -68,7 +68,7 @@ public sealed interface LogMessage {
    * The answer to that.
    *
    * @param holds false also where writes were given up since, and the log no longer shows which
-   * @param schema the enabled one, which covers every entry so far
+   * @param schema as in {@link Found}, for every entry so far
    */
   record Traced(long tag, boolean holds, byte[] schema) implements LogMessage {
     @Override
