@@ -35,6 +35,7 @@ import dev.understudy.state.memory.MemoryEngine;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -91,6 +92,12 @@ class SlowCallTest implements Host.Events {
 
     @dev.understudy.api.Write
     long fill(@Key String key);
+
+    @dev.understudy.api.Write
+    long fillNextGroups(@Key String key);
+
+    @dev.understudy.api.Write
+    long clearGroups(@Key String key);
 
     @dev.understudy.api.Write
     long callsOfThisInstance(@Key String key);
@@ -173,6 +180,30 @@ class SlowCallTest implements Host.Events {
         litter = new byte[10_000];
       }
       return litter.length;
+    }
+
+    /** Gives 500 more groups 64 rows each, with 6 MB of keys. */
+    @Override
+    public long fillNextGroups(String key) {
+      long batch = add(key);
+      for (long group = 500 * (batch - 1); group < 500 * batch; group++) {
+        for (int row = 0; row < 64; row++) {
+          store.rows("g" + group).put(Arrays.copyOf(Rows.key(row), 200), new byte[0]);
+        }
+      }
+      return batch;
+    }
+
+    /** Returns how many rows are left in those groups. */
+    @Override
+    public long clearGroups(String key) {
+      long[] left = {0};
+      for (long group = 0; group < 1500; group++) {
+        Rows rows = store.rows("g" + group);
+        rows.deleteRange(Rows.key(0), Rows.key(64));
+        rows.ascend(Rows.key(0), Rows.key(64), (row, value) -> ++left[0] > 0);
+      }
+      return left[0];
     }
 
     @Override
@@ -292,6 +323,16 @@ class SlowCallTest implements Host.Events {
     start(disk, CallLimits.NO_TIME_LIMIT);
     assertDropped("used its store from another thread", write(0, "addOnTwoThreads"));
     assertEquals(1L, write(0, "add").join());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRowsOfShortRangesDoNotCountTowardsTheLimitOfChanges(boolean disk) {
+    start(disk, CallLimits.NO_TIME_LIMIT);
+    for (long batch = 1; batch <= 3; batch++) {
+      assertEquals(batch, write(0, "fillNextGroups").join());
+    }
+    assertEquals(0L, write(0, "clearGroups").join());
   }
 
   @Test

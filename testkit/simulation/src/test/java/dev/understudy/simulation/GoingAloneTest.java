@@ -188,6 +188,22 @@ class GoingAloneTest {
     }
   }
 
+  /** It is either used or done without. Its greetings take longer than a link's patience. */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 200, 250, 300, 350, 400, 450, 500, 600, 700, 800, 900, 1000, 1500})
+  void theOnlyOtherMachineRestartsBehindALongDelay(int millis) {
+    try (Story story = new Story(1)) {
+      story.stop(story.backups().get(0), Machine::kill);
+      story.client.append("on two disks");
+      int far = story.backups().get(0);
+      story.stop(far, Machine::kill);
+      story.start(far);
+      story.await(story.node(far)::isRunning);
+      story.node(far).degradeNetwork(0, ofMillis(millis));
+      assertEquals(2L, story.client.append("after"));
+    }
+  }
+
   /** More is offered than the link carries, so its ends complain of each other again and again. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})

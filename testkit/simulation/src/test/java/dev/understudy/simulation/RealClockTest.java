@@ -16,6 +16,8 @@ import java.util.Date;
 import java.util.GregorianCalendar;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -39,6 +41,25 @@ public class RealClockTest {
     @Override
     public long add(String name, int amount) {
       counts.put("day", Days.today(source));
+      return super.add(name, amount);
+    }
+  }
+
+  public static class Prefixed extends OwnServiceTest.HeapCounters {
+    private static final long PREFIX = UUID.randomUUID().getLeastSignificantBits();
+
+    @Override
+    public long add(String name, int amount) {
+      counts.put("prefix", PREFIX);
+      return super.add(name, amount);
+    }
+  }
+
+  /** The JVM draws the order of such a set when it starts. */
+  public static class Salted extends OwnServiceTest.HeapCounters {
+    @Override
+    public long add(String name, int amount) {
+      counts.put("first", Set.of(1L, 2L, 3L, 4L, 5L).iterator().next());
       return super.add(name, amount);
     }
   }
@@ -76,9 +97,13 @@ public class RealClockTest {
   }
 
   private static Result run(String source) {
+    return run(Daily.class, Map.of("source", source));
+  }
+
+  private static Result run(Class<?> service, Map<String, String> settings) {
     return new Simulation(
             Scenario.parse("[fleet]\nnodes = 3\n[workload]\nusers = 3\nrate = 20\nduration = '1s'"),
-            Subject.of(Daily.class, Map.of("source", source), null),
+            Subject.of(service, settings, null),
             1)
         .run();
   }
@@ -113,6 +138,17 @@ public class RealClockTest {
       withExceptions = AssertionError.class)
   void replicasDifferForAClockInALibrary() {
     assertEquals("divergence", run("library").firstRule());
+  }
+
+  @Test
+  void replicasDifferForARandomValueInAStaticField() {
+    assertEquals("divergence", run(Prefixed.class, Map.of()).firstRule());
+  }
+
+  @Test
+  @ExpectedToFail(value = "All emulated nodes share a JVM", withExceptions = AssertionError.class)
+  void replicasDifferForAnOrderThatEachJvmDraws() {
+    assertEquals("divergence", run(Salted.class, Map.of()).firstRule());
   }
 
   @Test

@@ -33,6 +33,10 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private final List<Runnable> beforeHeartbeat = new ArrayList<>();
   private List<Runnable> afterHeartbeat = new ArrayList<>();
   private @Nullable Channel<PeerMessage> channel;
+
+  /** An earlier dial, which goes on beside the next ones in case the path is only long. */
+  private @Nullable Channel<PeerMessage> overdue;
+
   private Member remote = Member.NOBODY;
   private Leases leases = new Leases();
   private Congestion congestion;
@@ -61,6 +65,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private long connectedAt;
   private long steadyAt;
   private long dialAt;
+  private long overdueAt;
   private long usedAt;
   private long gapForgottenAt;
   private long syncedAt;
@@ -239,6 +244,13 @@ public final class Link implements Channel.Handler<PeerMessage> {
 
   @Override
   public void onOpen(Channel<PeerMessage> opened, Hello hello) {
+    if (opened == overdue) {
+      overdue = null;
+      disconnect();
+      channel = opened;
+      connectedAt = links.clock.awakeNanos();
+    }
+    dropOverdue();
     if (hello.sender().node() != peer) {
       // Another node has the peer's address now, so the peer does not listen there.
       refused = true;
@@ -309,6 +321,10 @@ public final class Link implements Channel.Handler<PeerMessage> {
 
   @Override
   public void onClosed(Channel<PeerMessage> closed, Channel.Ending ending, String reason) {
+    if (closed == overdue) {
+      overdue = null;
+      return;
+    }
     refused = ending == Channel.Ending.REFUSED;
     disconnect();
   }
@@ -325,14 +341,23 @@ public final class Link implements Channel.Handler<PeerMessage> {
       heardAt = Math.max(heardAt, spokeAt);
     }
     if (users == 0 && awake - usedAt > 8 * timing.setbackNanos()) {
+      dropOverdue();
       disconnect();
       return false;
+    }
+    if (awake - overdueAt > Patience.NOISE_SETBACKS * timing.setbackNanos()) {
+      dropOverdue();
     }
     // TCP backs off on a silent connection, so a fresh one finds a healed network sooner.
     int setbacks = isCongested() ? Congestion.PATIENCE_SETBACKS : up ? 2 : 1;
     long patience = setbacks * timing.setbackNanos();
     if (channel != null && awake - Math.max(heardAt, connectedAt) > patience) {
       refused = false;
+      if (!up && overdue == null) {
+        overdue = channel;
+        overdueAt = awake;
+        channel = null;
+      }
       disconnect();
     }
     if (channel == null && users > 0 && awake >= dialAt) {
@@ -532,6 +557,13 @@ public final class Link implements Channel.Handler<PeerMessage> {
       connectedAt = links.clock.awakeNanos();
       channel =
           links.switchboard.connect(address, Hello.Purpose.REPLICATION, PeerMessage.CODEC, this);
+    }
+  }
+
+  private void dropOverdue() {
+    if (overdue != null) {
+      overdue.close();
+      overdue = null;
     }
   }
 

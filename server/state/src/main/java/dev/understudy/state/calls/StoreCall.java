@@ -27,6 +27,9 @@ final class StoreCall extends Invocation {
   /** Each deleted range slows the disk store's reads for a while, so short ones go row by row. */
   private static final int SHORT_RANGE_ROWS = 64;
 
+  /** Such rows do not count towards a call's limit, so they get some of a frame's spare room. */
+  private static final int MOST_SHORT_RANGE_BYTES = 1 << 20;
+
   private static final byte[] NOTHING = {};
 
   private final Runner runner;
@@ -34,6 +37,7 @@ final class StoreCall extends Invocation {
   private final Request request;
   private final @Nullable Changes changes;
   private long changedBytes;
+  private long shortRangeBytes;
   private long readBytes;
   private long chargedReadBytes;
   private long chargedChangeBytes;
@@ -208,9 +212,15 @@ final class StoreCall extends Invocation {
       group
           .latest()
           .ascend(from, to, (key, value) -> keys.add(key) && keys.size() <= SHORT_RANGE_ROWS);
-      if (keys.size() > SHORT_RANGE_ROWS) {
+      long rowByRowBytes = 0;
+      for (byte[] key : keys) {
+        rowByRowBytes += ROW_BYTES + key.length;
+      }
+      if (keys.size() > SHORT_RANGE_ROWS
+          || shortRangeBytes + rowByRowBytes > MOST_SHORT_RANGE_BYTES) {
         record(group, from.length + to.length).deleteRange(group.name, from, to);
       } else {
+        shortRangeBytes += rowByRowBytes;
         keys.forEach(key -> record(group, key.length).delete(group.name, key));
       }
     } catch (Error error) {
@@ -225,7 +235,7 @@ final class StoreCall extends Invocation {
   private Changes record(CallRows group, int bytes) {
     Changes made = changes();
     changedBytes += ROW_BYTES + bytes + (made.isIn(group.name) ? 0 : ROW_BYTES + group.name.length);
-    if (changedBytes > Effect.MAX_CHANGE_BYTES) {
+    if (changedBytes - shortRangeBytes > Effect.MAX_CHANGE_BYTES) {
       throw new Breach("changed over " + (Effect.MAX_CHANGE_BYTES >> 20) + " MiB of rows");
     }
     chargeChanges();

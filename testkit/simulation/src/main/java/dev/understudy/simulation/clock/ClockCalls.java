@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.Handle;
@@ -32,9 +33,17 @@ final class ClockCalls extends ClassVisitor {
           "java/time/Clock.systemDefaultZone()",
           "java/time/Clock.system" + ZONE);
 
+  /** A static field that takes its value from one of these differs between real processes. */
+  private static final Pattern UNSEEDED =
+      Pattern.compile(
+          "java/(lang/(Strict)?Math\\.random|util/UUID\\.randomUUID|util/(Splittable)?Random\\.<init>"
+              + "|util/concurrent/ThreadLocalRandom\\.current"
+              + "|util/random/RandomGenerator\\.getDefault)\\(\\)|java/security/SecureRandom\\..*");
+
   /** The internal names of the classes whose code this one may run. */
   final Set<String> used = new HashSet<>();
 
+  /** Whether it reads the real clock, or has randomness of its own. */
   boolean found;
 
   /** The method references that now name a bridge, in which the call can be turned. */
@@ -149,7 +158,7 @@ final class ClockCalls extends ClassVisitor {
     used.add(owner);
     String parameters = descriptor.substring(0, descriptor.indexOf(')') + 1);
     boolean replaced = REPLACED.contains(owner + "." + name + parameters);
-    found |= replaced;
+    found |= replaced || UNSEEDED.matcher(owner + "." + name + parameters).matches();
     return replaced ? SHIFTED : owner;
   }
 

@@ -44,7 +44,10 @@ public final class ShiftedCopy extends ClassLoader {
     home = address.replaceFirst("(/[^/]*){" + file.split("/", -1).length + "}$", "/");
   }
 
-  /** The service itself, unless it is a heap service whose code can read the real clock. */
+  /**
+   * The service itself, unless it is a heap service whose code can read the real clock, or draw
+   * random values of its own. The copy has its own static fields too.
+   */
   public static BoundService of(BoundService service) {
     Class<?> original = service.implementation();
     Class<?> copy = service.usesStore() ? original : COPIES.get(original);
