@@ -8,11 +8,8 @@
 | 4 | Disks take 0.8 s for a sync, and nodes restart: a start, a takeover and a backlog are too many syncs in a row. |
 | 1 | The only member has such a disk and restarts, and a former is appointed first in vain. |
 | 1 | [One loop of a slow machine](one-loop-of-a-slow-machine.md), which is fixed. |
-| 1 | A stand-in with such a disk, in a partition that was once recovered (964029449). |
+| 1 | A stand-in with such a disk, in a partition that was once recovered (964029449), which is [fixed](stand-in-waits-for-a-needless-flush.md). |
 
 **The largest kind is not fixed.** By these figures it is more than the links carry. [Fewer needless terms](full-links-move-roles.md) left it as it was: of four runs of each failing scenario, 68 failed before and 73 after.
 
-**The last kind.** A replica that begins anew in a recovered partition acknowledges nothing until its erasures are flushed. With five disk stores that take a checkpoint every 2 KB, that took 4 to over 7 s. The primary then drops it, and it erases its copy and begins again.
-Giving a learner eight of its own syncs, up to 7 s, saved that seed's partition. But 7 of 16 runs of the scenario failed with it as without, so it was taken out. Left to try: flush only the partition's own store, ahead of checkpoints.
-
-**Tests,** expected to fail: `OpenScenariosTest.aSlowStandInServesInTimeLongAfterARecovery`, and those of `SlowHardwareTest`.
+**Tests,** expected to fail: those of `SlowHardwareTest`.

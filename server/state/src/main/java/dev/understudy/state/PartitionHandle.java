@@ -233,19 +233,20 @@ final class PartitionHandle implements PartitionState {
   }
 
   @Override
-  public void finishErasing() {
+  public void finishErasing(Runnable then) {
     erasures++;
     node.engine.syncErasures(
         failure -> {
           if (failure == null) {
             erasures--;
+            then.run();
             node.onReady(partition);
           } else {
             node.env.schedule(
                 RETRY_NANOS,
                 () -> {
                   erasures--;
-                  finishErasing();
+                  finishErasing(then);
                 });
           }
         });

@@ -117,8 +117,8 @@ public interface PartitionState {
    */
   void recover();
 
-  /** Sees to it that whatever has been given up so far leaves the disk for good. */
-  void finishErasing();
+  /** Sees to it that whatever has been given up so far leaves the disk for good, and calls back. */
+  void finishErasing(Runnable then);
 
   /** Whether that is under way. Until it is done, a crash could bring back a longer history. */
   boolean isErasing();

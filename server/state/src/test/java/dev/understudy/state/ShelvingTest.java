@@ -63,7 +63,7 @@ class ShelvingTest {
       if (!state.exists()) {
         givenUp++;
         state.recover();
-        state.finishErasing();
+        state.finishErasing(() -> {});
         rig.world.await(() -> !state.isErasing(), Duration.ofSeconds(1));
         rig.log.partition(0).append(new Entry(2, OLD_END + 1, 0, 0, null));
         rig.world.await(() -> rig.log.partition(0).durableIndex() > OLD_END, StateRig.LIMIT);

@@ -43,9 +43,6 @@ class OpenScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "its first ack waits for its stores' flushes, behind their checkpoints",
-      withExceptions = AssertionError.class)
   void aSlowStandInServesInTimeLongAfterARecovery() throws IOException {
     for (long seed = 1; seed <= 24; seed++) {
       assertHolds("slow-stand-in-after-a-recovery", seed);

@@ -409,8 +409,8 @@ final class Replica {
    * other one, however long ago it was erased, and the log would be reset to fit that.
    */
   private void finishErasing() {
-    if (predatesRecovery()) {
-      state.finishErasing();
+    if (predatesRecovery() && node.heldHistories.mayHoldAnEarlierOne(config)) {
+      state.finishErasing(() -> {});
     }
   }
 

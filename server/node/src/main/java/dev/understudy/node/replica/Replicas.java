@@ -63,6 +63,7 @@ public final class Replicas implements Links.Listener {
   final Warmer warmer = new Warmer();
   final Appends appends;
   final CatchUps catchUps;
+  final HeldHistories heldHistories;
   final Stops stops = new Stops(this);
   final KeptTails keptTails = new KeptTails(this);
 
@@ -114,6 +115,7 @@ public final class Replicas implements Links.Listener {
     this.bootNanos = bootNanos;
     this.registeredVersion = registeredVersion;
     this.onRouteChanged = onRouteChanged;
+    this.heldHistories = new HeldHistories(parts);
     this.catchUps = new CatchUps(parts.env());
     this.appends = new Appends(parts.env(), warmer);
     this.links = new Links(parts, this);
@@ -270,6 +272,7 @@ public final class Replicas implements Links.Listener {
         parts.log().remove(partition);
       }
     }
+    heldHistories.onCreating(config);
     Replica replica = new Replica(this, config);
     byPartition.put(partition, replica);
     replica.start();
@@ -285,6 +288,7 @@ public final class Replicas implements Links.Listener {
     if (isNewerThan(config)) {
       alarm(partition, "is kept, because its log is newer than what the managers know");
     } else if (!diverged.contains(partition)) {
+      heldHistories.onDeleting(config);
       parts.state().remove(partition);
       parts.log().remove(partition);
     }

@@ -50,7 +50,7 @@ class CallsTest {
   CallsTest() {
     Environment plain = node.start();
     Environment env = replacing(Environment.class, plain, "network", none -> new Watched(plain));
-    NodeLog emptyLog = replacing(NodeLog.class, null, "witnessed", none -> List.of());
+    NodeLog emptyLog = replacing(NodeLog.class, null, "partitions", none -> List.of());
     NodeParts parts =
         new NodeParts(
             env,
@@ -58,7 +58,7 @@ class CallsTest {
             new NodeClock(env),
             new Switchboard(env, 0, Member.NOBODY),
             replacing(NodeLog.class, emptyLog, "self", none -> Member.NOBODY),
-            replacing(NodeState.class, null, "", none -> null),
+            replacing(NodeState.class, null, "partitions", none -> List.of()),
             replacing(Managers.class, null, "", none -> null),
             Observer.NONE);
     new Calls(
