@@ -10,6 +10,8 @@
 
 A method reference such as `LocalDate::now` or `Date::new` escaped at first. It now names a bridge method, whose call is turned like any other.
 
-**Left.** Calls inside libraries or the JDK still see the true time. Loading every library twice would break those with native code.
+Libraries are loaded again too (`Homes`), unless the code that the service reaches there is native or finds classes by name, or such a library uses them.
 
-**Test.** `RealClockTest`, in which the case of a library is expected to fail.
+**Left.** Calls inside the JDK and those libraries still see the true time. A second copy of them would fail right services.
+
+**Test.** `RealClockTest`, in which the case of the JDK is expected to fail.

@@ -8,4 +8,6 @@
 
 **Fix.** `ReloadingService`, through which a node runs the classes on `--classpath`, clears it after each write, read, save and load. Before a call it would swallow the interrupt with which that call is dropped.
 
-**Test.** `ReloadingServiceTest.aCallsInterruptDoesNotReachTheNext`.
+A tester of the test kit then found that the emulator and the model kept the flag, and so failed a service that nodes run well. They clear it in `HostedMachine`.
+
+**Tests.** `ReloadingServiceTest.aCallsInterruptDoesNotReachTheNext` and `InterruptTest`.

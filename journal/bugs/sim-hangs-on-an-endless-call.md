@@ -4,8 +4,10 @@
 
 **Cause.** The emulator runs a call within one emulated instant, so its time limit never passes.
 
-**Still open, and not tried.** It needs a watch in real time that ends the run and names the method and seed. `jstack` shows the method meanwhile.
+**Fix.** A run of a user's service has a thread of its own, and the caller's thread watches the calls in real time (`CallWatch`). It fails the run with the method and its frames. That thread cannot be got back, so the failure is not shrunk and an exploration ends.
+
+**Cost.** This one verdict depends on the machine, so the limit is at least 5 s, and is off under a debugger.
 
 The same tester saw the check of a right to-do list take 8 minutes, as with 6434e623. That was not traced.
 
-**Test.** `EndlessCallTest` is expected to fail.
+**Test.** `EndlessCallTest`.

@@ -20,7 +20,6 @@
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-node</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-manager</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-workload</artifactId></dependency>
-    <dependency><groupId>org.ow2.asm</groupId><artifactId>asm</artifactId></dependency>
     <dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter-api</artifactId><scope>provided</scope></dependency>
   </dependencies>
 </project>

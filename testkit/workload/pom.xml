@@ -14,6 +14,7 @@
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-client</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-inbox</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-settings</artifactId></dependency>
+    <dependency><groupId>org.ow2.asm</groupId><artifactId>asm</artifactId></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-emulator</artifactId><scope>test</scope></dependency>
   </dependencies>

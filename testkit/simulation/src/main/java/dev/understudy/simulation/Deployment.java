@@ -13,8 +13,9 @@ import dev.understudy.service.StateMachine;
 import dev.understudy.service.Versions;
 import dev.understudy.service.WrappedService;
 import dev.understudy.simulation.check.SameEffects;
-import dev.understudy.simulation.clock.ShiftedCopy;
+import dev.understudy.workload.check.HostedMachine;
 import dev.understudy.workload.check.Reruns;
+import dev.understudy.workload.clock.ShiftedCopy;
 import dev.understudy.workload.history.Request;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Scenario;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class Deployment implements Reruns {
   private final List<BoundService> versions = new ArrayList<>();
   private final @Nullable SameEffects effects;
+  private final CallWatch calls;
 
   /** For each loop of a node by name, the true time from which it starts with the new version. */
   private final Map<String, Long> upgradeNanos = new HashMap<>();
@@ -43,7 +45,8 @@ final class Deployment implements Reruns {
 
   private record Applied(long term, Inputs inputs) {}
 
-  Deployment(BoundService service, @Nullable SameEffects effects) {
+  Deployment(BoundService service, @Nullable SameEffects effects, CallWatch calls) {
+    this.calls = calls;
     versions.add(service);
     this.effects = effects;
   }
@@ -132,10 +135,16 @@ final class Deployment implements Reruns {
     return effects != null;
   }
 
+  @Override
+  public CallWatch watcher() {
+    return calls;
+  }
+
   private StateMachine recorded(int version, Store store, Machine machine) {
     BoundService service = versions.get(version);
-    return new ForwardingMachine(
-        (hasOtherClock(machine) ? ShiftedCopy.of(service) : service).open(store)) {
+    BoundService code =
+        hasOtherClock(machine) && !service.usesStore() ? ShiftedCopy.of(service) : service;
+    return new ForwardingMachine(new HostedMachine(code.open(store), calls)) {
       @Override
       public byte[] write(byte[] command, long wallMillis, long seed) {
         bySeed.putIfAbsent(seed, new Inputs(wallMillis, seed, version));

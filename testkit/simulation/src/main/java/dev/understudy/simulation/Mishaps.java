@@ -107,8 +107,12 @@ final class Mishaps implements Monitor {
 
   /** On one line, with the first few frames. */
   static String describe(Throwable thrown) {
-    StringBuilder text = new StringBuilder(thrown.toString());
-    Arrays.stream(thrown.getStackTrace())
+    return thrown + describe(thrown.getStackTrace());
+  }
+
+  static String describe(StackTraceElement[] frames) {
+    StringBuilder text = new StringBuilder();
+    Arrays.stream(frames)
         .filter(frame -> frame.getModuleName() == null)
         .limit(STACK_FRAMES)
         .forEach(

@@ -18,6 +18,9 @@ public record Result(
   public static final String EXCUSED_LOSS =
       "a write was lost with every disk that had acknowledged it";
 
+  /** The rule of a run that was given up. Its thread may still be running. */
+  public static final String ENDLESS_CALL = "endless call";
+
   /** The coverage counts the runs with a key for which the search for an order gave up. */
   public static final String UNDECIDED = "the history of some key was left undecided";
 

@@ -98,6 +98,15 @@ final class Run implements Injector.Listener {
   }
 
   Result toEnd() throws IOException {
+    return options.subject.isInbox()
+        ? runAndReport()
+        : watch
+            .deployment
+            .watcher()
+            .await(this::runAndReport, endless -> brokenOff(Result.ENDLESS_CALL, endless));
+  }
+
+  private Result runAndReport() throws IOException {
     boolean finished = start() && drive();
     Report report =
         load.report(key -> !watch.checkers.hasExcusedLoss(partitionOf(key))).with(meter.counts());
@@ -173,7 +182,11 @@ final class Run implements Injector.Listener {
 
   /** The result of a run that threw outside any process, as in a checker. */
   Result brokenOffBy(Throwable thrown) {
-    Violation violation = new Violation(world.nanos(), "exception", -1, Mishaps.describe(thrown));
+    return brokenOff("exception", Mishaps.describe(thrown));
+  }
+
+  private Result brokenOff(String rule, String text) {
+    Violation violation = new Violation(world.nanos(), rule, -1, text);
     Report report =
         Report.of(new Measurements(), scenario.workload().durationNanos(), Map.of(), false)
             .withViolations(List.of(violation.toString()));
@@ -267,7 +280,8 @@ final class Run implements Injector.Listener {
       reportedAt = System.nanoTime();
       tell(meter.progress());
     }
-    return watch.checkers.hasExcusedLoss()
+    return watch.deployment.watcher().hasGivenUp()
+        || watch.checkers.hasExcusedLoss()
         || !watch.verdicts.isClean()
         || (options.trace != null && options.trace.stop() != null);
   }

@@ -12,6 +12,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
+import dev.understudy.settings.Tuning;
 import dev.understudy.simulation.check.ArchiveCheck;
 import dev.understudy.simulation.check.Checkers;
 import dev.understudy.simulation.check.Rules;
@@ -89,7 +90,7 @@ final class Watch {
             ? new ArchiveCheck(fleet.partitions(), checkers, verdicts)
             : null;
     deployment =
-        new Deployment(service, checkEffects ? new SameEffects(this::describe, verdicts) : null);
+        new Deployment(service, checkEffects ? new SameEffects(this::describe, verdicts) : null, new CallWatch(service, Tuning.state(scenario.settings()).calls().timeNanos()));
   }
 
   Service service(Machine machine) {

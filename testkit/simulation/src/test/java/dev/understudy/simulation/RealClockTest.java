@@ -21,6 +21,8 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +81,7 @@ public class RealClockTest {
         case "function" -> years.apply(ZoneOffset.UTC).getValue();
         case "calendars" -> calendars.get().get(Calendar.YEAR);
         case "library" -> ReportEntry.from("any", "thing").getTimestamp().getYear();
+        case "jdk" -> new LogRecord(Level.INFO, "").getMillis() / DAY_MILLIS;
         case "millis" -> System.currentTimeMillis() / DAY_MILLIS;
         case "nanos" -> System.nanoTime() / 1_000_000 / DAY_MILLIS;
         case "reference" -> reference.getAsLong() / DAY_MILLIS;
@@ -126,7 +129,8 @@ public class RealClockTest {
         "function",
         "calendars",
         "gregorian",
-        "gregorians"
+        "gregorians",
+        "library"
       })
   void replicasDiffer(String source) {
     assertEquals("divergence", run(source).firstRule());
@@ -134,10 +138,10 @@ public class RealClockTest {
 
   @Test
   @ExpectedToFail(
-      value = "Only the service's own jar is loaded again",
+      value = "The JDK cannot be loaded again",
       withExceptions = AssertionError.class)
-  void replicasDifferForAClockInALibrary() {
-    assertEquals("divergence", run("library").firstRule());
+  void replicasDifferForAClockInTheJdk() {
+    assertEquals("divergence", run("jdk").firstRule());
   }
 
   @Test

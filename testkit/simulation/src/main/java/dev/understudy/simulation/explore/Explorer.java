@@ -155,6 +155,10 @@ public final class Explorer {
 
   /** Shrinks a scenario that failed with that seed and result. */
   public Failure shrunk(Scenario scenario, long seed, Result result) {
+    if (result.firstRule().equals(Result.ENDLESS_CALL)) {
+      // Each attempt would wait as long, and leave another thread behind.
+      return Failure.asDrawn(scenario, seed, result);
+    }
     Shrinker shrinker = new Shrinker(this::run, new Shrinker.Attempt(scenario, seed), result);
     shrinker.shrink();
     Shrinker.Attempt best = shrinker.best();
@@ -177,6 +181,7 @@ public final class Explorer {
     private final long last;
     private long next;
     private long done;
+    private boolean hasLostAThread;
     private long reportedAt = System.nanoTime();
 
     Search(long first, long last) {
@@ -197,11 +202,12 @@ public final class Explorer {
     }
 
     private synchronized @Nullable Long take() {
-      return next > last || failed.size() >= maxFailures ? null : next++;
+      return next > last || failed.size() >= maxFailures || hasLostAThread ? null : next++;
     }
 
     private synchronized void onResult(long seed, Result result) {
       done++;
+      hasLostAThread |= result.firstRule().equals(Result.ENDLESS_CALL);
       coverage.addAll(result.coverage());
       if (!result.report().ok()) {
         failed.put(seed, result);

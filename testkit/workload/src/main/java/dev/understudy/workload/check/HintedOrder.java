@@ -23,7 +23,7 @@ final class HintedOrder {
 
   static List<Request> narrow(List<Request> requests, Hints hints, Reruns reruns) {
     BoundService service = reruns.versions().get(0);
-    StateMachine model = service.open(new ModelStore());
+    StateMachine model = new HostedMachine(service.open(new ModelStore()), reruns.watcher());
     List<Request> narrowed = new ArrayList<>(requests.stream().map(hints::narrow).toList());
     narrowed.sort(Comparator.comparingLong(Request::startNanos));
     for (int i = 0; i < narrowed.size(); i++) {

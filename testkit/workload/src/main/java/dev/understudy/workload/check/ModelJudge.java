@@ -5,6 +5,7 @@ import dev.understudy.client.Outcome;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Signature;
 import dev.understudy.service.StateMachine;
+import dev.understudy.workload.clock.ShiftedCopy;
 import dev.understudy.workload.history.Request;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -18,6 +19,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ModelJudge implements Judge {
   private static final long SPARE_WORK = 1_000_000;
+
+  /** A coin that the service tosses may fall the same way twice. */
+  private static final int REPEATS = 16;
 
   /** Where the true ones are not known. They explain any service that does not use them. */
   static final Reruns.Inputs GUESSED_INPUTS = new Reruns.Inputs(0, 0, 0);
@@ -104,18 +110,63 @@ final class ModelJudge implements Judge {
             answered.stream().mapToLong(step -> step.request.endNanos()).toArray());
     Trial trial = new Trial(answered, unanswered);
     Run empty = new Run(trial, new Placed(timeline), new ModelStore());
-    empty.settle(service.open(empty.store), 0);
+    empty.settle(hosted(service.open(empty.store)), 0);
     OrderSearch<Run> search = new OrderSearch<>(empty, SPARE_WORK + 100L * requests.size());
     Finding finding =
         Finding.of(search.run(), () -> answered.get(search.furthest().placed.mostUrgent()).request);
     if (finding != null && trial.usedContext && !reruns.isComplete()) {
-      return new Finding(
-          finding.key(),
-          false,
-          "undecided: this answer may depend on a write's time or randomness, which only the emulator can give to the model",
-          finding.requests());
+      return undecided(
+          finding, "a write's time or randomness, which only the emulator can give to the model");
+    } else if (finding != null && finding.certain() && varies(trial)) {
+      return undecided(
+          finding,
+          "the system's time or the service's own randomness, since the same calls come out differently when they run again. Take the given Clock or RandomGenerator, or return false from isOwnModel()");
     }
     return finding;
+  }
+
+  private static Finding undecided(Finding finding, String cause) {
+    return new Finding(
+        finding.key(), false, "undecided: this answer may depend on " + cause, finding.requests());
+  }
+
+  private StateMachine hosted(StateMachine machine) {
+    return new HostedMachine(machine, reruns.watcher());
+  }
+
+  /** Whether those calls, in one order, give other results or rows at another real time. */
+  private boolean varies(Trial trial) {
+    BoundService shifted;
+    try {
+      shifted = ShiftedCopy.of(service);
+    } catch (LinkageError ofNativeCode) {
+      return false;
+    }
+    if (shifted.equals(service)) {
+      return false;
+    }
+    List<Step> steps =
+        Stream.concat(trial.answered.stream(), trial.unanswered.stream())
+            .sorted(Comparator.comparingLong(step -> step.request.startNanos()))
+            .toList();
+    long first = digestOfRun(service, steps);
+    return IntStream.range(0, REPEATS).anyMatch(any -> digestOfRun(shifted, steps) != first);
+  }
+
+  private long digestOfRun(BoundService code, List<Step> steps) {
+    ModelStore store = new ModelStore();
+    StateMachine machine = hosted(code.open(store));
+    long digest = 0;
+    for (Step step : steps) {
+      byte[] result =
+          unlessDropped(
+              () ->
+                  step.method.write()
+                      ? machine.write(step.command, 0, 0)
+                      : machine.read(step.command));
+      digest = ModelStore.hash(digest + store.hash(), result == null ? new byte[0] : result);
+    }
+    return digest;
   }
 
   /** What all the orders that are tried for one key share. */
@@ -213,7 +264,7 @@ final class ModelJudge implements Judge {
     }
 
     private StateMachine open(int wanted) {
-      StateMachine machine = versions.get(wanted).open(store, () -> trial.usedContext = true);
+      StateMachine machine = hosted(versions.get(wanted).open(store, () -> trial.usedContext = true));
       try {
         machine.load(new DataInputStream(new ByteArrayInputStream(heap)));
       } catch (IOException impossible) {

@@ -26,6 +26,11 @@ public interface Reruns {
   /** Whether the inputs of every write that took effect are known. */
   boolean isComplete();
 
+  /** It hears of the model's calls. */
+  default HostedMachine.Watcher watcher() {
+    return HostedMachine.Watcher.NONE;
+  }
+
   /** For a history of a real cluster, of which nothing more is known. */
   static Reruns unknown(BoundService service) {
     return new Reruns() {

@@ -24,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A history in JSON Lines: one line for each request. */
@@ -40,6 +41,10 @@ public final class HistoryFile {
               DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
           .build();
+
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+  private static final Pattern SURROGATE_OR_BACKSLASH =
+      Pattern.compile("\\\\(?:u([dD][89a-fA-F]\\p{XDigit}{2})|\\\\)");
 
   private HistoryFile() {}
 
@@ -118,13 +123,23 @@ public final class HistoryFile {
 
   private static JsonNode tree(byte[] line) {
     try {
-      return JSON.readTree(line);
+      String text = new String(line, StandardCharsets.UTF_8);
+      return JSON.readTree(withBareSurrogates(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text));
     } catch (JsonProcessingException bad) {
       throw new IllegalArgumentException(
           "this is not one JSON object: " + bad.getOriginalMessage(), bad);
-    } catch (IOException bad) {
-      throw new IllegalArgumentException("this is not JSON: " + bad.getMessage(), bad);
     }
+  }
+
+  /** The parser takes half a pair in a name only if it is not escaped. */
+  private static String withBareSurrogates(String line) {
+    return SURROGATE_OR_BACKSLASH
+        .matcher(line)
+        .replaceAll(
+            found ->
+                found.group(1) == null
+                    ? "$0"
+                    : Character.toString(Integer.parseInt(found.group(1), 16)));
   }
 
   private static Request request(JsonNode line) {

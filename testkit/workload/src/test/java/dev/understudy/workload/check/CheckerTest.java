@@ -134,9 +134,6 @@ class CheckerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the model cannot see that a write has read the system's clock",
-      withExceptions = AssertionError.class)
   void theSystemsTimeInARowIsNotBlamedOnTheCluster() throws IOException {
     Verdict verdict =
         check(
@@ -145,6 +142,14 @@ class CheckerTest {
             line("a", "add", "1", 0, 10, "'ok'"),
             line("b", "get", "", 20, 30, "'ok', 'result': 1700000000000"));
     assertFalse(verdict.findings().stream().anyMatch(Finding::certain));
+    assertTrue(verdict.findings().get(0).message().contains("the system's time"));
+  }
+
+  @Test
+  void aKeyOfThatServiceWhoseCallsNeverTookTheTimeIsStillJudged() throws IOException {
+    Verdict verdict =
+        check(SystemStamps.class, NONE, line("b", "get", "", 20, 30, "'ok', 'result': 7"));
+    assertTrue(verdict.findings().get(0).certain());
   }
 
   public record Figures(double mean, List<Float> ends, String note) {}

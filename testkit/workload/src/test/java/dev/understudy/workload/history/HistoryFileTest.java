@@ -28,4 +28,17 @@ class HistoryFileTest {
     assertEquals(Outcome.OK, read.get(0).outcome());
     assertEquals(Map.of(key, 1L), read.get(0).result());
   }
+
+  @Test
+  void aKeyOfAMapMayHoldHalfASurrogatePair(@TempDir Path folder) throws IOException {
+    String line =
+        """
+        {"client":0,"id":"a","op":"get","key":"u","args":[],"start_ns":1,"end_ns":2,"outcome":"ok","result":{"a\\uD83D":1,"\\\\uD83D":2}}
+        """;
+    List<Request> read = new ArrayList<>();
+
+    HistoryFile.read(Files.writeString(folder.resolve("history.jsonl"), line), read::add);
+
+    assertEquals(Map.of("a\ud83d", 1L, "\\uD83D", 2L), read.get(0).result());
+  }
 }

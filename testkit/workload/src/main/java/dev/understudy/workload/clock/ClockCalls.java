@@ -1,4 +1,4 @@
-package dev.understudy.simulation.clock;
+package dev.understudy.workload.clock;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -40,11 +40,19 @@ final class ClockCalls extends ClassVisitor {
               + "|util/concurrent/ThreadLocalRandom\\.current"
               + "|util/random/RandomGenerator\\.getDefault)\\(\\)|java/security/SecureRandom\\..*");
 
+  private static final Pattern BOUND =
+      Pattern.compile(
+          "java/lang/(System|Runtime)\\.load.*|java/util/ServiceLoader\\..*|java/lang/management/.*"
+              + "|java/lang/(Class\\.forName|ClassLoader\\.loadClass|Thread\\.getContextClassLoader).*");
+
   /** The internal names of the classes whose code this one may run. */
   final Set<String> used = new HashSet<>();
 
   /** Whether it reads the real clock, or has randomness of its own. */
-  boolean found;
+  boolean mayVary;
+
+  /** Whether it has native code, or finds classes by name. */
+  boolean isBoundToLoader;
 
   /** The method references that now name a bridge, in which the call can be turned. */
   private final List<Handle> bridged = new ArrayList<>();
@@ -82,6 +90,7 @@ final class ClockCalls extends ClassVisitor {
       String descriptor,
       @Nullable String signature,
       String @Nullable [] exceptions) {
+    isBoundToLoader |= (access & Opcodes.ACC_NATIVE) != 0;
     return new Calls(super.visitMethod(access, name, descriptor, signature, exceptions));
   }
 
@@ -157,8 +166,10 @@ final class ClockCalls extends ClassVisitor {
   private String ownerFor(String owner, String name, String descriptor) {
     used.add(owner);
     String parameters = descriptor.substring(0, descriptor.indexOf(')') + 1);
-    boolean replaced = REPLACED.contains(owner + "." + name + parameters);
-    found |= replaced || UNSEEDED.matcher(owner + "." + name + parameters).matches();
+    String method = owner + "." + name + parameters;
+    boolean replaced = REPLACED.contains(method);
+    mayVary |= replaced || UNSEEDED.matcher(method).matches();
+    isBoundToLoader |= BOUND.matcher(method).matches();
     return replaced ? SHIFTED : owner;
   }
 
@@ -215,7 +226,7 @@ final class ClockCalls extends ClassVisitor {
     }
 
     private void callShifted(String name, String descriptor) {
-      found = true;
+      mayVary = true;
       super.visitMethodInsn(Opcodes.INVOKESTATIC, SHIFTED, name, descriptor, false);
     }
   }

@@ -1,4 +1,4 @@
-package dev.understudy.simulation.clock;
+package dev.understudy.workload.clock;
 
 import java.time.Clock;
 import java.time.Duration;

@@ -1,0 +1,73 @@
+package dev.understudy.workload.check;
+
+import dev.understudy.service.ForwardingMachine;
+import dev.understudy.service.StateMachine;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a service's code as a node does, where no call meets the interrupt flag of an earlier one. */
+public final class HostedMachine extends ForwardingMachine {
+  private final Watcher watcher;
+
+  /** It hears of each call on the thread that makes it. */
+  public interface Watcher {
+    Watcher NONE = new Watcher() {};
+
+    /** The command is null for a save or a load. */
+    default void onBegun(byte @Nullable [] command) {}
+
+    default void onEnded() {}
+  }
+
+  public HostedMachine(StateMachine machine, Watcher watcher) {
+    super(machine);
+    this.watcher = watcher;
+  }
+
+  @Override
+  public byte[] write(byte[] command, long wallMillis, long seed) {
+    watcher.onBegun(command);
+    try {
+      return super.write(command, wallMillis, seed);
+    } finally {
+      end();
+    }
+  }
+
+  @Override
+  public byte[] read(byte[] command) {
+    watcher.onBegun(command);
+    try {
+      return super.read(command);
+    } finally {
+      end();
+    }
+  }
+
+  @Override
+  public void save(DataOutput out) throws IOException {
+    watcher.onBegun(null);
+    try {
+      super.save(out);
+    } finally {
+      end();
+    }
+  }
+
+  @Override
+  public void load(DataInput in) throws IOException {
+    watcher.onBegun(null);
+    try {
+      super.load(in);
+    } finally {
+      end();
+    }
+  }
+
+  private void end() {
+    watcher.onEnded();
+    var unused = Thread.interrupted();
+  }
+}
