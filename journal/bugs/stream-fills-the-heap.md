@@ -12,6 +12,8 @@
 
 **Cost.** One more stage in such streams. It was not measured.
 
-**Not covered.** Other loops of the JDK, such as a copy of `nCopies` or `Pattern.split`, and the part of a parallel stream that runs on other threads. A node whose heap they fill still leaves and names the call.
+`nCopies` also makes much of nothing. A linked list or queue of it is refused before it is begun if it would take a quarter of the heap, as an array is (`aLinkedCopyOfTooManyCopiesIsNotBegun`).
+
+**Not covered.** Other loops of the JDK, such as `Pattern.split`, and the part of a parallel stream that runs on other threads. A node whose heap they fill still leaves and names the call.
 
 **Tests.** `LeashedLoaderTest.aDroppedCallEndsInAStreamOrASplitThatRunsNoneOfItsCode`. `aDroppedCallEndsInAnyLoopOfTheJdk` is expected to fail.

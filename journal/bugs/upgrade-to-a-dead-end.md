@@ -8,4 +8,8 @@
 
 **Fix.** On a primary that exception fails the change, so the partition stays on the old version, with an alarm. A change that a check has covered replays as it ran.
 
-**Test.** `HeapMendingTest.aVersionThatCouldNotBeLeftIsNotUsed`.
+**A `load` that never returned** was found by the same tester. It hung the partition for good, with a green status, also after going back to the old jar. A change of version had no limit. Until a check covers it, it now has four times `call_time`, and once more for each MiB.
+
+**Cost.** A slower migration needs a higher `call_time`. Each new primary tries the bad version again, until another is rolled out.
+
+**Tests.** `HeapMendingTest.aVersionThatCouldNotBeLeftIsNotUsed` and `SlowCallTest.aChangeOfVersionWhoseLoadNeverReturnsFails`.

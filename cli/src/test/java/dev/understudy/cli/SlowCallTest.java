@@ -22,14 +22,18 @@ import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.Service;
 import dev.understudy.service.Services;
 import dev.understudy.service.TypedMethod;
+import dev.understudy.service.Versions;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.calls.CallLimits;
 import dev.understudy.state.disk.DiskEngine;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.heap.Note;
+import dev.understudy.state.heap.Stop;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.memory.MemoryEngine;
 import java.lang.reflect.Proxy;
@@ -417,6 +421,50 @@ class SlowCallTest implements Host.Events {
     assertDropped("keeps running out of time", fourth.thenApply(sleep::decode));
   }
 
+  public static final class NeverLoaded implements Sleeping, HeapState<Long> {
+    @Override
+    public long sleep(String key) {
+      return 0;
+    }
+
+    @Override
+    public Long save() {
+      return 0L;
+    }
+
+    @Override
+    public void load(Long state) {
+      while (!Thread.currentThread().isInterrupted()) {
+        LockSupport.park();
+      }
+    }
+  }
+
+  @Test
+  void aChangeOfVersionWhoseLoadNeverReturnsFails() {
+    BoundService next = Services.bind(NeverLoaded.class);
+    start(
+        new Versions(List.of(1L, 2L), 2, name -> next, () -> {}),
+        false,
+        new CallLimits(100_000_000, 1 << 20, 64 << 20));
+    LiveState partition = partitions.get(0);
+    CompletableFuture<Stop> stop = new CompletableFuture<>();
+
+    env.execute(
+        () -> {
+          for (long index = 1; index <= 2; index++) {
+            Entry use = new Note.Use(index, index).addTo(new Entry(1, index, 0, 0, null));
+            partition.apply(use, null);
+          }
+          // It waits behind the change, and is refused once that has failed.
+          partition.read(
+              next.contract().method("sleep").encode("k"),
+              (status, result) -> stop.complete(partition.rerun().stop()));
+        });
+
+    assertTrue(stop.join().describe().contains("ran for over 400 ms"), stop.join().describe());
+  }
+
   private static void assertDropped(String cause, CompletableFuture<Object> call) {
     ServiceException thrown =
         (ServiceException) assertThrows(RuntimeException.class, call::join).getCause();
@@ -424,6 +472,10 @@ class SlowCallTest implements Host.Events {
   }
 
   private void start(boolean disk, CallLimits limits) {
+    start(service, disk, limits);
+  }
+
+  private void start(Service hosted, boolean disk, CallLimits limits) {
     env =
         RealEnvironment.start(
             RuntimeOptions.server(
@@ -439,7 +491,7 @@ class SlowCallTest implements Host.Events {
                         ? heapShare
                         : method.invoke(env, arguments));
     Host host =
-        new Host(gauged, service, StateSettings.DEFAULTS.withCalls(limits), Observer.NONE, this);
+        new Host(gauged, hosted, StateSettings.DEFAULTS.withCalls(limits), Observer.NONE, this);
     CompletableFuture<List<LiveState>> opened = new CompletableFuture<>();
     env.execute(
         () -> {

@@ -4,6 +4,15 @@ import dev.understudy.env.LeftThread;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Method;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedList;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -17,6 +26,17 @@ public final class Leash extends Thread implements LeftThread {
 
   /** The parts of a shorter one cannot fill the heap. */
   private static final int LONG_TEXT_CHARS = 1 << 16;
+
+  private static final int NODE_BYTES = 24;
+  private static final Class<?> COPIES = Collections.nCopies(0, "").getClass();
+  private static final Set<Class<?>> LINKED =
+      Set.of(
+          LinkedList.class,
+          ConcurrentLinkedQueue.class,
+          ConcurrentLinkedDeque.class,
+          LinkedBlockingQueue.class,
+          LinkedBlockingDeque.class,
+          LinkedTransferQueue.class);
 
   private final Object lock = new Object();
   private volatile boolean pulled;
@@ -74,6 +94,27 @@ public final class Leash extends Thread implements LeftThread {
     if (bytes > LARGEST_ARRAY_BYTES) {
       throw new OutOfMemoryError(
           "an array of " + (bytes >> 20) + " MiB is over a quarter of the heap");
+    }
+  }
+
+  /**
+   * Comes before a linked list or queue is made of a collection. {@link Collections#nCopies} takes
+   * no room, and the loop in which the JDK links its items cannot be ended.
+   */
+  public static void checkLinkedCopy(@Nullable Collection<?> source) {
+    if (source != null && COPIES.isInstance(source)) {
+      long bytes = (long) NODE_BYTES * source.size();
+      if (bytes > LARGEST_ARRAY_BYTES) {
+        throw new OutOfMemoryError(
+            "a linked list of " + (bytes >> 20) + " MiB is over a quarter of the heap");
+      }
+    }
+  }
+
+  /** The same before {@link Collection#addAll}. */
+  public static void checkAddAll(@Nullable Object target, @Nullable Collection<?> source) {
+    if (target != null && COPIES.isInstance(source) && LINKED.contains(target.getClass())) {
+      checkLinkedCopy(source);
     }
   }
 

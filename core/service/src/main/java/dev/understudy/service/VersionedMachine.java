@@ -36,7 +36,7 @@ public final class VersionedMachine implements StateMachine {
   private @Nullable Schema schema;
   private long schemaVersion;
   private byte[] memo = {};
-  private int savedBytes;
+  private volatile int savedBytes;
   private byte @Nullable [] imposedResult;
   private boolean repeatsEarlierRelease;
   private OrderProbe probe = new OrderProbe(this::reload);
@@ -125,7 +125,7 @@ public final class VersionedMachine implements StateMachine {
     }
   }
 
-  /** The size of the state when it was last loaded, sampled or tried. */
+  /** The size of the state when it was last loaded, sampled or tried. Any thread may ask. */
   public int savedBytes() {
     return savedBytes;
   }

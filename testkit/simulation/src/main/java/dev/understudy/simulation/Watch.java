@@ -90,7 +90,10 @@ final class Watch {
             ? new ArchiveCheck(fleet.partitions(), checkers, verdicts)
             : null;
     deployment =
-        new Deployment(service, checkEffects ? new SameEffects(this::describe, verdicts) : null, new CallWatch(service, Tuning.state(scenario.settings()).calls().timeNanos()));
+        new Deployment(
+            service,
+            checkEffects ? new SameEffects(this::describe, verdicts) : null,
+            new CallWatch(service, Tuning.state(scenario.settings()).calls().timeNanos()));
   }
 
   Service service(Machine machine) {

@@ -137,9 +137,7 @@ public class RealClockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The JDK cannot be loaded again",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "The JDK cannot be loaded again", withExceptions = AssertionError.class)
   void replicasDifferForAClockInTheJdk() {
     assertEquals("divergence", run("jdk").firstRule());
   }

@@ -28,6 +28,7 @@ final class JdkCalls extends MethodVisitor {
           "lines",
           "splitAsStream");
 
+  private static final String COLLECTION = "Ljava/util/Collection;";
   private static final String LOOKUP = "java/lang/invoke/MethodHandles$Lookup";
   private static final Set<String> HANDLE_SOURCES =
       Set.of("findStatic", "findVirtual", "unreflect");
@@ -49,6 +50,9 @@ final class JdkCalls extends MethodVisitor {
     if (owner.equals("java/lang/reflect/Method") && name.equals("invoke")) {
       checkReflectedMethod();
     }
+    if (owner.startsWith("java/util/") && descriptor.startsWith("(" + COLLECTION + ")")) {
+      checkCopy(owner, name);
+    }
     super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
     String result = Type.getReturnType(descriptor).getDescriptor();
     boolean makesStream =
@@ -58,6 +62,22 @@ final class JdkCalls extends MethodVisitor {
     if (makesStream || (owner.equals(LOOKUP) && HANDLE_SOURCES.contains(name))) {
       super.visitMethodInsn(
           Opcodes.INVOKESTATIC, LEASH, "checked", "(" + result + ")" + result, false);
+    }
+  }
+
+  private void checkCopy(String owner, String name) {
+    if (name.equals("<init>") && owner.contains("Linked") && !owner.contains("Hash")) {
+      super.visitInsn(Opcodes.DUP);
+      super.visitMethodInsn(
+          Opcodes.INVOKESTATIC, LEASH, "checkLinkedCopy", "(" + COLLECTION + ")V", false);
+    } else if (name.equals("addAll")) {
+      super.visitInsn(Opcodes.DUP2);
+      super.visitMethodInsn(
+          Opcodes.INVOKESTATIC,
+          LEASH,
+          "checkAddAll",
+          "(Ljava/lang/Object;" + COLLECTION + ")V",
+          false);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.understudy.process.code;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
@@ -138,7 +139,45 @@ public class LeashedLoaderTest {
     assertEquals(
         "the call has been dropped",
         outcomeWhenDroppedBefore(
-            "new java.util.LinkedList<>(java.util.Collections.nCopies(1_000_000, 0)).size()"));
+            "java.util.regex.Pattern.compile(\",\").split(\"a,\".repeat(1_000_000)).length"));
+  }
+
+  /** Its array of references would fit, and the nodes would take a third of the heap. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "new LinkedList<>(copies).size()",
+        "new ConcurrentLinkedQueue<>(copies).size()",
+        "((List<Integer>) new LinkedList<Integer>()).addAll(copies)",
+        "new LinkedBlockingQueue<Integer>().addAll(copies)"
+      })
+  void aLinkedCopyOfTooManyCopiesIsNotBegun(String expression) throws Exception {
+    Callable<?> call =
+        load(
+            """
+            import java.util.*;
+            import java.util.concurrent.*;
+            public class Call implements Callable<Object> {
+              List<Integer> copies = Collections.nCopies((int) (Runtime.getRuntime().maxMemory() / 72), 0);
+              public Object call() { return %s; }
+            }
+            """
+                .formatted(expression));
+
+    assertTrue(outcomeOf(call).contains("over a quarter of the heap"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "new LinkedList<>(Collections.nCopies(3, absent))",
+        "new LinkedList<>(List.of(1, 2)) {}",
+        "new LinkedList<String>((List<String>) null)",
+        "new HashMap<String, List<String>>().get(\"k\").addAll(List.of())",
+        "new HashSet<>().addAll(Collections.nCopies(3, 0))"
+      })
+  void otherCopiesAreMadeAsTheJdkMakesThem(String expression) throws Exception {
+    assertEndsAsWithoutALeash(expression);
   }
 
   private void assertEndsAsWithoutALeash(String expression) throws Exception {

@@ -35,6 +35,9 @@ public final class HeapCalls implements Rerun {
   /** Counted here and not by the queue, which a partition that hangs must not fill. */
   private static final long BUSY_BYTES = 256 << 10;
 
+  /** A change of version may take so many times {@code call_time}, and once more for each MiB. */
+  private static final int SWITCH_PATIENCE = 4;
+
   final CallHost shared;
   final int partition;
   final Track track = new Track();
@@ -446,10 +449,17 @@ public final class HeapCalls implements Rerun {
       savedBytesAfter = pass.savedBytes();
     }
 
-    /** Saving and loading take as long, and as much room, as the state is large. */
+    /**
+     * Saving and loading take as long, and as much room, as the state is large. But a version whose
+     * load has yet to return anywhere may never do so.
+     */
     @Override
     protected boolean isLimited() {
-      return hasResult();
+      return hasResult() || (isSwitch() && !hasEndedWell());
+    }
+
+    private boolean isSwitch() {
+      return turn != null;
     }
 
     private boolean hasResult() {
@@ -463,12 +473,17 @@ public final class HeapCalls implements Rerun {
 
     @Override
     protected long memoryBytes() {
-      return hasEndedWell() || pass.isTryingToSave() ? Long.MAX_VALUE : super.memoryBytes();
+      return isSwitch() || hasEndedWell() || pass.isTryingToSave()
+          ? Long.MAX_VALUE
+          : super.memoryBytes();
     }
 
     /** It is not endless, since a replica whose state differs may never get through. */
     @Override
     protected int patience() {
+      if (isSwitch()) {
+        return SWITCH_PATIENCE + (pass.savedBytes() >> 20);
+      }
       return hasEndedWell() || pass.isTryingToSave() ? retries.patience(entry.index()) : 1;
     }
 
@@ -480,7 +495,7 @@ public final class HeapCalls implements Rerun {
 
     @Override
     protected boolean mayBeBlamedForHeap() {
-      return !(hasEndedWell() && retries.covers(entry.index()));
+      return !isSwitch() && !(hasEndedWell() && retries.covers(entry.index()));
     }
 
     @Override

@@ -20,7 +20,7 @@ final class SwitchGate {
     private boolean hasEnded;
 
     private void begin() {
-      // A load has no limit, and one that never returns must not hold up every other partition.
+      // A load that never returns must not hold up every other partition.
       host.env().schedule(host.settings().calls().timeNanos(), this::end);
       awaited.remove();
       while (!work.isEmpty()) {

@@ -7,7 +7,9 @@ import java.io.DataOutput;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a service's code as a node does, where no call meets the interrupt flag of an earlier one. */
+/**
+ * Runs a service's code as a node does, where no call meets the interrupt flag of an earlier one.
+ */
 public final class HostedMachine extends ForwardingMachine {
   private final Watcher watcher;
 

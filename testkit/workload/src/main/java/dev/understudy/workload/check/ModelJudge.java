@@ -264,7 +264,8 @@ final class ModelJudge implements Judge {
     }
 
     private StateMachine open(int wanted) {
-      StateMachine machine = hosted(versions.get(wanted).open(store, () -> trial.usedContext = true));
+      StateMachine machine =
+          hosted(versions.get(wanted).open(store, () -> trial.usedContext = true));
       try {
         machine.load(new DataInputStream(new ByteArrayInputStream(heap)));
       } catch (IOException impossible) {

@@ -93,7 +93,8 @@ final class Homes {
     }
     return address
         .toString()
-        .replaceFirst("(/META-INF/versions/\\d+)?(/[^/]*){" + file.split("/", -1).length + "}$", "/");
+        .replaceFirst(
+            "(/META-INF/versions/\\d+)?(/[^/]*){" + file.split("/", -1).length + "}$", "/");
   }
 
   /** A jar may hold these beside the service, and both copies must share them. */

@@ -7,8 +7,8 @@ import org.objectweb.asm.ClassWriter;
 
 /**
  * Loads a service's classes once more, with static fields of their own and a real clock that is
- * over a year ahead. A run takes only seconds and one JVM, so a service that goes by the hour, or by
- * a number that it has drawn once, would otherwise do the same on all its replicas.
+ * over a year ahead. A run takes only seconds and one JVM, so a service that goes by the hour, or
+ * by a number that it has drawn once, would otherwise do the same on all its replicas.
  */
 public final class ShiftedCopy extends ClassLoader {
   private static final ClassValue<Class<?>> COPIES =

@@ -124,7 +124,8 @@ public final class HistoryFile {
   private static JsonNode tree(byte[] line) {
     try {
       String text = new String(line, StandardCharsets.UTF_8);
-      return JSON.readTree(withBareSurrogates(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text));
+      return JSON.readTree(
+          withBareSurrogates(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text));
     } catch (JsonProcessingException bad) {
       throw new IllegalArgumentException(
           "this is not one JSON object: " + bad.getOriginalMessage(), bad);
