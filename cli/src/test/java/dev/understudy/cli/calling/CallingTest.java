@@ -165,6 +165,11 @@ class CallingTest {
         IllegalArgumentException.class, () -> inbox.async(each -> each.append("misuse", "m") + 1));
     assertThrows(
         IllegalArgumentException.class,
+        () -> inbox.async(each -> each.append("misuse", "m") / 100));
+    assertThrows(
+        IllegalArgumentException.class, () -> inbox.async(each -> Math.max(0, each.unread("m"))));
+    assertThrows(
+        IllegalArgumentException.class,
         () -> inbox.blocking().append("misuse", "m".repeat(5 << 20)));
     Connection loop = cluster.clients().get(0);
     CompletableFuture<Integer> onTheLoop =

@@ -8,7 +8,6 @@ import dev.understudy.service.Contract;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Signature;
 import dev.understudy.service.TypedMethod;
-import java.lang.reflect.Array;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -36,6 +35,18 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ThreadLocalUsage") // A recorder is for one service.
 public final class Remote<S> {
+  /** Numbers that nearly all arithmetic changes, unlike 0. Every other type has null. */
+  private static final Map<Class<?>, Object> PLACEHOLDERS =
+      Map.ofEntries(
+          Map.entry(boolean.class, false),
+          Map.entry(char.class, '\uA7B3'),
+          Map.entry(byte.class, (byte) -113),
+          Map.entry(short.class, (short) -30_011),
+          Map.entry(int.class, -1_234_567_891),
+          Map.entry(long.class, -1_234_567_890_123_456_817L),
+          Map.entry(float.class, -1234.567f),
+          Map.entry(double.class, -1_234_567.891_234_5));
+
   private final Connection cluster;
   private final Class<S> type;
   private final Map<Method, Stub> stubs = new HashMap<>();
@@ -69,10 +80,9 @@ public final class Remote<S> {
             "the cluster has '%s', which is incompatible with '%s'"
                 .formatted(theirs, method.signature()));
       }
-      Class<?> result = method.javaMethod().getReturnType();
-      Object zero = result == void.class ? null : Array.get(Array.newInstance(result, 1), 0);
+      Object placeholder = PLACEHOLDERS.get(method.javaMethod().getReturnType());
       TypedMethod sent = hosted.takesStatedResults() ? method.statingItsResults() : method;
-      stubs.put(method.javaMethod(), new Stub(sent, body -> decode(method, body), zero));
+      stubs.put(method.javaMethod(), new Stub(sent, body -> decode(method, body), placeholder));
     }
     blocking = proxy(type, new Blocking(null));
   }
