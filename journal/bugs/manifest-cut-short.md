@@ -16,6 +16,8 @@ A tester then killed a node while it copied onto a new disk, and got the alarm: 
 **Not covered.** `recover` cannot use the kept tables: that takes RocksDB's own repair tool, which we have not tried. A store that is opened again while its node runs,
 after a failed flush, is not checked in this way.
 
+On real processes with one replica, a cut of 3% or 15% lost nothing, since the log reached back. After cuts of 40% and more, `recover` said truly that the partitions would start empty, and the kept tables outlasted it.
+
 **Cost.** A second, read-only opening at each start. The file system must have hard links. A node that is killed between the linking and the verdict leaves the folder behind.
 
 **Tests.** `DamageTest.tablesWhoseListIsCutShortAreNotDeleted` and `aStoreWithUnlistedTablesIsKeptAsFoundOnlyIfItMayBeNeeded`;

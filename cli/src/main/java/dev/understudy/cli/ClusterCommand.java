@@ -78,7 +78,7 @@ final class ClusterCommand {
                   .sorted(Comparator.comparing(process -> !process.isNode()))
                   .toList()
               : names.stream().map(name -> cluster.process(Names.machine(name))).toList();
-      if (cluster.processes().stream().allMatch(LocalProcess::isRunning)) {
+      if (shouldAnswer(cluster)) {
         // This fails at once, with the reason, if they run a release that cannot work with this.
         operations.status();
       }
@@ -104,6 +104,15 @@ final class ClusterCommand {
       System.out.println("Restarted " + chosen.size() + " processes.");
     }
     return 0;
+  }
+
+  /** Then it is asked before a stopped process is started, which would convert its files. */
+  private static boolean shouldAnswer(LocalCluster cluster) {
+    List<LocalProcess> stopped =
+        cluster.processes().stream().filter(process -> !process.isRunning()).toList();
+    long stoppedManagers = stopped.stream().filter(process -> !process.isNode()).count();
+    return stopped.size() < cluster.processes().size()
+        && 2 * stoppedManagers < cluster.shape().managers();
   }
 
   @Command(

@@ -109,6 +109,12 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     return true;
   }
 
+  /** Why it has not joined them. */
+  String trouble() {
+    RuntimeException cause = failure;
+    return cause == null ? "some partition has not answered" : String.valueOf(cause.getMessage());
+  }
+
   private boolean agreesWithSaved() {
     return saved.entrySet().stream()
         .allMatch(each -> lineages.get(each.getKey()).agreesWith(each.getValue()));

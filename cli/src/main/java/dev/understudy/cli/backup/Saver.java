@@ -70,9 +70,9 @@ public final class Saver {
           return report(backup, backup.began());
         } else if (!backup.archived()) {
           throw new Failure(
-              ("the archive broke off before it had reached the saved partitions. They are kept"
+              ("the archive broke off before it had reached the saved partitions: %s. They are kept"
                       + " without it, with every write from before %s.")
-                  .formatted(backup.began()));
+                  .formatted(archiver.trouble(), backup.began()));
         }
         ending = () -> report(backup, archiver.stop().toString());
         System.err.println(
