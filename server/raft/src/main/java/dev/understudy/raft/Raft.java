@@ -14,6 +14,9 @@ public interface Raft {
   /** Lets {@link #transferLeadership} choose the voter. */
   int ANY = -1;
 
+  /** An empty file, followed by the run that stopped cleanly. The next run's log outdates it. */
+  String STOP_RECORD = "raft-stopped-";
+
   /** Recovers from the disk and joins the group, accepting {@code RAFT} connections. */
   static Raft start(
       Environment env, Switchboard switchboard, RaftOptions options, Replicated state) {

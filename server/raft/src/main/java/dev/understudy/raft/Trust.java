@@ -17,9 +17,6 @@ import java.util.TreeSet;
 final class Trust {
   private static final int MAX_WITNESSES = 1000;
 
-  /** An empty file, followed by the run that stopped cleanly. The next run's log outdates it. */
-  private static final String STOPPED = "raft-stopped-";
-
   private final Replica replica;
   private final DiskMark recovered;
   private final Set<Integer> witnesses = new TreeSet<>();
@@ -49,8 +46,8 @@ final class Trust {
   /** Weighs what the last run left. It must come before this run writes anything. */
   void readProof() {
     for (String name : replica.env.disk().filesAtStart().keySet()) {
-      if (name.startsWith(STOPPED) && !name.endsWith(NewFile.TEMPORARY_SUFFIX)) {
-        stoppedCleanly |= name.equals(STOPPED + Long.toHexString(recovered.boot()));
+      if (name.startsWith(Raft.STOP_RECORD) && !name.endsWith(NewFile.TEMPORARY_SUFFIX)) {
+        stoppedCleanly |= name.equals(Raft.STOP_RECORD + Long.toHexString(recovered.boot()));
         replica.env.disk().delete(name, Disk.Lane.BULK, failure -> {});
       }
     }
@@ -93,7 +90,7 @@ final class Trust {
     }
     new NewFile(
             replica.env,
-            STOPPED + Long.toHexString(replica.boot),
+            Raft.STOP_RECORD + Long.toHexString(replica.boot),
             Disk.Lane.LOG,
             failure -> then.run())
         .commit(
