@@ -45,6 +45,9 @@ final class Session extends ChannelInboundHandlerAdapter
   /** A client that has sent nothing behind a command for this long is waiting for its reply. */
   private static final long WAITING_NANOS = 2_000_000_000L;
 
+  /** A reset drops undelivered replies, and Node.js takes one that comes with them for an end. */
+  private static final long BEFORE_RESET_NANOS = 2_000_000_000L;
+
   private static final int BATCH_BYTES = 64 << 10;
 
   /** Few, since their replies take nothing from the budget. */
@@ -694,7 +697,13 @@ final class Session extends ChannelInboundHandlerAdapter
   private void finish(Farewell ending) {
     finished = true;
     if (mutedACall && channel.isOpen()) {
-      reset("a command failed while later ones were being dropped");
+      Runnable reset =
+          () -> {
+            if (channel.isOpen()) {
+              reset("a command failed while later ones were being dropped");
+            }
+          };
+      cluster.environment().schedule(BEFORE_RESET_NANOS, reset);
       return;
     }
     ByteBuf out = channel.alloc().buffer();

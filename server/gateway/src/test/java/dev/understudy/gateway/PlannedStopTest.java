@@ -83,6 +83,18 @@ class PlannedStopTest extends GatewayFixture {
     assertEquals(List.of("reset"), client.readAll());
   }
 
+  @Test
+  void thatResetLeavesTimeToReadTheRepliesBeforeIt() throws Exception {
+    RespClient client = connect();
+    client.send(withId("DOCS.PUT first x"), withId("DOCS.PUT d 1"), "QUIT", withId("DOCS.PUT d 2"));
+    StubCluster.Call first = cluster.nextCall();
+    cluster.nextCall().refuse();
+    String longerThanTheClientsBuffer = "r".repeat(12_000);
+    first.returns(longerThanTheClientsBuffer);
+    Thread.sleep(300);
+    assertEquals(List.of(longerThanTheClientsBuffer, "reset"), client.readAll());
+  }
+
   /** It cannot be repeated, and a busy client may take a reset for an orderly end. */
   @Test
   void aWriteWithoutAnIdNeverLosesItsReplyWithAFailure() throws Exception {
