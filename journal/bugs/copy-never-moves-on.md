@@ -6,6 +6,8 @@
 
 **Fix.** A receiver reports a copy as stuck when it has failed for 20 s to be greeted by a source or to store it, and has come no further. The managers then give it to another node, if there is one. A stand-in stays a member until two others can do without it. `status` names the node.
 
+**Tried first.** Only the loop was passed over. A tester of that fix saw the copy go round the eight loops of one machine. Now the machine is.
+
 **Not chosen.** The managers could watch the bytes alone. But a copy also stands still while it waits its turn, or while a large state is frozen or flushed, and another node would fare no better.
 
 **Cost.** A node's report has one more flag for each copy.

@@ -7,6 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.NodeIds;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +26,20 @@ class StuckCopyTest {
       story.run(ofSeconds(25));
       story.awaitWhole(3);
       assertFalse(story.backups().contains(full));
+    }
+  }
+
+  /** Its loops share the disk, and placement prefers its rack. */
+  @Test
+  void aRepairPassesOverTheWholeMachine() {
+    try (Story story = written(6, 3, "memory", "fleet.loops", 4)) {
+      story.stop(NodeIds.machine(story.backups().get(0)), Machine::kill);
+      story.await(() -> !story.config().learners().isEmpty());
+      int full = NodeIds.machine(story.config().learners().get(0).node());
+      story.run(ofMillis(50));
+      story.cluster.nodes.get(full).loops.forEach(loop -> loop.drive().fill(true));
+      story.run(ofSeconds(25));
+      story.await(() -> story.config().completeMembers() == 3);
     }
   }
 
@@ -61,20 +78,11 @@ class StuckCopyTest {
     return learner;
   }
 
-  private static Story written(int nodes, int replicas, String store) {
-    Story story =
-        Story.withSmallLog(
-            1,
-            store,
-            "64KB",
-            "fleet.nodes",
-            nodes,
-            "fleet.replicas",
-            replicas,
-            "fleet.ballast",
-            "30MB",
-            "settings.copy_delay",
-            "1s");
+  private static Story written(int nodes, int replicas, String store, Object... more) {
+    List<Object> keysAndValues = new ArrayList<>(List.of(more));
+    keysAndValues.addAll(List.of("fleet.nodes", nodes, "fleet.replicas", replicas));
+    keysAndValues.addAll(List.of("fleet.ballast", "30MB", "settings.copy_delay", "1s"));
+    Story story = Story.withSmallLog(1, store, "64KB", keysAndValues.toArray());
     for (int i = 0; i < 200; i++) {
       story.client.append("x".repeat(2000));
     }

@@ -3,6 +3,7 @@ package dev.understudy.manager.decide;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
 
 /** Nodes that cannot fetch or store a partition's full copy, and are passed over for a while. */
@@ -28,7 +29,7 @@ final class StuckCopies {
   }
 
   void passOver(Draft draft, int node) {
-    passedOver.strike(Backoff.key(draft.partition, node));
+    passedOver.strike(key(draft, node));
   }
 
   /** Whether it is a member that still lacks the state, and should be replaced. */
@@ -37,10 +38,15 @@ final class StuckCopies {
   }
 
   long untilNanos(Draft draft, int node) {
-    return passedOver.untilNanos(Backoff.key(draft.partition, node));
+    return passedOver.untilNanos(key(draft, node));
   }
 
   private boolean isPassedOver(Draft draft, int node) {
-    return passedOver.isActive(Backoff.key(draft.partition, node));
+    return passedOver.isActive(key(draft, node));
+  }
+
+  /** A machine's loops share its disk and its firewall. */
+  private static long key(Draft draft, int node) {
+    return Backoff.key(draft.partition, NodeIds.machine(node));
   }
 }
