@@ -14,6 +14,7 @@ import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.archive.LogLinks;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
 import dev.understudy.state.machine.Position;
@@ -194,6 +195,36 @@ class ArchiveTest implements LogTail.Listener {
       assertEquals(
           1, story.count(Seen.sent(LogMessage.Found.class, found -> !found.runs().isEmpty())));
     }
+  }
+
+  /** Such a log begins after the commit point that it knows. */
+  @Test
+  void aReplicaWhoseLogWasResetForACopyCanBeAskedAtItsBase() {
+    try (Story story = Story.withSmallLog(1, "memory", "4KB")) {
+      for (int write = 0; write < 300; write++) {
+        story.client.append("x".repeat(200));
+      }
+      int wiped = story.backups().get(0);
+      story.wipe(wiped);
+      story.start(wiped);
+      Environment env = story.world.add("asker").start();
+      LogLinks links = new LogLinks(env, new Switchboard(env, 0, Member.NOBODY));
+      env.schedule(0, () -> keepAsking(links, story.node(wiped).address(), Position.EMPTY));
+
+      story.awaitEvent(Seen.copyReceived());
+      story.awaitWhole(3);
+
+      assertTrue(story.count(Seen.sent(LogMessage.Gone.class)) > 0);
+    }
+  }
+
+  private static void keepAsking(LogLinks links, Address node, Position after) {
+    links.ask(
+        node,
+        tag -> new LogMessage.Ask(tag, 0, after, false, List.of()),
+        1_000_000_000,
+        answer ->
+            keepAsking(links, node, answer instanceof LogMessage.Gone gone ? gone.base() : after));
   }
 
   private static String userIn(int partition) {

@@ -131,9 +131,12 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
     } else if (!ask.after().isIn(log)) {
       from.send(ask.ofPrimary() ? new LogMessage.Forked(tag) : new LogMessage.NotNow(tag));
     } else {
+      // A log that was reset for a copy begins after its commit point.
+      long endIndex = Math.max(after, committed);
+      Position end = new Position(endIndex, log.termAt(endIndex));
       // A write-off that comes while the log is read may have taken later writes.
       List<Config.WrittenOff> writtenOff =
-          config != null && log.termAt(committed) == config.term()
+          config != null && end.term() == config.term()
               ? config.evidence().writtenOff()
               : List.of();
       Consumer<List<Entry>> answer =
@@ -142,7 +145,6 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
                   entries.isEmpty() && (after < committed || !ask.ofPrimary())
                       ? new LogMessage.NotNow(tag)
                       : found(ask, committed, entries, writtenOff));
-      Position end = new Position(committed, log.termAt(committed));
       new Gathering(log, ask.after(), end, answer).goOn();
     }
   }
