@@ -10,6 +10,8 @@
 
 **A `load` that never returned** was found by the same tester. It hung the partition for good, with a green status, also after going back to the old jar. A change of version had no limit. Until a check covers it, it now has four times `call_time`, and once more for each MiB.
 
+A `load` that allocated without end then still took two of three real nodes down. It is now dropped as a write is that takes half of the free heap, once it has allocated 1,024 times the saved state's size. So in a large state it can still fill the heap.
+
 **Cost.** A slower migration needs a higher `call_time`. Each new primary tries the bad version again, until another is rolled out.
 
-**Tests.** `HeapMendingTest.aVersionThatCouldNotBeLeftIsNotUsed` and `SlowCallTest.aChangeOfVersionWhoseLoadNeverReturnsFails`.
+**Tests.** `HeapMendingTest.aVersionThatCouldNotBeLeftIsNotUsed`, `SlowCallTest.aChangeOfVersionWhoseLoadNeverReturnsFails` and `soDoesOneThatFillsTheHeap`.

@@ -422,9 +422,13 @@ class SlowCallTest implements Host.Events {
   }
 
   public static final class NeverLoaded implements Sleeping, HeapState<Long> {
+    static final Semaphore BEGUN = new Semaphore(0);
+
+    private volatile byte[] litter = {};
+
     @Override
     public long sleep(String key) {
-      return 0;
+      return litter.length;
     }
 
     @Override
@@ -434,22 +438,39 @@ class SlowCallTest implements Host.Events {
 
     @Override
     public void load(Long state) {
+      BEGUN.release();
       while (!Thread.currentThread().isInterrupted()) {
-        LockSupport.park();
+        litter = new byte[10_000];
       }
     }
   }
 
   @Test
   void aChangeOfVersionWhoseLoadNeverReturnsFails() {
+    Stop stop = changeVersion(new CallLimits(100_000_000, 1 << 20, 64 << 20)).join();
+
+    assertTrue(stop.describe().contains("ran for over 400 ms"), stop.describe());
+  }
+
+  @Test
+  void soDoesOneThatFillsTheHeap() {
+    CompletableFuture<Stop> stop = changeVersion(CallLimits.NO_TIME_LIMIT);
+    // This read comes back only once the load has been set aside.
+    CompletableFuture<Status> other = new CompletableFuture<>();
+    byte[] read = Services.bind(NeverLoaded.class).contract().method("sleep").encode("k");
+    env.execute(() -> partitions.get(1).read(read, (status, result) -> other.complete(status)));
+    other.join();
+
+    heapShare = 0.8;
+
+    assertTrue(stop.join().describe().contains("was filling the heap"), stop.join().describe());
+  }
+
+  private CompletableFuture<Stop> changeVersion(CallLimits limits) {
     BoundService next = Services.bind(NeverLoaded.class);
-    start(
-        new Versions(List.of(1L, 2L), 2, name -> next, () -> {}),
-        false,
-        new CallLimits(100_000_000, 1 << 20, 64 << 20));
+    start(new Versions(List.of(1L, 2L), 2, name -> next, () -> {}), false, limits);
     LiveState partition = partitions.get(0);
     CompletableFuture<Stop> stop = new CompletableFuture<>();
-
     env.execute(
         () -> {
           for (long index = 1; index <= 2; index++) {
@@ -461,8 +482,8 @@ class SlowCallTest implements Host.Events {
               next.contract().method("sleep").encode("k"),
               (status, result) -> stop.complete(partition.rerun().stop()));
         });
-
-    assertTrue(stop.join().describe().contains("ran for over 400 ms"), stop.join().describe());
+    NeverLoaded.BEGUN.acquireUninterruptibly();
+    return stop;
   }
 
   private static void assertDropped(String cause, CompletableFuture<Object> call) {

@@ -38,6 +38,9 @@ public final class HeapCalls implements Rerun {
   /** A change of version may take so many times {@code call_time}, and once more for each MiB. */
   private static final int SWITCH_PATIENCE = 4;
 
+  /** Well above what it allocates for a state of the smallest items, garbage included. */
+  private static final long SWITCH_BYTES_PER_SAVED_BYTE = 1024;
+
   final CallHost shared;
   final int partition;
   final Track track = new Track();
@@ -495,7 +498,12 @@ public final class HeapCalls implements Rerun {
 
     @Override
     protected boolean mayBeBlamedForHeap() {
-      return !isSwitch() && !(hasEndedWell() && retries.covers(entry.index()));
+      return !(hasEndedWell() && retries.covers(entry.index()));
+    }
+
+    @Override
+    protected long explainedBytes() {
+      return isSwitch() ? SWITCH_BYTES_PER_SAVED_BYTE * pass.savedBytes() : 0;
     }
 
     @Override

@@ -75,6 +75,11 @@ public abstract class Invocation {
     return true;
   }
 
+  /** It is not blamed for that before it has allocated this much. It is asked on the loop. */
+  protected long explainedBytes() {
+    return 0;
+  }
+
   /** Counts the parts of its work that have ended. Each part has the limits to itself. */
   protected int part() {
     return 0;

@@ -95,7 +95,7 @@ final class Watchdog {
     }
 
     boolean hasFilled(double heapShare) {
-      return allocatedBytes() > INNOCENT_BYTES
+      return allocatedBytes() > INNOCENT_BYTES + running.call().explainedBytes()
           && heapShare - heapShareAtStart > GREEDY_SHARE * (1 - heapShareAtStart);
     }
   }
