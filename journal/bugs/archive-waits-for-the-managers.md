@@ -6,6 +6,8 @@
 
 **Fix.** A partition has one look-up under way at most. If that takes over a second, it tries the members that it knows, in turn.
 
+**Its first form** threw away a route that came after that second, so an archive on a slow link never learned of a new node. A second tester found that. A new route is now kept for the next try (`ArchiveTest.itUsesARouteThatComesLate`).
+
 **Cost.** Without managers, finding the primary again takes a second for each member, or 10 s for one that is silent.
 
 **Test.** `ArchiveTest.itFindsANewPrimaryThoughNoManagerAnswersIt`.

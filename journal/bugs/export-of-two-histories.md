@@ -6,6 +6,6 @@
 
 **Fix.** The check is now in `Fetcher`, which both use. `restore --give-up` also fetches by index, and is left: its next step is refused unless the partition has taken exactly the steps that it had seen.
 
-**Cost.** Two or three more questions to each primary.
+**Cost.** Two or three more questions to each primary. So an export, like a backup, fails if a partition has no primary for `--timeout` when its turn comes.
 
 **Test.** `BackupHistoryTest.anExportDoesNotGoOnInTheHistoryOfARecovery`.

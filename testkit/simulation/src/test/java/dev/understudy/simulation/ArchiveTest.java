@@ -20,15 +20,21 @@ import dev.understudy.state.archive.LogTail;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveTest implements LogTail.Listener {
   private List<Address> members = List.of();
   private boolean caughtUp;
   private boolean managersAnswer = true;
   private long archivedIndex;
+  private long lookUpNanos;
+  private @Nullable Environment archiverEnv;
   private final List<LogTail.Break> breaks = new ArrayList<>();
 
   @Test
@@ -104,8 +110,8 @@ class ArchiveTest implements LogTail.Listener {
     }
   }
 
-  @org.junit.jupiter.params.ParameterizedTest
-  @org.junit.jupiter.params.provider.ValueSource(booleans = {false, true})
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void itGoesOnThroughAWriteOffThatLosesNothing(boolean ofThePrimary) {
     try (Story story = new Story(1)) {
       story.client.append("archived");
@@ -170,6 +176,23 @@ class ArchiveTest implements LogTail.Listener {
       story.run(ofSeconds(10));
 
       assertEquals(lastCommitted(story).index(), archivedIndex);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {900, 1100, 2300, 5000})
+  void itUsesARouteThatComesLate(int millis) {
+    try (Story story = new Story(1)) {
+      members = List.of(story.node(story.backups().get(0)).address());
+      startArchiver(story);
+      story.run(ofSeconds(1));
+
+      lookUpNanos = millis * 1_000_000L;
+      story.run(ofSeconds(1));
+      members = List.of(story.node(story.primary()).address());
+      story.run(ofSeconds(13));
+
+      assertTrue(caughtUp);
     }
   }
 
@@ -249,6 +272,7 @@ class ArchiveTest implements LogTail.Listener {
   private Machine startArchiver(Story story, Position after) {
     Machine archiver = story.world.add("archiver");
     Environment env = archiver.start();
+    archiverEnv = env;
     Switchboard switchboard = new Switchboard(env, 0, Member.NOBODY);
     env.schedule(0, () -> LogTail.start(env, switchboard, List.of(after), this));
     return archiver;
@@ -257,7 +281,8 @@ class ArchiveTest implements LogTail.Listener {
   @Override
   public void locate(int partition, Consumer<List<Address>> then) {
     if (managersAnswer) {
-      then.accept(members);
+      List<Address> route = members;
+      Objects.requireNonNull(archiverEnv).schedule(lookUpNanos, () -> then.accept(route));
     }
   }
 

@@ -97,6 +97,11 @@ public final class LogTail {
     /** Takes the route that is being looked up, if one is. */
     private @Nullable Consumer<List<Address>> onRoute;
 
+    /** The last that was looked up. It may have come too late for whoever asked. */
+    private List<Address> route = List.of();
+
+    private boolean isRouteUntried;
+
     Cursor(int partition, Position at) {
       this.partition = partition;
       this.at = at;
@@ -111,7 +116,8 @@ public final class LogTail {
               onLocated(found);
             }
           };
-      env.schedule(ROUTE_PAUSE_NANOS, () -> once.accept(withNextFirst(members)));
+      env.schedule(
+          ROUTE_PAUSE_NANOS, () -> once.accept(isRouteUntried ? route : withNextFirst(members)));
       lookUp(once);
     }
 
@@ -131,6 +137,8 @@ public final class LogTail {
             found -> {
               Consumer<List<Address>> latest = Objects.requireNonNull(onRoute);
               onRoute = null;
+              isRouteUntried |= !found.equals(route);
+              route = found;
               latest.accept(found);
             });
       }
@@ -139,6 +147,7 @@ public final class LogTail {
     private void onLocated(List<Address> found) {
       settled++;
       members = found;
+      isRouteUntried = false;
       if (found.isEmpty()) {
         retry();
       } else {
