@@ -15,7 +15,9 @@ public record Suspicion(int suspect, Reason reason, @Nullable Member life) {
     /** It says that its own disk has stopped. */
     DISK_STOPPED,
     /** Not even its kernel acknowledges anything, though it is too soon to call it silent. */
-    UNREACHABLE
+    UNREACHABLE,
+    /** Its link works, but it takes no new connections. That is no cause to do without it. */
+    CLOSED
   }
 
   /** Whether the fault may lie in the network, and so on the complaining node's side of it. */

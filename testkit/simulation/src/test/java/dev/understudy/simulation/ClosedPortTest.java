@@ -4,10 +4,12 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Config;
 import dev.understudy.simulation.trace.Step;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +47,25 @@ class ClosedPortTest {
     }
   }
 
-  /** As when all certificates have expired. No member that was dropped could come back. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void theRolesGoToTheOpenOneOfTheLastTwoNodes(long seed) {
+    try (Story story = new Story(seed, "fleet.partitions", 12)) {
+      story.stop(2, Machine::kill);
+      story.run(ofSeconds(3));
+      story.node(0).closePort(true);
+      StoryClient late = new StoryClient(story);
+      IntStream.range(0, 60)
+          .mapToObj(user -> late.send("append", "user" + user, "hello"))
+          .toList()
+          .forEach(StoryClient.Pending::result);
+      assertEquals(List.of(0), story.backups());
+      String warnings = new StoryOperator(story).status().warnings().toString();
+      assertTrue(warnings.contains("node:0 has lately taken no new connections"), warnings);
+    }
+  }
+
+  /** As when all certificates have expired. Another primary would be no easier to reach. */
   @Test
   void nobodyIsBlamedWhileNoNodeCanBeDialled() {
     try (Story story = new Story(1)) {

@@ -60,6 +60,10 @@ final class Facts {
     return view(member).record().standingOf(member) == Standing.SURE;
   }
 
+  boolean takesConnections(Member life) {
+    return !fleet.closedPorts().includes(life.node());
+  }
+
   boolean isAlive(Member life) {
     return view(life).health().isAlive();
   }
@@ -178,6 +182,7 @@ final class Facts {
   /** The best of some candidates, of which there must be one. */
   Member choosePrimary(Draft draft, List<Member> candidates) {
     List<Member> best = prefer(candidates, each -> !fleet.isMute(view(each)));
+    best = prefer(best, this::takesConnections);
     best = prefer(best, each -> !cuts.isDoubted(each.node(), draft.members()));
     int[] nodes = new int[best.size()];
     for (int i = 0; i < nodes.length; i++) {

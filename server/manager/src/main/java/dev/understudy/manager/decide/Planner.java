@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Work;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.Policy;
+import dev.understudy.manager.health.ClosedPorts;
 import dev.understudy.manager.health.Cuts;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.Judges;
@@ -175,6 +176,10 @@ public final class Planner {
 
   public CopySlots slots() {
     return slots;
+  }
+
+  public ClosedPorts closedPorts() {
+    return facts.fleet.closedPorts();
   }
 
   public Cuts cuts() {

@@ -46,6 +46,11 @@ final class Succession {
       if (draft.hasNewTerm()) {
         facts.yields.onDisplaced(draft, former);
       }
+    } else if (!facts.takesConnections(draft.primary())) {
+      replace(
+          draft,
+          each -> facts.takesConnections(each) && facts.isSure(each),
+          "manager: a primary that cannot be dialled is replaced");
     }
   }
 

@@ -54,6 +54,7 @@ public final class Fleet {
   private final Set<Integer> starved = new TreeSet<>();
   private final Backoff probation;
   private final Strains strains;
+  private final ClosedPorts closedPorts;
   private long lenientUntilNanos;
   private BooleanSupplier hearsMajority = () -> true;
   private long freshFromNanos;
@@ -70,6 +71,7 @@ public final class Fleet {
     this.links = links;
     this.raftTerm = raftTerm;
     strains = new Strains(this);
+    closedPorts = new ClosedPorts(this);
     probation = new Backoff(agenda, SECOND_NANOS * 5 / 4, 60 * SECOND_NANOS);
     state.entries().forEach(entry -> views.add(entry.record().node(), new NodeView(entry)));
   }
@@ -87,6 +89,10 @@ public final class Fleet {
     views.remove(view.node());
     changed.remove(view);
     marked.remove(view);
+  }
+
+  public ClosedPorts closedPorts() {
+    return closedPorts;
   }
 
   public Strains strains() {
@@ -307,6 +313,7 @@ public final class Fleet {
         && agenda.now() - Math.max(view.changedNanos, view.steadyNanos) >= STEADY_NANOS
         && (view.accusedNanos == 0 || agenda.now() - view.accusedNanos >= SECOND_NANOS)
         && (view.report == null || view.report.syncNanos() < STEADY_SYNC_NANOS)
+        && !closedPorts.includes(view.node())
         && !probation.isRecent(view.node(), 2);
   }
 

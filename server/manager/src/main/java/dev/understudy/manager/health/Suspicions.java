@@ -62,7 +62,12 @@ public final class Suspicions {
     List<Integer> accusing = new ArrayList<>();
     for (Suspicion suspicion : suspicions) {
       NodeView suspect = fleet.find(suspicion.suspect());
-      if (suspect != null && suspect != accuser) {
+      if (suspect == null || suspect == accuser) {
+        continue;
+      }
+      if (suspicion.reason() == Suspicion.Reason.CLOSED) {
+        fleet.closedPorts().onReported(suspect);
+      } else {
         accusing.add(suspect.node());
         file(accuser, suspect, suspicion);
       }

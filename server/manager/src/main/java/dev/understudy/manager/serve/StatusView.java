@@ -375,6 +375,7 @@ public final class StatusView {
     }
     if (planner != null) {
       planner.cuts().warnings().limit(SAMPLE / 5).forEach(warnings::add);
+      planner.closedPorts().warnings().limit(SAMPLE / 5).forEach(warnings::add);
     }
     for (NodeEntry entry : state.entries()) {
       ReportMessage.Report report = reportOf(entry.record().node());

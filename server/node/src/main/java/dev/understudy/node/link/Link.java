@@ -181,6 +181,10 @@ public final class Link implements Channel.Handler<PeerMessage> {
     port.onNeeded();
   }
 
+  boolean isPortClosed() {
+    return up && port.isClosed();
+  }
+
   boolean isCongested() {
     return congestion.lasts(links.clock.awakeNanos());
   }
@@ -436,7 +440,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
       return refused ? Suspicion.Reason.DEAD : Suspicion.Reason.SILENT;
     } else if (up && health == Health.DISK_STOPPED) {
       return Suspicion.Reason.DISK_STOPPED;
-    } else if (up && (isUnheard(awake) || congestion.isHarmful(awake) || port.isClosed())) {
+    } else if (up && (isUnheard(awake) || congestion.isHarmful(awake))) {
       return Suspicion.Reason.STALLED;
     }
     return null;

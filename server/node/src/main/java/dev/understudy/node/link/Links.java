@@ -246,6 +246,9 @@ public final class Links {
           reason = Suspicion.Reason.UNREACHABLE;
         }
       }
+      if (reason == null && link.isPortClosed()) {
+        reason = Suspicion.Reason.CLOSED;
+      }
       if (reason != null) {
         suspicions.add(
             new Suspicion(

@@ -9,7 +9,7 @@ import dev.understudy.protocol.wire.Channel;
 /**
  * Finds out whether a peer takes no new connections although its link works, as behind a firewall
  * or with an expired certificate. No client can then reach it. It is tried only while clients need
- * it, since it can still be a backup.
+ * it.
  */
 final class PortCheck {
   private static final long TRY_NANOS = 1_000_000_000L;

@@ -1,0 +1,42 @@
+package dev.understudy.manager.health;
+
+import dev.understudy.manager.work.Backoff;
+import java.util.stream.Stream;
+
+/**
+ * Nodes that take no new connections. They can be backups, but no client reaches them. Only a
+ * client's need shows that, so each is tried as a primary again, ever more rarely.
+ */
+public final class ClosedPorts {
+  private static final long FIRST_NANOS = 30_000_000_000L;
+  private static final long LONGEST_NANOS = 240_000_000_000L;
+
+  private final Fleet fleet;
+  private final Backoff penalties;
+
+  ClosedPorts(Fleet fleet) {
+    this.fleet = fleet;
+    penalties = new Backoff(fleet.agenda, FIRST_NANOS, LONGEST_NANOS);
+  }
+
+  void onReported(NodeView view) {
+    if (!includes(view.node())) {
+      fleet.agenda.reached("manager: a node takes no new connections");
+      penalties.strike(view.node());
+      fleet.agenda.reviewAll(view.entry);
+    }
+  }
+
+  public boolean includes(int node) {
+    return penalties.isActive(node);
+  }
+
+  public Stream<String> warnings() {
+    return fleet.views().stream()
+        .filter(view -> includes(view.node()))
+        .map(
+            view ->
+                view.name()
+                    + " has lately taken no new connections: check its firewall and its certificate");
+  }
+}
