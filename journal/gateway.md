@@ -40,7 +40,7 @@ had 35 writes applied twice in three planned restarts of a gateway.
 | Derive an id from the connection and the command's position | Not built: a resent command comes on a new connection, and nothing tells it from a new command with the same words. |
 | Ids from `NEWID` | Were there, but cost a round trip for each write. |
 | UUIDv7 | Built. It carries the time of issue that a partition needs. |
-| Refuse writes without an id from libraries that resend | Built, by the name in `CLIENT SETINFO`. Refusing every library not known to be safe would have broken node-redis and others that do no harm. |
+| Refuse writes without an id from libraries that resend | Built, by the name in `CLIENT SETINFO`. Refusing every library not known to be safe would have broken node-redis and others that do no harm. ([Later](bugs/node-redis-doubles-writes.md) node-redis needed ids too.) |
 
 A partition tells ids apart by client and sequence, not by time. So the UUID's low half is the client, and its time and
 12 further bits are the sequence. Otherwise two UUIDs that differ only in their time would be one write.

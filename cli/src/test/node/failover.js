@@ -2,11 +2,14 @@
 // that every append applied once and in order. Usage: node failover.js PORT RESP_VERSION
 import assert from "node:assert/strict";
 import { createClient } from "redis";
+import { v7 } from "uuid";
 
 const [port, RESP] = process.argv.slice(2).map(Number);
 const client = await createClient({ socket: { host: "127.0.0.1", port }, RESP }).connect();
 const call = (...words) => client.sendCommand(words);
 const users = Array.from({ length: 40 }, (_, i) => `node-${RESP}-${i}`);
+
+await assert.rejects(call("INBOX.APPEND", users[0], "m"), /UUIDv7/);
 
 const id = await call("NEWID");
 const appendOnce = () => call("INBOX.APPEND", `once-${RESP}`, "héllo 😀", "ID", id);
@@ -21,7 +24,8 @@ while (running) {
   const wanted = [++appended, ++appended, ++appended];
   await Promise.all(
     users.map(async (user) => {
-      const ids = await Promise.all(wanted.map((n) => call("INBOX.APPEND", user, `m${n}`)));
+      const append = (n) => call("INBOX.APPEND", user, `m${n}`, "ID", v7());
+      const ids = await Promise.all(wanted.map(append));
       assert.deepEqual(ids, wanted);
     }),
   );
