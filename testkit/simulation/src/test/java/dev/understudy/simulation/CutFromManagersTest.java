@@ -12,6 +12,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
+import dev.understudy.protocol.Activity;
+import dev.understudy.protocol.operations.Event;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +54,42 @@ class CutFromManagersTest {
       story.stop(dying, Machine::kill);
       story.client.append("after");
       assertEquals(List.of("before", "after"), story.client.bodies());
+    }
+  }
+
+  /** Images of a clean stop hold no partition for an absent node, but this one is not absent. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 8", "true, 0", "true, 8"})
+  void aWitnessIsHeardBeforeItsPeersServe(boolean wasPrimary, int gapSeconds) {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      int witness = wasPrimary ? story.primary() : story.backups().get(0);
+      List<Integer> stale =
+          story.config().nodes().stream().filter(node -> node != witness).toList();
+      stopCleanly(story, story.cluster.managers);
+      List<Drive.Snapshot> images = images(story);
+      stale.forEach(node -> story.stop(node, Machine::kill));
+      story.cluster.managers.forEach(Host::release);
+      story.client.append("after the image");
+
+      story.leaveTheModel();
+      Runnable mend = story.world.cut(List.of(story.node(witness)), story.managers());
+      // Its first greetings are lost, so that its word comes well after their registrations.
+      Runnable mendPeers =
+          story.world.cut(List.of(story.node(witness)), stale.stream().map(story::node).toList());
+      restore(story, images);
+      story.run(ofSeconds(gapSeconds));
+      Seen takeover = Seen.became(Activity.FENCING);
+      long takeovers = story.count(takeover);
+      stale.forEach(story::start);
+      story.awaitEvent(Seen.decided(Event.Kind.NODE_RESTARTED));
+      story.run(ofSeconds(1));
+      mendPeers.run();
+      story.run(ofSeconds(5));
+      assertTrue(story.count(logged(Level.ALARM, "restored from old images")) > 0);
+      assertEquals(takeovers, story.count(takeover), "terms begun on the old history");
+      mend.run();
+      assertEquals(List.of("before", "after the image"), story.client.bodies());
     }
   }
 

@@ -95,6 +95,10 @@ public final class NodeView {
     return markPosition;
   }
 
+  public long steadyNanos() {
+    return steadyNanos;
+  }
+
   public long changedNanos() {
     return changedNanos;
   }

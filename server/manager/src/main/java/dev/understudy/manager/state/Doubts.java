@@ -28,6 +28,10 @@ public final class Doubts {
 
   private final List<Leap> leaps = new ArrayList<>();
   private final Set<Integer> unheard = new TreeSet<>();
+
+  /** Unheard since a leap that waits for nobody. They only get a moment to be heard. */
+  private final Set<Integer> invited = new TreeSet<>();
+
   private final Map<Integer, Member> endedUnheard = new TreeMap<>();
   private boolean confirmed;
 
@@ -45,6 +49,7 @@ public final class Doubts {
     }
   }
 
+  /** Among the unheard, the complement of a node's id stands for one that is only invited. */
   record Saved(List<Leap> leaps, List<Integer> unheard, List<Member> endedUnheard) {}
 
   /** Returns the version to go on from. */
@@ -55,9 +60,7 @@ public final class Doubts {
     if (leaps.size() > KEPT_LEAPS) {
       leaps.remove(0);
     }
-    if (raised.waits()) {
-      unheard.addAll(nodes);
-    }
+    (raised.waits() ? unheard : invited).addAll(nodes);
     return to;
   }
 
@@ -68,6 +71,7 @@ public final class Doubts {
 
   void onHeard(int node) {
     unheard.remove(node);
+    invited.remove(node);
   }
 
   void onEndedUnheard(Member life) {
@@ -86,12 +90,15 @@ public final class Doubts {
   @Nullable Saved save() {
     return leaps.isEmpty()
         ? null
-        : new Saved(List.copyOf(leaps), List.copyOf(unheard), List.copyOf(endedUnheard.values()));
+        : new Saved(
+            List.copyOf(leaps),
+            Stream.concat(unheard.stream(), invited.stream().map(node -> ~node)).toList(),
+            List.copyOf(endedUnheard.values()));
   }
 
   void restore(Saved saved) {
     leaps.addAll(saved.leaps());
-    unheard.addAll(saved.unheard());
+    saved.unheard().forEach(id -> (id < 0 ? invited : unheard).add(id < 0 ? ~id : id));
     saved.endedUnheard().forEach(this::onEndedUnheard);
   }
 
@@ -123,7 +130,7 @@ public final class Doubts {
   }
 
   public boolean awaitsAnyone() {
-    return !unheard.isEmpty();
+    return !unheard.isEmpty() || !invited.isEmpty();
   }
 
   public boolean isUnheard(int node) {
@@ -135,12 +142,25 @@ public final class Doubts {
    * or primary may have gone on without the others.
    */
   public List<Integer> awaitedBy(Config config) {
-    if (unheard.isEmpty()) {
+    return holdersAmong(unheard, config);
+  }
+
+  public boolean isInvited(int node) {
+    return invited.contains(node);
+  }
+
+  /** The same of those that are only invited. */
+  public List<Integer> invitedBy(Config config) {
+    return holdersAmong(invited, config);
+  }
+
+  private static List<Integer> holdersAmong(Set<Integer> nodes, Config config) {
+    if (nodes.isEmpty()) {
       return List.of();
     }
     return Stream.concat(
             Arrays.stream(config.holderIds()).boxed(), Stream.of(config.primary().node()))
-        .filter(node -> node != NodeIds.NONE && unheard.contains(node))
+        .filter(node -> node != NodeIds.NONE && nodes.contains(node))
         .distinct()
         .sorted()
         .toList();
