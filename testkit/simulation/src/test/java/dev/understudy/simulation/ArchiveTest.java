@@ -196,6 +196,40 @@ class ArchiveTest implements LogTail.Listener {
     }
   }
 
+  /** Managers that were restored from images can name one that never serves. */
+  @Test
+  void itFindsThePrimaryThoughTheRouteKeepsNamingAnother() {
+    try (Story story = new Story(1)) {
+      members =
+          Stream.concat(story.backups().stream(), Stream.of(story.primary()))
+              .map(node -> story.node(node).address())
+              .toList();
+      startArchiver(story);
+
+      story.run(ofSeconds(10));
+
+      assertTrue(caughtUp);
+    }
+  }
+
+  @Test
+  void itGoesBackToItsLastPrimaryThoughTheRouteNoLongerListsIt() {
+    try (Story story = new Story(1)) {
+      members = List.of(story.node(story.primary()).address());
+      Machine archiver = startArchiver(story);
+      story.run(ofSeconds(2));
+      members = story.backups().stream().map(node -> story.node(node).address()).toList();
+      story.world.cut(List.of(archiver), story.nodes());
+      story.run(ofSeconds(3));
+      story.world.heal();
+      story.client.append("since");
+
+      story.run(ofSeconds(15));
+
+      assertEquals(lastCommitted(story).index(), archivedIndex);
+    }
+  }
+
   /** One read covers a few megabytes of the log, which other partitions have filled here. */
   @Test
   void anAnswerIsFilledFromSeveralReads() {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ public final class LogTail {
   private static final long BUSY_PAUSE_NANOS = 200_000_000;
   private static final long IDLE_PAUSE_NANOS = 1_000_000_000;
   private static final long ROUTE_PAUSE_NANOS = 1_000_000_000;
+
+  /** Then the members take turns, since restored managers can name the wrong primary. */
+  private static final int TRIES_OF_THE_NAMED = 10;
 
   /** Giving up closes a link that other partitions share, with all that is on its way there. */
   private static final long PATIENCE_NANOS = 10_000_000_000L;
@@ -102,6 +106,11 @@ public final class LogTail {
 
     private boolean isRouteUntried;
 
+    /** The tries since the last answer. */
+    private int failures;
+
+    private @Nullable Address lastPrimary;
+
     Cursor(int partition, Position at) {
       this.partition = partition;
       this.at = at;
@@ -117,13 +126,19 @@ public final class LogTail {
             }
           };
       env.schedule(
-          ROUTE_PAUSE_NANOS, () -> once.accept(isRouteUntried ? route : withNextFirst(members)));
-      lookUp(once);
+          ROUTE_PAUSE_NANOS, () -> once.accept(isRouteUntried ? route : turned(members, 1)));
+      lookUp(found -> once.accept(failures > TRIES_OF_THE_NAMED ? guess(found) : found));
     }
 
-    private static List<Address> withNextFirst(List<Address> known) {
+    private List<Address> guess(List<Address> named) {
+      return turned(
+          Stream.concat(named.stream(), Stream.ofNullable(lastPrimary)).distinct().toList(),
+          failures);
+    }
+
+    private static List<Address> turned(List<Address> known, int places) {
       List<Address> turned = new ArrayList<>(known);
-      Collections.rotate(turned, -1);
+      Collections.rotate(turned, -places);
       return turned;
     }
 
@@ -179,6 +194,7 @@ public final class LogTail {
     }
 
     private void retry() {
+      failures++;
       env.schedule(BUSY_PAUSE_NANOS, this::locate);
     }
 
@@ -196,6 +212,9 @@ public final class LogTail {
               return;
             }
             settled++;
+            if (answer instanceof LogMessage.Found || answer instanceof LogMessage.Gone) {
+              failures = 0;
+            }
             boolean gone = goneSoFar && answer instanceof LogMessage.Gone;
             if (answer instanceof LogMessage.Found found) {
               onFound(found, member == 0, askedMillis);
@@ -213,6 +232,7 @@ public final class LogTail {
     }
 
     private void onFound(LogMessage.Found found, boolean fromPrimary, long askedMillis) {
+      lastPrimary = fromPrimary ? members.get(0) : lastPrimary;
       covers.putIfAbsent(found.coveredTerm(), found.schema());
       for (Entries run : found.runs()) {
         at = new Position(run.lastIndex(), run.term());
