@@ -299,3 +299,27 @@ A model that wrote none of these changes read them.
 | `RebuildTest`, `RegistrationTest`, `ReplacedNodeTest`, `TracedPositionTest`, `HeapServiceTest`, `HostTroubleTest`, `DecisionsTest`, `HeldWritesTest`, `LogTailTest`, the rigs and the load's keys | **As strict** or stricter: helpers, arguments, and more cases beside the old ones. |
 
 Judged up to `cb64b900`. The trials and undone fixes that are named were run once each, and the rest was read; not read: most new tests, and the product's changes beyond excerpts.
+
+## Since cb64b900
+
+A model that wrote none of these changes read them. No fault test's limits, timing or seed were eased.
+
+| Change | Verdict |
+|---|---|
+| `ArchiveCheck`'s excuse for write-offs | **Stricter.** Only a partition with a written-off member or voucher is excused, and only until its archive has caught up in a later term. `CheckersTest` shows both sides. The last section says that it had been narrowed already, but at `cb64b900` any write-off still excused every partition. |
+| `LeashedLoaderTest.aLongTextIsSplitAsTheJdkSplitsIt` | **Slightly looser.** The method that it called is gone, and it now compares a leashed class with a plain one, which is the real path. But a character class replaces its escaped separator, and it would pass if both threw the same message. The JDK's own `split` now gives the result, so little rests on either. |
+| `LeashedLoaderTest.aDroppedCallEndsInAnyLoopOfTheJdk` uses `Pattern.split` | **Hides nothing.** A linked copy that could fill the heap is now refused, which a new test demands. A smaller one still runs to its end. The mark and the known issue stay. |
+| `ModelJudge` calls a key undecided if its calls come out differently when they run again | **Looser and justified.** Such a service has no model, and its right answers were called wrong. A wrong answer on such a key is now undecided too, but that still fails a run. Its other keys are judged as before, which `CheckerTest` demands. |
+| `ReplayRulesTest` exempts `ContextLoader` | **Looser and justified.** A new rule allows that class only the current thread and its context loader. |
+| `HeapOrderTest.copiesWhoseLoadSortsAQueue...`, `RealClockTest` | **Stricter.** The marked cases must now pass, and the first demands the right order, also after a restart. The new marks are on other cases, each in the known issues: an upgrade, a clock inside the JDK, and an order that each JVM draws. |
+| `EndlessCallTest`, `CheckerTest`, `OpenScenariosTest` | **Stricter.** Three marks are gone. The stuck call sleeps 120 s, not 7, but the verdict must now name it. The slow stand-in keeps its seeds, and the conflicting copy is a new known issue. |
+| `PlannedStopTest.theEndIsNotOrderly...` gives its writes ids | **As strict.** The reply of a write without an id is no longer withheld, which a new test demands. |
+| `RequestIdSyntaxTest` and `failover.js`: node-redis needs ids | **As strict.** The workload changed with the product. The assertions are the same, and a write without an id must be refused. The failover no longer shows that library's writes without ids. |
+| `TlsTest` | **Stricter.** A pair must fit its holder, and the new cases refuse more. |
+| `NamedKeysTest` no longer sends an `Offer` | **As strict.** That is now a message of Raft, and the class already shows that a node is not heard there. |
+| `ShiftedCopy`, `ClockCalls`, `Deployment`, `CallWatch`, `Explorer`, `HistoryFile`, the emulator | **Stricter,** or as strict: libraries and static randomness are covered, an endless call fails its run, and there are two more faults. |
+| Planted bugs | **As strict.** Two follow changed lines. |
+| `BackupHistoryTest`, `ArchiveTest`, `SlowCallTest`, `RestoredManagersTest`, `ReplacedDirectoryTest`, `CallsTest`, `FormatTest`, `LogTailTest`, `ShelvingTest`, `OneNode`, `Group` | **As strict,** by their removed lines: helpers and arguments. `ArchiveTest`'s routes now come as a later event. |
+| The known issues and the marked tests | **They match but for one row.** Every marked test has a row, and every class that a row names has a mark. The row on explored seeds has no test. It listed five seeds' failures as untraced, of which two were fixed and two belong to other rows, and now names the one that is left. What remains of [a wrong route](bugs/archive-follows-a-wrong-route.md) and of [outdated lists](bugs/rebuild-with-outdated-lists.md) has neither a row nor a test. |
+
+Judged by reading up to `caf7ae77`, and nothing was run; not read: `HostedMachine`, most new tests, and the product's changes beyond excerpts.
