@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a restarted manager counts, and what the group waits for when too few do. */
 class EvidenceTest {
@@ -154,6 +155,32 @@ class EvidenceTest {
       List.of(copy, original).forEach(each -> each.machine.degradeNetwork(0, ofMillis(20)));
       group.world.runFor(ofSeconds(3));
       assertTrue(group.agreement.elections() > 1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a confirmed copy and its original are both sure",
+      withExceptions = AssertionError.class)
+  void aManagerAndACopyOfItsDirectoryDoNotEachMakeAMajority() {
+    for (long seed = 1; seed <= 5; seed++) {
+      Group group = Group.running(seed, 3);
+      Group.Manager leader = group.awaitLeader();
+      Group.Manager twice = group.followers().get(0);
+      Group.Manager third = group.followers().get(1);
+      Group.Manager original = twice.moveAside();
+      twice.machine.loseBootMemory();
+      twice.start();
+      group.world.runFor(ofSeconds(3));
+
+      // The address has one machine here, so the two change places.
+      Group.Manager copy = twice.moveAside();
+      original.passTo(twice);
+      twice.start();
+      group.world.cut(List.of(leader.machine, twice.machine), List.of(third.machine, copy.machine));
+      copy.machine.rejoin();
+      group.world.runFor(ofSeconds(10));
+      assertFalse(copy.leads() && leader.leads(), "both sides have a leader");
     }
   }
 

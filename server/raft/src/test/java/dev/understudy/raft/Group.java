@@ -48,16 +48,22 @@ final class Group {
 
     /** The process goes on elsewhere, where it can dial the others though they cannot dial it. */
     Manager moveAside() {
-      Manager moved = new Manager(id, world.add("aside" + id));
-      machine.kill();
-      byte[] proof = machine.start().bootMemory().atStart();
-      machine.kill();
-      moved.machine.restore(machine.drive().snapshot());
-      moved.machine.start().bootMemory().store(proof, proof.length);
-      moved.machine.kill();
+      Manager moved = new Manager(id, world.add("aside" + world.machines().size()));
+      passTo(moved);
       moved.machine.isolate();
       moved.start(new RaftOptions(id, machine.address(), founders, false));
       return moved;
+    }
+
+    /** Stops both, and gives the other this one's disk with its proof. */
+    void passTo(Manager other) {
+      machine.kill();
+      other.machine.kill();
+      byte[] proof = machine.start().bootMemory().atStart();
+      machine.kill();
+      other.machine.restore(machine.drive().snapshot());
+      other.machine.start().bootMemory().store(proof, proof.length);
+      other.machine.kill();
     }
 
     void start(RaftOptions options) {
