@@ -6,6 +6,8 @@
 
 **Fix.** A node gives the enabled schema with its own codecs in it. New methods are left out, since nobody can call them yet.
 
+**Its first form** asked only for partitions that were fetched, so a second tester's repeated backup forgot the codecs. Those that are kept are now asked too.
+
 **Not covered.** A node of the new version that is no primary any more when the backup or archive asks, while no other is. Its rows then meet the earlier version in the live cluster too, which is why each version must read the other's.
 
 **Cost.** Such a backup needs the new version, even if that has stored nothing new.

@@ -6,6 +6,6 @@
 
 **Fix.** The check is now in `Fetcher`, which both use. `restore --give-up` also fetches by index, and is left: its next step is refused unless the partition has taken exactly the steps that it had seen.
 
-**Cost.** Two or three more questions to each primary. So an export, like a backup, fails if a partition has no primary for `--timeout` when its turn comes.
+**Cost.** Two more questions to the primary for a copy from another term. The first form asked for every copy, and a second tester showed that an export then failed without managers and a primary, where it used to finish from the backups. No test of ours covers that.
 
 **Test.** `BackupHistoryTest.anExportDoesNotGoOnInTheHistoryOfARecovery`.

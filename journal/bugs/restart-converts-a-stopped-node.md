@@ -4,8 +4,8 @@
 
 **Cause.** The command first asked the managers only if every process ran, since an interrupted restart may have left a manager stopped.
 
-**Fix.** It asks whenever something runs here and the stopped managers are a minority.
+**Fix.** It asks whenever something runs here, unless a manager is stopped here and those that run here are no majority. The first form counted only this machine's stopped managers, and a second tester showed that it then did not start one of two that were down on different machines. No test of ours covers that.
 
-**Not covered.** If most managers are stopped, nobody can be asked, and they are started with the new build.
+**Not covered.** Where it does not ask, stopped processes are started with the new build.
 
 **Test.** `RefusedRestartTest`.

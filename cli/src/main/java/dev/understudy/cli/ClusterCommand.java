@@ -108,11 +108,12 @@ final class ClusterCommand {
 
   /** Then it is asked before a stopped process is started, which would convert its files. */
   private static boolean shouldAnswer(LocalCluster cluster) {
-    List<LocalProcess> stopped =
-        cluster.processes().stream().filter(process -> !process.isRunning()).toList();
-    long stoppedManagers = stopped.stream().filter(process -> !process.isNode()).count();
-    return stopped.size() < cluster.processes().size()
-        && 2 * stoppedManagers < cluster.shape().managers();
+    List<LocalProcess> managers =
+        cluster.processes().stream().filter(process -> !process.isNode()).toList();
+    long running = managers.stream().filter(LocalProcess::isRunning).count();
+    // A manager that is stopped here may be needed for a majority with those of other machines.
+    return cluster.processes().stream().anyMatch(LocalProcess::isRunning)
+        && (running == managers.size() || 2 * running > cluster.shape().managers());
   }
 
   @Command(

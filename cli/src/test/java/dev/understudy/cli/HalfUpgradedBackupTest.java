@@ -40,6 +40,7 @@ class HalfUpgradedBackupTest {
       source.run("call", "choose", OneNode.keyIn(0)).exits(0);
       source.run("call", "choose", OneNode.keyIn(1)).exits(0);
       source.run("backup", "--to", backup).exits(0);
+      assertEquals(2, source.run("backup", "--to", backup, "--json").json().get("kept").asInt());
 
       earlier.up("--service=Impl", "--classpath", first);
       earlier.run("restore", "--from", backup).refuses(2, "GOLD");

@@ -65,12 +65,10 @@ final class Fetcher implements AutoCloseable {
    */
   SnapshotFile fetch(
       int partition, Position end, Consumer<Position> requireHeld, Runnable watchdog) {
-    // A history that has lost that position might never get as far again.
-    requireHeld.accept(end);
     SnapshotFile copy = copy(partition, end.index(), watchdog);
     // A copy from another term follows that position only if one history has both.
-    requireHeld.accept(copy.position());
     if (copy.position().term() != end.term()) {
+      requireHeld.accept(copy.position());
       requireHeld.accept(end);
     }
     return copy;

@@ -117,6 +117,7 @@ public final class Saver {
               if (part == null) {
                 part = fetch(fetcher, at, plan.parts().get(at).position(), watchdog);
               }
+              requireHeld(at, part.position());
               if (archiver != null) {
                 archiver.onSaved(at, part.position());
               }
@@ -187,6 +188,8 @@ public final class Saver {
 
   private Manifest.Part fetch(Fetcher fetcher, int partition, Position end, Runnable watchdog)
       throws IOException {
+    // A history that has lost that position might never get as far again.
+    requireHeld(partition, end);
     SnapshotFile draft =
         fetcher.fetch(partition, end, position -> requireHeld(partition, position), watchdog);
     SnapshotFile.Contents contents = draft.check();

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedLogTest {
   private static final LogSettings SMALL =
@@ -152,6 +153,22 @@ class SharedLogTest {
     }
 
     assertEquals(30_000, host.partition(0).durableIndex());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the loop whose write fails learns that the disk is full",
+      withExceptions = AssertionError.class)
+  void theyGoFromAnIdleLogWhoseDiskAnotherLoopHasFilled() {
+    host.partition(0).retainAfter(0);
+    load(0, 500);
+    host.partition(0).checkpointed(host.partition(0).lastIndex());
+    host.world.runFor(Duration.ofSeconds(5));
+
+    host.drive.fill(true);
+    host.world.runFor(Duration.ofSeconds(15));
+
+    assertTrue(host.partition(0).baseIndex() > 0);
   }
 
   @Test
