@@ -8,4 +8,4 @@
 | It waited for a node that was removed. | It awaited every node in any charter or in any manager's memory, however old. | A removal that the best memory has counts, unless a node that knows more lists the node again. | `itDoesNotWaitForANodeThatWasRemoved` |
 | A removed manager got a seat. | An unasked rebuild seated those of its coordinator's log, which lagged. | It seats those of the manager that knows most. | `aCoordinatorThatMissedTheRemovalOfAManagerGivesItNoSeat` |
 
-**What remains.** With no manager left, a node that was down during a removal still makes the rebuild wait, until `write-off`. Charters have no order: the one without the node may be from restored managers that never knew it.
+**What remains.** With no manager left, a node that was down during a removal still makes the rebuild wait, until `write-off`. Charters have no order: the one without the node may be from restored managers that never knew it. `norOnceNoManagerIsLeft` is expected to fail.

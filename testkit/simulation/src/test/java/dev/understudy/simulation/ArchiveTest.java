@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchiveTest implements LogTail.Listener {
   private List<Address> members = List.of();
@@ -222,6 +223,22 @@ class ArchiveTest implements LogTail.Listener {
       story.world.cut(List.of(archiver), story.nodes());
       story.run(ofSeconds(3));
       story.world.heal();
+      story.client.append("since");
+
+      story.run(ofSeconds(15));
+
+      assertEquals(lastCommitted(story).index(), archivedIndex);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it asks only the route's members and its last primary",
+      withExceptions = AssertionError.class)
+  void itFindsAPrimaryThatNoRouteLists() {
+    try (Story story = new Story(1)) {
+      members = story.backups().stream().map(node -> story.node(node).address()).toList();
+      startArchiver(story);
       story.client.append("since");
 
       story.run(ofSeconds(15));

@@ -59,6 +59,14 @@ class OpenScenariosTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the check of P4 expects service though no whole copy is in reach",
+      withExceptions = AssertionError.class)
+  void aPartitionWhoseOnlyWholeCopyHangsIsNotBlamed() throws IOException {
+    assertHolds("only-whole-copy-hangs", 990303259);
+  }
+
   private static void assertHolds(String name, long seed) throws IOException {
     try (InputStream file =
         requireNonNull(OpenScenariosTest.class.getResourceAsStream("/open/" + name + ".toml"))) {

@@ -298,6 +298,29 @@ class RebuildTroublesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "nothing shows which of the nodes' lists is the later",
+      withExceptions = AssertionError.class)
+  void norOnceNoManagerIsLeft() {
+    try (Story story = new Story(1, "fleet.nodes", 4)) {
+      story.client.append("before");
+      int spare = spareOf(story);
+      int member = story.backups().get(0);
+      story.stop(spare, Machine::kill);
+      story.stop(member, Machine::kill);
+      story.run(ofSeconds(1));
+      new StoryOperator(story).finish(new RemoveNode(spare));
+      story.run(ofSeconds(3));
+      story.cluster.managers.forEach(manager -> manager.damaged = true);
+      wipeManagers(story, 3);
+      story.run(ofSeconds(3));
+      story.start(member);
+      new Command(story).run(true);
+      assertEquals(3, new StoryOperator(story).status().nodes());
+    }
+  }
+
+  @Test
   void aCoordinatorThatMissedTheRemovalOfAManagerGivesItNoSeat() {
     try (Story story = new Story(1, "fleet.managers", 5)) {
       story.client.append("before");
