@@ -315,7 +315,7 @@ class RebuildTroublesTest {
       wipeManagers(story, 3);
       story.run(ofSeconds(3));
       story.start(member);
-      new Command(story).run(true);
+      new Command(story).end(true);
       assertEquals(3, new StoryOperator(story).status().nodes());
     }
   }
