@@ -67,6 +67,14 @@ class OpenScenariosTest {
     assertHolds("only-whole-copy-hangs", 990303259);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the role goes round the loops of both machines before one goes on alone",
+      withExceptions = AssertionError.class)
+  void twoNodesOfSeveralLoopsThatAreCutApartGoOnInTime() throws IOException {
+    assertHolds("cut-pair-of-two-loops", 990317148);
+  }
+
   private static void assertHolds(String name, long seed) throws IOException {
     try (InputStream file =
         requireNonNull(OpenScenariosTest.class.getResourceAsStream("/open/" + name + ".toml"))) {
