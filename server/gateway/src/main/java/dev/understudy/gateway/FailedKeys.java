@@ -110,7 +110,7 @@ final class FailedKeys {
   }
 
   void onFailure(Catalog.Invocation call, long position) {
-    closedSinceNanos = calm ? env.nanos() : closedSinceNanos;
+    closedSinceNanos = env.nanos();
     onRefused(call, position);
     allClosed |= chars > MOST_CHARS;
   }

@@ -552,7 +552,8 @@ final class Session extends ChannelInboundHandlerAdapter
             ? Replies.Failure.notRun(call.id() != null, reason)
             : new Replies.Failure(outcome.name(), reason);
     boolean waited = cluster.environment().nanos() - exchange.calledNanos > WAITING_NANOS;
-    if (pipelines || !waited || !assembler.isBetweenCommands() || !hasRoom()) {
+    boolean hasSentMore = pipelines || assembler.isSkipping() || !assembler.isBetweenCommands();
+    if (hasSentMore || !waited || !hasRoom()) {
       failedKeys.onFailure(call, exchange.position);
     }
     advance(call.key());

@@ -100,6 +100,19 @@ class FailedCommandTest extends GatewayFixture {
     assertStarts("-REFUSED", client.ask("DOCS.PUT e 3"));
   }
 
+  /** Skipped commands are the only sign here that the client pipelines. */
+  @Test
+  void alsoWhenTheFailureTakesLongToCome() throws Exception {
+    int roomBytes = 64 << 10;
+    RespClient client = connect(cluster.startGateway(roomBytes));
+    client.send(put(1), "*3", "$8", "DOCS.PUT", "$1", "e", "$" + roomBytes, "x".repeat(roomBytes));
+    StubCluster.Call first = cluster.nextCall();
+    client.send(put(2));
+    Thread.sleep(2500);
+    first.refuse();
+    client.read(3).forEach(reply -> assertStarts("-UNKNOWN", reply));
+  }
+
   @Test
   void failedConnectionsGiveBackTheirPlaceAndTheirRoom() throws Exception {
     int roomBytes = 64 << 10;

@@ -52,6 +52,17 @@ class FailedKeysTest implements FailedKeys.Pipeline {
   }
 
   @Test
+  void theBacklogOfALaterFailureIsRefusedToo() {
+    failAWrite();
+    while (nowMillis < 18_000) {
+      keys.onBacklog();
+      passASecond();
+    }
+    keys.onFailure(writeMadeAt(0), position++);
+    assertFalse(endsAt(writeMadeAt(16_000)));
+  }
+
+  @Test
   void aProgramThatKeepsMakingWritesGetsANewConnectionInTime() {
     failAWrite();
     assertEquals(11_000, millisUntilANewWriteEndsIt(0));

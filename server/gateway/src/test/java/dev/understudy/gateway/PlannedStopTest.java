@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlannedStopTest extends GatewayFixture {
   PlannedStopTest() throws IOException {
@@ -109,6 +110,27 @@ class PlannedStopTest extends GatewayFixture {
     open.returns("one");
     assertEquals(List.of("one", "-REFUSED the gateway is stopping", "ran"), client.readAll());
     assertTrue(stop.join());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the reply to a write without an id can only follow those of the failures",
+      withExceptions = AssertionError.class)
+  void besideSuchAWriteNoFailureIsToldWhileCommandsBehindItAreDropped() throws Exception {
+    RespClient client = connect();
+    client.send(withId("DOCS.PUT d 1"), withId("DOCS.PUT d 2"), "DOCS.PUT other x");
+    StubCluster.Call open = cluster.nextCall();
+    cluster.nextCall().returns("ran");
+    CompletableFuture<Boolean> stop = stop(Duration.ofMinutes(1));
+    Thread.sleep(5000);
+    client.send(withId("DOCS.PUT d 3"));
+    Thread.sleep(500);
+    open.returns("one");
+    List<String> replies = client.readAll().stream().map(String::valueOf).toList();
+    var unused = stop.join();
+    assertTrue(
+        replies.size() == 4 || replies.stream().noneMatch(reply -> reply.startsWith("-")),
+        replies.toString());
   }
 
   private static String withId(String write) {
