@@ -75,6 +75,20 @@ class OpenScenariosTest {
     assertHolds("cut-pair-of-two-loops", 990317148);
   }
 
+  @Test
+  @ExpectedToFail(value = "a write waits 16 s", withExceptions = AssertionError.class)
+  void aMemberThatIsCutOffBesideAPausedAndARestartedOneGoesOnInTime() throws IOException {
+    assertHolds("cut-after-pauses-and-a-restart", 990432856);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the check of P4 expects a rebuild though the managers have a leader",
+      withExceptions = AssertionError.class)
+  void managersThatRecoverWithoutARebuildAreNotBlamed() throws IOException {
+    assertHolds("repaired-manager-beside-a-wiped-one", 990438264);
+  }
+
   private static void assertHolds(String name, long seed) throws IOException {
     try (InputStream file =
         requireNonNull(OpenScenariosTest.class.getResourceAsStream("/open/" + name + ".toml"))) {
