@@ -323,3 +323,5 @@ A model that wrote none of these changes read them. No fault test's limits, timi
 | The known issues and the marked tests | **They match but for one row.** Every marked test has a row, and every class that a row names has a mark. The row on explored seeds has no test. It listed five seeds' failures as untraced, of which two were fixed and two belong to other rows, and now names the one that is left. What remains of [a wrong route](bugs/archive-follows-a-wrong-route.md) and of [outdated lists](bugs/rebuild-with-outdated-lists.md) has neither a row nor a test. |
 
 Judged by reading up to `caf7ae77`, and nothing was run; not read: `HostedMachine`, most new tests, and the product's changes beyond excerpts.
+
+Changed after that reading, and read by nobody else: the planted bug `removed-node-invited` also undoes a new second safeguard in `Registrar`, with which its test had begun to pass. The test is the same.
