@@ -5,4 +5,7 @@ package dev.understudy.client;
 public interface Callback {
   /** The body is the service's result if the outcome is OK, and otherwise the reason in UTF-8. */
   void onDone(Outcome outcome, byte[] body);
+
+  /** Comes just before {@link #onDone} if the call ends because its request id has expired. */
+  default void onExpired() {}
 }

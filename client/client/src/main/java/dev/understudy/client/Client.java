@@ -168,14 +168,9 @@ public final class Client {
       long madeNanos) {
     long now = env.nanos();
     Chain.Member member = chain.add(!write);
-    Callback told =
-        (outcome, body) -> {
-          member.onDone(outcome);
-          callback.onDone(outcome, body);
-        };
     RequestId given = write ? id : null;
     RequestId used = given == null ? nextId(now) : given;
-    submit(used, given != null, member, key, command, told, madeNanos, now);
+    submit(used, given != null, member, key, command, callback, madeNanos, now);
   }
 
   private RequestId nextId(long now) {
@@ -203,6 +198,9 @@ public final class Client {
     String objection = dispatcher.objection(command.length, now - madeNanos);
     if (objection != null) {
       byte[] reason = objection.getBytes(StandardCharsets.UTF_8);
+      if (chained != null) {
+        chained.onDone(Outcome.REFUSED);
+      }
       if (refusals.isEmpty()) {
         env.schedule(0, this::deliverRefusals);
       }

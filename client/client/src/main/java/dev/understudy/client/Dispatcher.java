@@ -296,6 +296,7 @@ final class Dispatcher implements NodeConnection.Listener {
       long aheadSeconds = (horizonMillis - clock.millis(env.nanos())) / 1000;
       String cause =
           ": the clocks have been put back, and the partition takes ids dated now again in %d s";
+      call.callback.onExpired();
       giveUp(
           call,
           "the request id has expired" + (aheadSeconds > 0 ? cause.formatted(aheadSeconds) : ""));
@@ -377,6 +378,9 @@ final class Dispatcher implements NodeConnection.Listener {
     call.lane.remove(call);
     if (call.lane.isEmpty() && !call.lane.isCalm() && !call.lane.hasTimedOut()) {
       lanes.remove(call.lane.partition);
+    }
+    if (call.chained != null) {
+      call.chained.onDone(outcome);
     }
     call.callback.onDone(outcome, body);
   }

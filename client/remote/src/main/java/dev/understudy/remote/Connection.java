@@ -185,6 +185,11 @@ public final class Connection implements AutoCloseable {
     return env;
   }
 
+  /** The client itself, for use only on that loop. */
+  public Client client() {
+    return client;
+  }
+
   /** Completes, with the reason, once the client has been closed or has failed. */
   public CompletableFuture<String> stopped() {
     return stopped.copy();
