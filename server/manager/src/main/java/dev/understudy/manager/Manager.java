@@ -283,7 +283,7 @@ public final class Manager {
     @Override
     public byte[] doubt(Footing footing) {
       Outcomes batch = new Outcomes();
-      batch.doubt = new Doubts.Raised(env.wallMillis(), footing == Footing.DOUBTED);
+      batch.doubt = new Doubts.Raised(env.wallMillis());
       return batch.encode();
     }
 

@@ -29,9 +29,6 @@ final class ManagerDisks {
 
   private int harmed;
 
-  /** Those that are harmed, or have rebooted without a clean stop. */
-  private int unvouched;
-
   private int doubts;
 
   private int restored;
@@ -52,17 +49,14 @@ final class ManagerDisks {
   void onBootMemoryLost(int id) {
     rebooted |= 1 << id;
     withMajoritySince[id] = NEVER;
-    if (!managers.get(id).stoppedCleanly) {
-      onUnvouched(id);
-    }
+    countDoubt();
   }
 
-  private void onUnvouched(int id) {
-    unvouched |= 1 << id;
-    doubts += isMajority(everyone & ~unvouched & ~unseated()) ? 0 : 1;
+  private void countDoubt() {
+    doubts += isMajority(everyone & ~(rebooted | harmed | unseated())) ? 0 : 1;
   }
 
-  /** How often too few managers were left to vouch that the group runs on no old images. */
+  /** How often too few managers had run on to show that the group has no old images. */
   int doubts() {
     return doubts;
   }
@@ -70,7 +64,7 @@ final class ManagerDisks {
   void onHarm(int id, Monitor.Harm harm) {
     harmed |= 1 << id;
     harmedNanos = world.nanos();
-    onUnvouched(id);
+    countDoubt();
     restored |= harm == Monitor.Harm.RESTORED ? 1 << id : 0;
     everLostHalf |= haveLostHalf();
     damaged |= harm == Monitor.Harm.DAMAGED ? 1 << id : 0;
@@ -157,14 +151,11 @@ final class ManagerDisks {
     }
     for (int id = 0; id < managers.size(); id++) {
       int bit = 1 << id;
-      if ((rebooted & ~unvouched & bit) != 0 && !managers.get(id).stoppedCleanly) {
-        onUnvouched(id);
-      }
+
       boolean led = (working & bit) != 0 && !majorities.isEmpty() && areLinked(working);
       withMajoritySince[id] = led ? Math.min(withMajoritySince[id], world.nanos()) : NEVER;
       if (withMajoritySince[id] <= world.nanos() - CATCH_UP_NANOS) {
         rebooted &= ~bit;
-        unvouched &= ~bit;
         harmed &= ~bit;
         restored &= ~bit;
         damaged &= managers.get(id).life() > damagedLives[id] ? ~bit : everyone;

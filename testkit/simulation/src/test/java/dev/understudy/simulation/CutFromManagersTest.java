@@ -57,7 +57,6 @@ class CutFromManagersTest {
     }
   }
 
-  /** Images of a clean stop hold no partition for an absent node, but this one is not absent. */
   @ParameterizedTest
   @CsvSource({"false, 0", "false, 8", "true, 0", "true, 8"})
   void aWitnessIsHeardBeforeItsPeersServe(boolean wasPrimary, int gapSeconds) {
@@ -66,10 +65,7 @@ class CutFromManagersTest {
       int witness = wasPrimary ? story.primary() : story.backups().get(0);
       List<Integer> stale =
           story.config().nodes().stream().filter(node -> node != witness).toList();
-      stopCleanly(story, story.cluster.managers);
-      List<Drive.Snapshot> images = images(story);
-      stale.forEach(node -> story.stop(node, Machine::kill));
-      story.cluster.managers.forEach(Host::release);
+      List<Drive.Snapshot> images = RestoredManagersTest.coldImagesUnknownTo(story, stale);
       story.client.append("after the image");
 
       story.leaveTheModel();

@@ -47,6 +47,8 @@ class ManagerEvidenceTest {
       story.run(ofSeconds(5));
       assertEquals(wait, operator.ask(new AskStatus(), Leaderless.class));
       operator.ask(new WriteOff(List.of(), named, !byName, true), Progress.class);
+      story.assertWaits(ofSeconds(10));
+      story.start(story.primary());
       assertEquals(List.of("before"), story.client.bodies());
 
       story.cluster.managers.get(2).release();

@@ -244,25 +244,22 @@ class RestoredManagersTest {
 
   /** To all that are up, it is a clean reboot of everything from which one node is late. */
   @Test
-  @ExpectedToFail(
-      value = "the images carry the record of a clean stop",
-      withExceptions = AssertionError.class)
-  void aColdImageIsFoundOutThoughNoNodeThatIsUpHasHeardOfMore() {
+  void aColdImageIsNotBelievedThoughNoNodeThatIsUpHasHeardOfMore() {
     try (Story story = new Story(1)) {
       story.client.append("before");
       List<Integer> stale = story.backups();
       int last = story.primary();
-      stopCleanly(story, story.cluster.managers);
-      List<Drive.Snapshot> images = images(story);
-      stale.forEach(node -> story.stop(node, Machine::kill));
-      story.cluster.managers.forEach(Host::release);
+      List<Drive.Snapshot> images = coldImagesUnknownTo(story, stale);
       story.client.append("after the image");
       story.stop(last, Machine::kill);
-
-      story.leaveTheModel();
       restore(story, images);
+
       stale.forEach(story::start);
       story.assertWaits(ofSeconds(20));
+      assertEquals(0, story.count(logged(Level.ALARM, "restored from old images")));
+
+      story.start(last);
+      assertEquals(List.of("before", "after the image"), story.client.bodies());
     }
   }
 
@@ -437,14 +434,16 @@ class RestoredManagersTest {
   }
 
   @Test
-  void afterACleanRebootOfEverythingTheyGoOnWithoutAnAbsentMember() {
+  void afterACleanRebootOfEverythingTheyWaitForAnAbsentMember() {
     try (Story story = new Story(1)) {
       story.client.append("before");
       stopCleanly(story, story.cluster.managers);
       stopCleanly(story, story.cluster.nodes);
       story.cluster.managers.forEach(Host::release);
       story.backups().forEach(story::start);
+      story.assertWaits(ofSeconds(20));
 
+      story.start(story.primary());
       story.client.append("after");
       assertEquals(List.of("before", "after"), story.client.bodies());
     }
@@ -479,6 +478,20 @@ class RestoredManagersTest {
       stale.forEach(node -> story.node(node).rejoin());
       story.assertWaits(ofSeconds(20));
     }
+  }
+
+  /** Gives images of a clean stop. Those nodes are down, and know of nothing since. */
+  static List<Drive.Snapshot> coldImagesUnknownTo(Story story, List<Integer> stale) {
+    stopCleanly(story, story.cluster.managers);
+    List<Drive.Snapshot> images = images(story);
+    story.cluster.managers.forEach(Host::release);
+    story.run(ofSeconds(3));
+    for (int node : stale) {
+      story.stop(node, Machine::kill);
+      // As if it had ended in the moment before it stores what it has heard.
+      story.node(node).drive().delete("heard");
+    }
+    return images;
   }
 
   /** With a reboot. */

@@ -1,11 +1,9 @@
 package dev.understudy.manager.decide;
 
 import dev.understudy.manager.health.Fleet;
-import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.work.Agenda;
-import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Proposal;
 import java.util.ArrayList;
@@ -15,13 +13,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
 /** Keeps a partition as it is while the managers' doubts wait for one of its nodes. */
 final class Holds {
-  /** With a report's interval, time for peers to dial a node and bring its testimony. */
-  private static final long TESTIMONY_NANOS = 2_000_000_000L;
 
   private final ClusterState state;
   private final Agenda agenda;
@@ -34,12 +29,7 @@ final class Holds {
   private final Map<Integer, Proposal> parked = new TreeMap<>();
   private final Map<Integer, List<Member>> parkedCopies = new TreeMap<>();
 
-  private final Set<Integer> timed = new TreeSet<>();
-  private final IntConsumer onTimeOver;
-
-  /** The callback must have {@link #reconsider} called for the partition. */
-  Holds(Facts facts, IntConsumer onTimeOver) {
-    this.onTimeOver = onTimeOver;
+  Holds(Facts facts) {
     state = facts.state;
     agenda = facts.agenda;
     fleet = facts.fleet;
@@ -47,11 +37,6 @@ final class Holds {
 
   boolean awaits(int node) {
     return state.doubts().isUnheard(node) && !heard.contains(node);
-  }
-
-  /** Whether its word would be news, though it may not be waited for long. */
-  boolean listensFor(int node) {
-    return awaits(node) || (state.doubts().isInvited(node) && !heard.contains(node));
   }
 
   /** If it is, it is reviewed when that may have changed. */
@@ -62,42 +47,7 @@ final class Holds {
         return true;
       }
     }
-    return awaitsTestimony(partition);
-  }
-
-  /**
-   * After a clean stop an absent node is not waited for. But one that its peers reach must be heard
-   * before they go on without it.
-   */
-  private boolean awaitsTestimony(int partition) {
-    Config config = state.config(partition);
-    List<Integer> invited = state.doubts().invitedBy(config);
-    if (invited.stream().allMatch(heard::contains)) {
-      return false;
-    }
-    long leftNanos =
-        config.nodes().stream()
-            .map(fleet::view)
-            .filter(fleet::isHeard)
-            .mapToLong(NodeView::steadyNanos)
-            .map(since -> since + TESTIMONY_NANOS + fleet.reportIntervalNanos() - agenda.now())
-            .min()
-            .orElse(0);
-    if (leftNanos <= 0) {
-      return false;
-    }
-    invited.stream()
-        .filter(this::listensFor)
-        .forEach(node -> heldFor.computeIfAbsent(node, unused -> new TreeSet<>()).add(partition));
-    if (timed.add(partition)) {
-      agenda.after(
-          leftNanos,
-          () -> {
-            timed.remove(partition);
-            onTimeOver.accept(partition);
-          });
-    }
-    return true;
+    return false;
   }
 
   void park(Proposal proposal) {
@@ -143,20 +93,15 @@ final class Holds {
   /** Gives the proposals that waited for the node. */
   List<Proposal> release(int node, Round round) {
     List<Proposal> released = new ArrayList<>();
-    if (listensFor(node)) {
+    if (awaits(node)) {
       heard.add(node);
       round.batch.heard.add(node);
       for (int partition : Objects.requireNonNullElse(heldFor.remove(node), Set.<Integer>of())) {
-        released.addAll(reconsider(partition, round));
+        agenda.review(partition);
+        nameCopies(partition, round);
+        Stream.ofNullable(parked.remove(partition)).forEach(released::add);
       }
     }
     return released;
-  }
-
-  /** Gives the proposal that waited, if one did. */
-  List<Proposal> reconsider(int partition, Round round) {
-    agenda.review(partition);
-    nameCopies(partition, round);
-    return Stream.ofNullable(parked.remove(partition)).toList();
   }
 }

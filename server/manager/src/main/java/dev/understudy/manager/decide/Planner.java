@@ -150,7 +150,7 @@ public final class Planner {
     this.policy = policy;
     facts = new Facts(state, agenda, fleet, judges.cuts(), judges.surveys(), judges.silence());
     crowd = new Crowd(facts);
-    holds = new Holds(facts, this::reconsiderHold);
+    holds = new Holds(facts);
     registrar = new Registrar(facts, crowd, holds, replies);
     leftovers = new Leftovers(facts, holds, this::submit);
     proposals = new Proposals(facts);
@@ -274,7 +274,7 @@ public final class Planner {
 
   /** Takes a node's word that it knows of nothing that the managers have forgotten. */
   public void onAgrees(Member life) {
-    if (holds.listensFor(life.node())) {
+    if (holds.awaits(life.node())) {
       submit(
           round -> {
             holds.onAnswer(life, round);
@@ -298,15 +298,7 @@ public final class Planner {
   }
 
   private void release(int node, Round round) {
-    resume(holds.release(node, round));
-  }
-
-  private void reconsiderHold(int partition) {
-    submit(round -> resume(holds.reconsider(partition, round)));
-  }
-
-  private void resume(List<Proposal> parked) {
-    parked.forEach(each -> proposed.putIfAbsent(each.partition(), each));
+    holds.release(node, round).forEach(each -> proposed.putIfAbsent(each.partition(), each));
   }
 
   /** Calls back after a commit that starts from now on, which only a true leader can make. */

@@ -2,7 +2,6 @@ package dev.understudy.manager.state;
 
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
-import dev.understudy.protocol.NodeIds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -29,9 +28,6 @@ public final class Doubts {
   private final List<Leap> leaps = new ArrayList<>();
   private final Set<Integer> unheard = new TreeSet<>();
 
-  /** Unheard since a leap that waits for nobody. They only get a moment to be heard. */
-  private final Set<Integer> invited = new TreeSet<>();
-
   private final Map<Integer, Member> endedUnheard = new TreeMap<>();
   private boolean confirmed;
 
@@ -39,9 +35,13 @@ public final class Doubts {
    * Opens such a term.
    *
    * @param wallMillis sets two leaps from one image apart, and in order
-   * @param waits whether nothing may be built on a node until it has been heard
+   * @param unused keeps its place in the stored format
    */
-  public record Raised(long wallMillis, boolean waits) {}
+  public record Raised(long wallMillis, boolean unused) {
+    public Raised(long wallMillis) {
+      this(wallMillis, true);
+    }
+  }
 
   record Leap(long from, long to) {
     boolean isOver(long version) {
@@ -49,7 +49,7 @@ public final class Doubts {
     }
   }
 
-  /** Among the unheard, the complement of a node's id stands for one that is only invited. */
+  /** A stored snapshot may have the complement of a node's id among the unheard. */
   record Saved(List<Leap> leaps, List<Integer> unheard, List<Member> endedUnheard) {}
 
   /** Returns the version to go on from. */
@@ -60,7 +60,7 @@ public final class Doubts {
     if (leaps.size() > KEPT_LEAPS) {
       leaps.remove(0);
     }
-    (raised.waits() ? unheard : invited).addAll(nodes);
+    unheard.addAll(nodes);
     return to;
   }
 
@@ -71,7 +71,6 @@ public final class Doubts {
 
   void onHeard(int node) {
     unheard.remove(node);
-    invited.remove(node);
   }
 
   void onEndedUnheard(Member life) {
@@ -90,15 +89,12 @@ public final class Doubts {
   @Nullable Saved save() {
     return leaps.isEmpty()
         ? null
-        : new Saved(
-            List.copyOf(leaps),
-            Stream.concat(unheard.stream(), invited.stream().map(node -> ~node)).toList(),
-            List.copyOf(endedUnheard.values()));
+        : new Saved(List.copyOf(leaps), List.copyOf(unheard), List.copyOf(endedUnheard.values()));
   }
 
   void restore(Saved saved) {
     leaps.addAll(saved.leaps());
-    saved.unheard().forEach(id -> (id < 0 ? invited : unheard).add(id < 0 ? ~id : id));
+    saved.unheard().forEach(id -> unheard.add(id < 0 ? ~id : id));
     saved.endedUnheard().forEach(this::onEndedUnheard);
   }
 
@@ -130,7 +126,7 @@ public final class Doubts {
   }
 
   public boolean awaitsAnyone() {
-    return !unheard.isEmpty() || !invited.isEmpty();
+    return !unheard.isEmpty();
   }
 
   public boolean isUnheard(int node) {
@@ -142,25 +138,12 @@ public final class Doubts {
    * or primary may have gone on without the others.
    */
   public List<Integer> awaitedBy(Config config) {
-    return holdersAmong(unheard, config);
-  }
-
-  public boolean isInvited(int node) {
-    return invited.contains(node);
-  }
-
-  /** The same of those that are only invited. */
-  public List<Integer> invitedBy(Config config) {
-    return holdersAmong(invited, config);
-  }
-
-  private static List<Integer> holdersAmong(Set<Integer> nodes, Config config) {
-    if (nodes.isEmpty()) {
+    if (unheard.isEmpty()) {
       return List.of();
     }
     return Stream.concat(
             Arrays.stream(config.holderIds()).boxed(), Stream.of(config.primary().node()))
-        .filter(node -> node != NodeIds.NONE && nodes.contains(node))
+        .filter(unheard::contains)
         .distinct()
         .sorted()
         .toList();
