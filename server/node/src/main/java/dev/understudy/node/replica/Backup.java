@@ -79,10 +79,10 @@ final class Backup implements Role {
 
   private void onAlign(Align align) {
     if (align.how() == PeerMessage.Alignment.CONFLICT) {
-      replica.node.onDiverged(replica.partition, true);
+      replica.node.divergences.onDiverged(replica.partition, true);
       return;
     }
-    replica.node.onDiverged(replica.partition, false);
+    replica.node.divergences.onDiverged(replica.partition, false);
     if (!replica.mayDropTailFor(align)) {
       replica.stopFollowing();
       return;

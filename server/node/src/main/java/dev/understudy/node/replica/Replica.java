@@ -143,11 +143,11 @@ final class Replica {
   private void onConfigured(boolean newTerm) {
     member = config.member(node.self.node()) != null;
     complete = config.isComplete(node.self.node());
-    if (isNamed() && !node.holdsForgottenHistory(config)) {
+    if (isNamed() && !node.divergences.holdsForgottenHistory(config)) {
       // Otherwise its own configuration is the only record of who else has that history.
       log.setNote(new StoredConfig(config).toBytes());
     }
-    node.checkForLostWrites(config, commitIndex);
+    node.divergences.checkForLostWrites(config, commitIndex);
     updateRetention();
     if (hasLostWhatIsCountedOn()) {
       reportDamage();
@@ -372,7 +372,8 @@ final class Replica {
   /** Whether an alignment takes nothing that may have been acknowledged and is not saved aside. */
   boolean mayDropTailFor(PeerMessage.Align align) {
     if (align.how() == PeerMessage.Alignment.RESET) {
-      return !node.mayHoldLostTail(config) || node.keptTails.mayDrop(partition, keptIndex());
+      return !node.divergences.mayHoldLostTail(config)
+          || node.keptTails.mayDrop(partition, keptIndex());
     }
     // The primary may need this node in order to report that its term began on doubted logs.
     return config.evidence().writtenOff().stream().noneMatch(each -> each.isOf(node.self))

@@ -2,7 +2,6 @@ package dev.understudy.node.replica;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
-import dev.understudy.log.PartitionLog;
 import dev.understudy.node.NodeStats;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.Links;
@@ -13,40 +12,25 @@ import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
-import dev.understudy.protocol.EntryId;
-import dev.understudy.protocol.Era;
-import dev.understudy.protocol.Invariant;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Versions;
-import dev.understudy.state.PartitionState;
 import dev.understudy.state.heap.Note;
-import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * All of a registered node's replicas. It decides which configurations count, and routes events.
- */
-public final class Replicas implements Links.Listener {
-  private static final Comparator<Configure> BY_VERSION =
-      Comparator.comparingLong(news -> news.config().version());
+/** All of a registered node's replicas: what they share, and the node's way to them. */
+public final class Replicas {
   private static final int BUSIEST_REPORTED = 8;
   private static final long PROBE_INTERVAL_NANOS = 1_000_000_000L;
 
@@ -58,6 +42,8 @@ public final class Replicas implements Links.Listener {
   final long bootNanos;
   final List<Long> provenBoots;
   final Links links;
+  final Assignments assignments;
+  final Divergences divergences = new Divergences(this);
   final Admission admission = new Admission();
   final LargeResults largeResults;
   final Warmer warmer = new Warmer();
@@ -75,23 +61,11 @@ public final class Replicas implements Links.Listener {
   long reads;
   long refused;
 
-  private final Int2ObjectHashMap<Replica> byPartition = new Int2ObjectHashMap<>();
-
-  /** The last word on partitions that have left, which keeps a stale primary from reviving them. */
-  private final Map<Integer, Config> departed = new HashMap<>();
-
-  /** What peers have passed on from an era that this node is not in yet. */
-  private final Map<Integer, Configure> ofLaterEra = new TreeMap<>();
-
-  private final Set<Integer> diverged = new TreeSet<>();
   private final List<Primary> recentlyCalled = new ArrayList<>();
   private final Map<Replica, Long> damagedSinceNanos = new LinkedHashMap<>();
   private final IdWindows idWindows = new IdWindows(this);
-  private final long registeredVersion;
-  private final IntConsumer onRouteChanged;
   private List<Primary> watched = new ArrayList<>();
   private Encoder scratch = new Encoder(256);
-  private Era reconsideredIn = Era.FIRST;
   private long lastTicket;
   private long probedNanos;
   private long loadSinceNanos;
@@ -113,12 +87,11 @@ public final class Replicas implements Links.Listener {
     largeResults = new LargeResults(parts.state());
     this.self = parts.log().self();
     this.bootNanos = bootNanos;
-    this.registeredVersion = registeredVersion;
-    this.onRouteChanged = onRouteChanged;
+    this.assignments = new Assignments(this, registeredVersion, onRouteChanged);
     this.heldHistories = new HeldHistories(parts);
     this.catchUps = new CatchUps(parts.env());
     this.appends = new Appends(parts.env(), warmer);
-    this.links = new Links(parts, this);
+    this.links = new Links(parts, new PeerRouter(this));
     this.loadSinceNanos = parts.env().nanos();
   }
 
@@ -129,8 +102,7 @@ public final class Replicas implements Links.Listener {
 
   /** The latest configuration known here. */
   public @Nullable Config configOf(int partition) {
-    Replica replica = byPartition.get(partition);
-    return replica == null ? departed.get(partition) : replica.config();
+    return assignments.configOf(partition);
   }
 
   /** Has the partitions led here move to the enabled version of a heap service's code. */
@@ -139,7 +111,7 @@ public final class Replicas implements Links.Listener {
       return;
     }
     use = new Note.Use(enabled, own);
-    for (Replica replica : byPartition.values()) {
+    for (Replica replica : assignments.replicas()) {
       Primary primary = replica.primary();
       if (primary != null) {
         primary.attester.onVersionEnabled(use);
@@ -158,7 +130,7 @@ public final class Replicas implements Links.Listener {
 
   /** A write has waited that long, since that term. */
   public void onWaited(int partition, long term, long nanos) {
-    Replica replica = byPartition.get(partition);
+    Replica replica = assignments.replica(partition);
     Primary primary = replica == null ? null : replica.primary();
     if (primary != null) {
       primary.inheritWait(term, nanos);
@@ -167,162 +139,17 @@ public final class Replicas implements Links.Listener {
 
   /** Takes the configurations that came with the registration. */
   public void assign(List<Config> configs) {
-    configs.forEach(this::adopt);
+    configs.forEach(assignments::adopt);
   }
 
-  /** Takes a configuration from the managers, and passes it to a primary that may not hear them. */
+  /** Takes a configuration from the managers. */
   public void onPushed(Config config) {
-    if (isNews(config)) {
-      adopt(config);
-      Replica replica = byPartition.get(config.partition());
-      if (replica != null && replica.primary() == null) {
-        links.tell(config.primary().node(), replica.news());
-      }
-    } else {
-      Config held = configOf(config.partition());
-      if (held != null && held.version() > config.version()) {
-        parts.managers().reportNewer(held);
-      }
-    }
-  }
-
-  private boolean isNews(Config config) {
-    Config known = configOf(config.partition());
-    return config.version() > (known == null ? registeredVersion : known.version());
-  }
-
-  private void adopt(Config config) {
-    int partition = config.partition();
-    Replica replica = byPartition.get(partition);
-    if (!config.nodes().contains(self.node())) {
-      depart(config, replica);
-    } else if (replica != null && !mustStartAfresh(config)) {
-      replica.configure(config);
-    } else {
-      retire(config);
-      departed.remove(partition);
-      create(config);
-    }
-    onRouteChanged.accept(partition);
-  }
-
-  /** A copy that `recover` could use stays, idle, until the managers have looked afresh. */
-  private void depart(Config config, @Nullable Replica replica) {
-    int partition = config.partition();
-    Position end = parts.state().partition(partition).recoverableEnd();
-    if ((end == null || end.index() == 0) && !mayHoldLostTail(config)) {
-      delete(config);
-      return;
-    }
-    if (replica == null) {
-      retire(config);
-      checkForLostWrites(config, 0);
-    } else {
-      replica.configure(config);
-    }
-    if (diverged.contains(partition) || isNewerThan(config)) {
-      delete(config);
-    } else {
-      askToDelete(config);
-    }
-  }
-
-  private void askToDelete(Config config) {
-    int partition = config.partition();
-    long committedIndex = parts.log().partition(partition).committedIndex();
-    boolean ready = !mayHoldLostTail(config) || keptTails.mayDrop(partition, committedIndex);
-    parts
-        .managers()
-        .askToDelete(partition, ready ? () -> delete(config) : () -> askToDelete(config));
-  }
-
-  boolean mayHoldLostTail(Config config) {
-    return config.evidence().isWrittenOff(self.node())
-        && config.mayHaveLostTailOf(
-            self.node(), parts.log().partition(config.partition()).summary());
-  }
-
-  private void retire(Config last) {
-    int partition = last.partition();
-    departed.put(partition, last);
-    parts.managers().withdraw(partition);
-    Replica replica = byPartition.remove(partition);
-    if (replica != null) {
-      replica.remove(last);
-    }
-  }
-
-  /** An operator who accepts a loss may put a damaged or empty replica in charge. */
-  private boolean mustStartAfresh(Config config) {
-    Replica replica = byPartition.get(config.partition());
-    return config.forcedAt() == config.term()
-        && config.primary().equals(self)
-        && (replica == null || (replica.config().term() < config.term() && !replica.isIntact()));
-  }
-
-  private void create(Config config) {
-    int partition = config.partition();
-    if (mustStartAfresh(config)) {
-      PartitionState state = parts.state().partition(partition);
-      if (state.recoverableEnd() != null) {
-        state.recover();
-        parts.log().partition(partition).setDamaged(false);
-      } else if (config.evidence().floor().equals(EntryId.START)) {
-        parts.state().remove(partition);
-        parts.log().remove(partition);
-      }
-    }
-    heldHistories.onCreating(config);
-    Replica replica = new Replica(this, config);
-    byPartition.put(partition, replica);
-    replica.start();
-  }
-
-  /** Ends the replica, and deletes its copy unless that holds what the history lacks. */
-  private void delete(Config config) {
-    int partition = config.partition();
-    Replica replica = byPartition.get(partition);
-    retire(config);
-    Invariant.NAMED_COPY_IS_KEPT.require(!config.nodes().contains(self.node()), config);
-    checkForLostWrites(config, replica == null ? 0 : replica.commitIndex());
-    if (isNewerThan(config)) {
-      alarm(partition, "is kept, because its log is newer than what the managers know");
-    } else if (!diverged.contains(partition)) {
-      heldHistories.onDeleting(config);
-      parts.state().remove(partition);
-      parts.log().remove(partition);
-    }
-  }
-
-  private boolean isNewerThan(Config config) {
-    return parts.log().partition(config.partition()).summary().lastTerm() > config.term();
-  }
-
-  boolean holdsForgottenHistory(Config config) {
-    return !config.evidence().gaps().isEmpty()
-        && config.hasForgotten(
-            self.node(), parts.log().partition(config.partition()).summary().lastTerm());
-  }
-
-  /** Raises an alarm if the log here has committed writes that the history has lost (rule 7). */
-  void checkForLostWrites(Config config, long commitIndex) {
-    if (holdsForgottenHistory(config)) {
-      onDiverged(config.partition(), true);
-      return;
-    } else if (config.evidence().openings().isEmpty() && diverged.isEmpty()) {
-      return;
-    }
-    PartitionLog log = parts.log().partition(config.partition());
-    if (config.hasLostWritesOf(log.summary(), Math.max(commitIndex, log.committedIndex()))) {
-      onDiverged(config.partition(), true);
-    } else if (config.forcedAt() > log.summary().lastTerm()) {
-      onDiverged(config.partition(), false);
-    }
+    assignments.onPushed(config);
   }
 
   /** Gives a request to its partition's primary. Returns false if that is not here. */
   public boolean offer(Caller caller, CallMessage.Request request) {
-    Replica replica = byPartition.get(request.partition());
+    Replica replica = assignments.replica(request.partition());
     Primary primary = replica == null ? null : replica.primary();
     if (primary == null) {
       return false;
@@ -339,117 +166,18 @@ public final class Replicas implements Links.Listener {
     refused++;
   }
 
-  @Override
+  /** A hint that events about these partitions come next. */
   public void expect(int[] partitions, int count) {
     Replica[] replicas = new Replica[count];
     int found = 0;
     for (int i = 0; i < count; i++) {
       Replica replica =
-          i > 0 && partitions[i] == partitions[i - 1] ? null : byPartition.get(partitions[i]);
+          i > 0 && partitions[i] == partitions[i - 1] ? null : assignments.replica(partitions[i]);
       if (replica != null) {
         replicas[found++] = replica;
       }
     }
     warmer.warm(replicas, found);
-  }
-
-  @Override
-  public void onMessage(Link link, PeerMessage.ToReplica message) {
-    if (message instanceof PeerMessage.Open open) {
-      onOpen(link, open);
-      return;
-    } else if (message instanceof Configure news) {
-      onRelayed(news);
-      return;
-    }
-    Replica replica = byPartition.get(message.partition());
-    if (replica == null) {
-      return;
-    }
-    Primary primary = replica.primary();
-    Backup backup = replica.backup();
-    if (backup != null && backup.link == link) {
-      backup.onMessage(message);
-    } else if (primary != null && message instanceof PeerMessage.ToPrimary answer) {
-      primary.onMessage(link, answer);
-    } else if (primary != null && message instanceof PeerMessage.Resigned resigned) {
-      primary.onResigned(resigned.term());
-    }
-  }
-
-  private void onOpen(Link link, PeerMessage.Open open) {
-    if (!onRelayed(open.news())) {
-      link.send(new PeerMessage.Withdraw(open.partition(), open.ticket()));
-      return;
-    }
-    Replica replica = byPartition.get(open.partition());
-    if (replica != null) {
-      replica.onOpen(link, open);
-      return;
-    }
-    Config last = departed.get(open.partition());
-    if (last != null) {
-      link.send(newsOf(last));
-    }
-    link.send(new PeerMessage.Withdraw(open.partition(), open.ticket()));
-  }
-
-  /** Returns false if it gives this node's place to another process, so that this must not ack. */
-  private boolean onRelayed(Configure news) {
-    Config config = news.config();
-    boolean believed = parts.managers().believesPeerOf(news.era());
-    Era own = parts.managers().era();
-    if (!isNews(config) || own.isAfter(news.era())) {
-      return true;
-    } else if (news.era().isAfter(own)) {
-      ofLaterEra.merge(config.partition(), news, BinaryOperator.maxBy(BY_VERSION));
-    }
-    Config known = configOf(config.partition());
-    if (Lives.namesALaterOne(config, known, self, parts.log().earlierBoots())) {
-      parts.managers().stopIfReplacedIn(news.era());
-      return false;
-    } else if (believed) {
-      news.addresses().forEach(parts.managers()::learnAddress);
-      parts.managers().learnVersion(config.version());
-      adopt(config);
-    }
-    return true;
-  }
-
-  /** A peer passes most configurations on only once. */
-  private void reconsiderRelayed() {
-    if (!reconsideredIn.equals(parts.managers().era())) {
-      reconsideredIn = parts.managers().era();
-      List<Configure> waiting = List.copyOf(ofLaterEra.values());
-      ofLaterEra.clear();
-      waiting.forEach(this::onRelayed);
-    }
-  }
-
-  @Override
-  public void onUp(Link link) {
-    for (Replica replica : byPartition.values()) {
-      Primary primary = replica.primary();
-      Follower follower = primary == null ? null : primary.followers.on(link);
-      replica.tellIfReplaced(link);
-      if (follower != null) {
-        follower.open();
-      }
-    }
-  }
-
-  @Override
-  public void onDown(Link link) {
-    for (Replica replica : byPartition.values()) {
-      Primary primary = replica.primary();
-      Follower follower = primary == null ? null : primary.followers.on(link);
-      Backup backup = replica.backup();
-      if (primary != null && follower != null) {
-        primary.onDetached(follower);
-      } else if (backup != null && backup.link == link) {
-        replica.stopFollowing();
-      }
-    }
   }
 
   public void onDurable(int partition) {
@@ -465,7 +193,7 @@ public final class Replicas implements Links.Listener {
   }
 
   private void with(int partition, Consumer<Replica> action) {
-    Replica replica = byPartition.get(partition);
+    Replica replica = assignments.replica(partition);
     if (replica != null) {
       action.accept(replica);
     }
@@ -476,12 +204,12 @@ public final class Replicas implements Links.Listener {
     saturated = health == PeerMessage.Health.SATURATED;
     links.onTick(isSilenced() ? PeerMessage.Health.DISK_STOPPED : health);
     long now = parts.env().nanos();
-    idWindows.onTick(now, byPartition.values());
+    idWindows.onTick(now, assignments.replicas());
     if (now - probedNanos >= IDLE_PROBE_INTERVAL_NANOS) {
       probeDisk(now);
     }
     stops.onTick(now);
-    reconsiderRelayed();
+    assignments.reconsiderRelayed();
     if (watched.isEmpty()) {
       return;
     }
@@ -532,7 +260,7 @@ public final class Replicas implements Links.Listener {
         notServing(),
         writes + reads,
         busiest,
-        List.copyOf(diverged),
+        divergences.partitions(),
         stops.report());
   }
 
@@ -556,11 +284,11 @@ public final class Replicas implements Links.Listener {
 
   public NodeStats stats() {
     int primaries = 0;
-    for (Replica replica : byPartition.values()) {
+    for (Replica replica : assignments.replicas()) {
       primaries += replica.primary() == null ? 0 : 1;
     }
     return new NodeStats(
-        byPartition.size(),
+        assignments.replicas().size(),
         primaries,
         primaries - notServing().size(),
         links.size(),
@@ -618,14 +346,6 @@ public final class Replicas implements Links.Listener {
       }
     }
     return addresses;
-  }
-
-  void onDiverged(int partition, boolean conflicts) {
-    if (!conflicts) {
-      diverged.remove(partition);
-    } else if (diverged.add(partition)) {
-      alarm(partition, "has committed writes here that its primary lacks; they are kept");
-    }
   }
 
   void alarm(int partition, String what) {

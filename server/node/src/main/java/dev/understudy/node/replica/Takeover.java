@@ -71,7 +71,7 @@ final class Takeover {
     if (yields
         || !replica.hasState()
         || (replica.isMember() && log.isDamaged())
-        || replica.node.holdsForgottenHistory(replica.config())) {
+        || replica.node.divergences.holdsForgottenHistory(replica.config())) {
       return new Outcome.Stuck(List.of());
     }
     if (fetch != null && !isAtHand(fetch.from)) {

@@ -1,0 +1,61 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.log.PartitionLog;
+import dev.understudy.protocol.Config;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The partitions whose logs here hold committed writes that their histories lack (rule 7). */
+final class Divergences {
+  private final Replicas node;
+  private final Set<Integer> diverged = new TreeSet<>();
+
+  Divergences(Replicas node) {
+    this.node = node;
+  }
+
+  boolean contains(int partition) {
+    return diverged.contains(partition);
+  }
+
+  List<Integer> partitions() {
+    return List.copyOf(diverged);
+  }
+
+  boolean mayHoldLostTail(Config config) {
+    return config.evidence().isWrittenOff(node.self.node())
+        && config.mayHaveLostTailOf(
+            node.self.node(), node.parts.log().partition(config.partition()).summary());
+  }
+
+  boolean holdsForgottenHistory(Config config) {
+    return !config.evidence().gaps().isEmpty()
+        && config.hasForgotten(
+            node.self.node(), node.parts.log().partition(config.partition()).summary().lastTerm());
+  }
+
+  /** Raises an alarm if the log here has committed writes that the history has lost (rule 7). */
+  void checkForLostWrites(Config config, long commitIndex) {
+    if (holdsForgottenHistory(config)) {
+      onDiverged(config.partition(), true);
+      return;
+    } else if (config.evidence().openings().isEmpty() && diverged.isEmpty()) {
+      return;
+    }
+    PartitionLog log = node.parts.log().partition(config.partition());
+    if (config.hasLostWritesOf(log.summary(), Math.max(commitIndex, log.committedIndex()))) {
+      onDiverged(config.partition(), true);
+    } else if (config.forcedAt() > log.summary().lastTerm()) {
+      onDiverged(config.partition(), false);
+    }
+  }
+
+  void onDiverged(int partition, boolean conflicts) {
+    if (!conflicts) {
+      diverged.remove(partition);
+    } else if (diverged.add(partition)) {
+      node.alarm(partition, "has committed writes here that its primary lacks; they are kept");
+    }
+  }
+}

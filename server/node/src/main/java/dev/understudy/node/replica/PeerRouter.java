@@ -1,0 +1,88 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.node.link.Link;
+import dev.understudy.node.link.Links;
+import dev.understudy.node.link.PeerMessage;
+import dev.understudy.node.link.PeerMessage.Configure;
+import dev.understudy.protocol.Config;
+
+/** Takes what happens on the links to the replicas that it concerns. */
+final class PeerRouter implements Links.Listener {
+  private final Replicas node;
+
+  PeerRouter(Replicas node) {
+    this.node = node;
+  }
+
+  @Override
+  public void expect(int[] partitions, int count) {
+    node.expect(partitions, count);
+  }
+
+  @Override
+  public void onMessage(Link link, PeerMessage.ToReplica message) {
+    if (message instanceof PeerMessage.Open open) {
+      onOpen(link, open);
+      return;
+    } else if (message instanceof Configure news) {
+      node.assignments.onRelayed(news);
+      return;
+    }
+    Replica replica = node.assignments.replica(message.partition());
+    if (replica == null) {
+      return;
+    }
+    Primary primary = replica.primary();
+    Backup backup = replica.backup();
+    if (backup != null && backup.link == link) {
+      backup.onMessage(message);
+    } else if (primary != null && message instanceof PeerMessage.ToPrimary answer) {
+      primary.onMessage(link, answer);
+    } else if (primary != null && message instanceof PeerMessage.Resigned resigned) {
+      primary.onResigned(resigned.term());
+    }
+  }
+
+  private void onOpen(Link link, PeerMessage.Open open) {
+    if (!node.assignments.onRelayed(open.news())) {
+      link.send(new PeerMessage.Withdraw(open.partition(), open.ticket()));
+      return;
+    }
+    Replica replica = node.assignments.replica(open.partition());
+    if (replica != null) {
+      replica.onOpen(link, open);
+      return;
+    }
+    Config last = node.configOf(open.partition());
+    if (last != null) {
+      link.send(node.newsOf(last));
+    }
+    link.send(new PeerMessage.Withdraw(open.partition(), open.ticket()));
+  }
+
+  @Override
+  public void onUp(Link link) {
+    for (Replica replica : node.assignments.replicas()) {
+      Primary primary = replica.primary();
+      Follower follower = primary == null ? null : primary.followers.on(link);
+      replica.tellIfReplaced(link);
+      if (follower != null) {
+        follower.open();
+      }
+    }
+  }
+
+  @Override
+  public void onDown(Link link) {
+    for (Replica replica : node.assignments.replicas()) {
+      Primary primary = replica.primary();
+      Follower follower = primary == null ? null : primary.followers.on(link);
+      Backup backup = replica.backup();
+      if (primary != null && follower != null) {
+        primary.onDetached(follower);
+      } else if (backup != null && backup.link == link) {
+        replica.stopFollowing();
+      }
+    }
+  }
+}
