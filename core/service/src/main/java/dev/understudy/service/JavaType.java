@@ -35,6 +35,19 @@ record JavaType(Shape shape, Writer writer, Reader reader, @Nullable Object abse
     return new JavaType(shape, checked, reader, null);
   }
 
+  byte[] encode(@Nullable Object value) {
+    Encoder out = new Encoder(64);
+    writer.write(value, out);
+    return out.toBytes();
+  }
+
+  @Nullable Object decode(byte[] bytes) {
+    Decoder in = new Decoder(bytes);
+    Object value = reader.read(in);
+    Tuples.checkEnd(in, bytes.length);
+    return value;
+  }
+
   /** This type, which is a string or a nullable one, with a reader that gives a view of it. */
   JavaType readAsText() {
     Reader view = JavaType::readText;

@@ -7,11 +7,9 @@ import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,10 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Derives encodings from declared types. Maps and sets are written in the order of their keys and
- * read as sorted ones, so that equal values have equal bytes on every replica.
- */
+/** Derives encodings from declared types. */
 final class JavaTypes {
   private static final List<Class<?>> LISTS = List.of(List.class, ArrayList.class);
   private static final List<Class<?>> SETS =
@@ -39,6 +34,7 @@ final class JavaTypes {
   private static final JavaTypes COMPUTED = new JavaTypes(Use.COMPUTED);
   private static final JavaTypes ARGUMENTS = new JavaTypes(Use.ARGUMENT);
   private static final JavaTypes STORED = new JavaTypes(Use.ROW);
+  private static final JavaTypes SAVED = new JavaTypes(Use.STATE);
   private static final JavaTypes EARLIER = new JavaTypes(Use.EARLIER_RELEASE);
   private static final JavaTypes EARLIER_STORED = new JavaTypes(Use.EARLIER_ROW);
 
@@ -48,10 +44,11 @@ final class JavaTypes {
   /** Comes before each item of a collection is read. */
   private final Runnable check;
 
-  private enum Use {
+  enum Use {
     COMPUTED,
     ARGUMENT,
     ROW,
+    STATE,
     EARLIER_RELEASE,
     EARLIER_ROW
   }
@@ -89,6 +86,11 @@ final class JavaTypes {
   /** The same for rows, whose shape lists constants in the order by which sets are written. */
   static JavaType ofCodec(AnnotatedType type) {
     return STORED.of(type, 0);
+  }
+
+  /** The same for what a service saves. */
+  static JavaType ofState(AnnotatedType type) {
+    return SAVED.of(type, 0);
   }
 
   /** The same as earlier releases had it, for which 1.0 and 1.00 were one key. */
@@ -135,11 +137,12 @@ final class JavaTypes {
       if (type == Optional.class) {
         return optional(of(arguments[0], depth));
       } else if (LISTS.contains(type)) {
-        return collection(Kind.LIST, of(arguments[0], depth));
+        return list(of(arguments[0], depth));
       } else if (SETS.contains(type)) {
-        return collection(Kind.SET, sortable(arguments[0], depth));
+        return new KeyedTypes(sortable(arguments[0], depth), use, type != Set.class, check).set();
       } else if (MAPS.contains(type)) {
-        return map(sortable(arguments[0], depth), of(arguments[1], depth));
+        return new KeyedTypes(sortable(arguments[0], depth), use, type != Map.class, check)
+            .mapTo(of(arguments[1], depth));
       }
     }
     throw new IllegalArgumentException(
@@ -201,74 +204,23 @@ final class JavaTypes {
         });
   }
 
-  private JavaType collection(Kind kind, JavaType item) {
-    Comparator<Object> order = kind == Kind.SET ? exactOrder(item) : null;
+  private JavaType list(JavaType item) {
     return JavaType.of(
-        Shape.of(kind, item.shape()),
+        Shape.of(Kind.LIST, item.shape()),
         (value, out) -> {
           Collection<?> items = (Collection<?>) value;
-          if (kind == Kind.SET) {
-            List<Object> sorted = new ArrayList<>(items);
-            sorted.sort(order);
-            items = sorted;
-          }
           out.putVar(items.size());
           for (Object each : items) {
             item.writer().write(each, out);
           }
         },
         in -> {
-          Collection<@Nullable Object> items =
-              kind == Kind.SET ? new TreeSet<>(order) : new ArrayList<>();
+          List<@Nullable Object> items = new ArrayList<>();
           for (int left = in.getCount(); left > 0; left--) {
             check.run();
             items.add(item.reader().read(in));
           }
-          if (order != null) {
-            Set<@Nullable Object> natural = new TreeSet<>(items);
-            return natural.size() == items.size() ? natural : items;
-          }
           return items;
-        });
-  }
-
-  /**
-   * The order that keeps all unequal keys apart, or null if the natural one does. A service gets it
-   * only in a set or map that needs it.
-   */
-  private @Nullable Comparator<Object> exactOrder(JavaType key) {
-    return use != Use.EARLIER_RELEASE
-            && use != Use.EARLIER_ROW
-            && key.shape().kind() == Kind.DECIMAL
-        ? Comparator.comparing(BigDecimal.class::cast, Decimals.EXACT_ORDER)
-        : null;
-  }
-
-  private JavaType map(JavaType key, JavaType item) {
-    Comparator<Object> order = exactOrder(key);
-    return JavaType.of(
-        Shape.of(Kind.MAP, key.shape(), item.shape()),
-        (value, out) -> {
-          Map<Object, Object> sorted = new TreeMap<>(order);
-          sorted.putAll((Map<?, ?>) value);
-          out.putVar(sorted.size());
-          sorted.forEach(
-              (name, each) -> {
-                key.writer().write(name, out);
-                item.writer().write(each, out);
-              });
-        },
-        in -> {
-          Map<@Nullable Object, @Nullable Object> entries = new TreeMap<>(order);
-          for (int left = in.getCount(); left > 0; left--) {
-            check.run();
-            entries.put(key.reader().read(in), item.reader().read(in));
-          }
-          if (order != null) {
-            Map<@Nullable Object, @Nullable Object> natural = new TreeMap<>(entries);
-            return natural.size() == entries.size() ? natural : entries;
-          }
-          return entries;
         });
   }
 

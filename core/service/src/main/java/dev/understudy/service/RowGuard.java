@@ -1,7 +1,5 @@
 package dev.understudy.service;
 
-import dev.understudy.protocol.wire.Decoder;
-import dev.understudy.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -34,12 +32,8 @@ final class RowGuard {
   }
 
   void onDecoded(Shape shape, byte[] row) {
-    try {
-      shape.walk(new Decoder(row), Scalars::skip);
-    } catch (MalformedException laterField) {
-      if (!readInPart.contains(shape)) {
-        readInPart.add(shape);
-      }
+    if (!shape.holdsAllOf(row) && !readInPart.contains(shape)) {
+      readInPart.add(shape);
     }
   }
 

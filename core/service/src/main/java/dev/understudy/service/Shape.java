@@ -156,6 +156,16 @@ public record Shape(Kind kind, List<Field> parts) {
     return count;
   }
 
+  /** Whether a stored value has nothing that this shape lacks, such as a later version's field. */
+  boolean holdsAllOf(byte[] value) {
+    try {
+      walk(new Decoder(value), Scalars::skip);
+      return true;
+    } catch (MalformedException unknown) {
+      return false;
+    }
+  }
+
   /** Passes over a caller's value, and throws if it does not fit or is past a limit. */
   void check(Decoder in) {
     walk(in, Scalars::checkArgument);

@@ -1,8 +1,6 @@
 package dev.understudy.service;
 
 import dev.understudy.api.Codec;
-import dev.understudy.protocol.wire.Decoder;
-import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +15,7 @@ record ValueCodec(Supplier<JavaType> types, RowGuard guard) implements Codec<@Nu
   public byte[] encode(@Nullable Object value) {
     JavaType type = types.get();
     guard.beforeEncoding(type.shape());
-    Encoder out = new Encoder(64);
-    type.writer().write(value, out);
-    return out.toBytes();
+    return type.encode(value);
   }
 
   @Override
@@ -27,9 +23,7 @@ record ValueCodec(Supplier<JavaType> types, RowGuard guard) implements Codec<@Nu
   public @Nullable Object decode(byte[] bytes) {
     JavaType type = types.get();
     try {
-      Decoder in = new Decoder(bytes);
-      Object value = type.reader().read(in);
-      Tuples.checkEnd(in, bytes.length);
+      Object value = type.decode(bytes);
       guard.onDecoded(type.shape(), bytes);
       return value;
     } catch (MalformedException bad) {

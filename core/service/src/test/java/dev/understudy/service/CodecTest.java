@@ -20,7 +20,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CodecTest {
   record Before(long cents, List<String> tags) {}
@@ -95,17 +94,15 @@ class CodecTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Equal values must have equal bytes, so these cannot say that it was a hash table",
-      withExceptions = AssertionError.class)
-  void aDecodedSetKeepsApartTheDecimalsThatTheEncodedOneWould() {
+  void aCallIsDroppedIfADecodedSetWouldHaveToGuessWhetherTwoDecimalsAreOneKey() {
     BoundService offers = Services.bind(Offers.class);
     TypedMethod add = offers.contract().method("addToADecodedSet");
+    StateMachine machine = offers.open(BindingTest.NO_STORE);
 
-    byte[] result =
-        offers.open(BindingTest.NO_STORE).write(add.encode("k", new BigDecimal("1.50")), 0, 0);
-
-    assertEquals(2, add.decode(result));
+    assertThrows(
+        TwinKeys.class, () -> machine.write(add.encode("k", new BigDecimal("1.50")), 0, 0));
+    assertEquals(1, add.decode(machine.write(add.encode("k", new BigDecimal("1.5")), 0, 0)));
+    assertEquals(2, add.decode(machine.write(add.encode("k", new BigDecimal("1.60")), 0, 0)));
   }
 
   interface Values {
