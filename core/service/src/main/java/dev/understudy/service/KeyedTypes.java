@@ -75,13 +75,19 @@ final class KeyedTypes {
         Shape.of(Kind.MAP, key.shape(), item.shape()),
         (value, out) -> {
           Map<?, ?> map = mergesTwins ? new TreeMap<>((Map<?, ?>) value) : (Map<?, ?>) value;
-          for (Object each :
-              begin(map.keySet(), map.entrySet().toArray(), KeyedTypes::keyOf, out)) {
+          for (Object each : begin(map.keySet(), entriesOf(map), KeyedTypes::keyOf, out)) {
             key.writer().write(keyOf(each), out);
             item.writer().write(((Map.Entry<?, ?>) each).getValue(), out);
           }
         },
         in -> read(in, item).toMap());
+  }
+
+  /** A map's own entries need not outlast an iteration. */
+  private static Object[] entriesOf(Map<?, ?> map) {
+    List<Object> entries = new ArrayList<>(map.size());
+    map.forEach((name, item) -> entries.add(new SimpleImmutableEntry<>(name, item)));
+    return entries.toArray();
   }
 
   private static Object keyOf(Object entry) {
@@ -90,12 +96,19 @@ final class KeyedTypes {
 
   /** Writes the count, and returns the items in the order in which they follow it. */
   private Object[] begin(Set<?> keys, Object[] items, UnaryOperator<Object> keyOf, Encoder out) {
-    Arrangement found = notesArrangement ? Arrangement.of(keys) : Arrangement.UNKNOWN;
+    Arrangement found = Arrangement.of(keys);
     // A tree is noted only where it is read differently, so a load that changes nothing else
     // leaves the same bytes.
-    boolean isNoted = found == Arrangement.LINKED || doubtsTwins;
-    (isNoted ? found : Arrangement.UNKNOWN).writeCount(items.length, out);
-    if (found == Arrangement.UNKNOWN && items.length > 1) {
+    Arrangement noted =
+        notesArrangement && (found == Arrangement.LINKED || doubtsTwins)
+            ? found
+            : Arrangement.UNKNOWN;
+    noted.writeCount(items.length, out);
+    if (found == Arrangement.SORTED || noted == Arrangement.LINKED || items.length < 2) {
+      return items;
+    } else if (key.shape().kind() == Kind.STRING) {
+      TextSort.sort(items, item -> (String) keyOf.apply(item));
+    } else {
       Comparator<Object> order = admitsTwins ? EXACT : NATURAL;
       Arrays.sort(items, (a, b) -> order.compare(keyOf.apply(a), keyOf.apply(b)));
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Entries in ascending order, as far as a {@link TreeMap} needs them to build itself. It does that
  * in linear time only from a {@link SortedMap}.
  */
+@SuppressWarnings("JdkObsolete")
 final class SortedRun extends AbstractMap<Object, @Nullable Object>
     implements SortedMap<Object, @Nullable Object> {
   private final List<Entry<Object, @Nullable Object>> entries;

@@ -22,7 +22,7 @@ final class TwinKeys extends Error {
   /** The natural order, wherever that agrees with {@code equals}. Throws this error elsewhere. */
   static int compareOrDrop(BigDecimal one, BigDecimal other) {
     int order = one.compareTo(other);
-    if (order == 0 && !one.equals(other)) {
+    if (order == 0 && one.scale() != other.scale()) {
       throw new TwinKeys(one, other);
     }
     return order;

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -97,6 +98,23 @@ class StateCodecTest {
     byte[] row =
         JavaTypes.ofCodec(type("balances")).encode(new LinkedHashMap<>(tree.descendingMap()));
     assertEquals("02016204017102", HexFormat.of().formatHex(row));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ab", "\0a", "\u00fe\u00ff\u0100a", "\u4e00\u4e01\ud83d", "0123456789"})
+  void aLargeTableIsWrittenAsATreeIs(String alphabet) {
+    Random random = new Random(1);
+    Map<String, Long> table = new HashMap<>();
+    for (long i = 0; i < 5000; i++) {
+      StringBuilder name = new StringBuilder("user:".repeat(1 + random.nextInt(3)));
+      random
+          .ints(random.nextInt(14), 0, alphabet.length())
+          .forEach(at -> name.append(alphabet.charAt(at)));
+      table.put(name.toString(), i);
+    }
+
+    assertArrayEquals(
+        codec("balances").encode(new TreeMap<>(table)), codec("balances").encode(table));
   }
 
   @Test
