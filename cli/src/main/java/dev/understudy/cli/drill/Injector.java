@@ -190,7 +190,7 @@ final class Injector implements AutoCloseable {
         yield new Blow(
             both(victim::excuseHalting, full.strike()), both(full.undo(), victim::revive));
       }
-      case SLOW_STORE, CORRUPT_STORE -> throw new IllegalStateException("only emulated");
+      case SLOW_STORE, CORRUPT_STORE, ROLL -> throw new IllegalStateException("only emulated");
       case JOIN -> new Blow(isNode ? victim::release : () -> {}, () -> {});
       case DRAIN ->
           isNode

@@ -35,6 +35,9 @@ final class Limits {
         throw new IllegalArgumentException(
             "a drill cannot inject " + fault.kind() + " into RocksDB; `sim` can, into its twin");
       }
+      if (fault.kind() == Kind.ROLL) {
+        throw new IllegalArgumentException("a drill has no supervisor for a roll; `sim` has");
+      }
       if (namesClients(fault.target()) && !POSSIBLE_ON_CLIENTS.contains(fault.kind())) {
         throw new IllegalArgumentException(
             "a drill cannot inject "

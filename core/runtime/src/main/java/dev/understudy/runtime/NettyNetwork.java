@@ -99,7 +99,7 @@ final class NettyNetwork implements Network {
 
   private void onLookedUp(Address address, Optional<InetAddress> host, NettyConnection connection) {
     if (host.isEmpty() || connection.isClosed()) {
-      connection.end(false, "unknown host " + address.host());
+      connection.end(false, Receiver.UNKNOWN_HOST + address.host());
     } else {
       dial(new InetSocketAddress(host.get(), address.port()), connection);
     }

@@ -8,6 +8,7 @@ import dev.understudy.manager.health.Judges;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.link.NodeLinks;
+import dev.understudy.manager.serve.Debts;
 import dev.understudy.manager.serve.Departures;
 import dev.understudy.manager.serve.Operations;
 import dev.understudy.manager.serve.Pusher;
@@ -41,6 +42,7 @@ final class Leadership implements NodeLinks.Listener {
   private final Planner planner;
   private final Departures departures;
   private final Operations operations;
+  private final Debts debts;
   private final StatusQueue statuses;
   private final Stragglers stragglers;
   private @Nullable Charter charter;
@@ -64,6 +66,7 @@ final class Leadership implements NodeLinks.Listener {
     planner.expectCommitsToTake(raft.syncNanos());
     departures = new Departures(state, agenda, fleet);
     operations = new Operations(state, agenda, fleet, planner, raft);
+    debts = new Debts(state, fleet, operations.view());
     statuses = new StatusQueue(agenda, status);
     stragglers = new Stragglers(env, options.address(), raft, state, planner::onSeated);
     agenda.note(
@@ -302,6 +305,7 @@ final class Leadership implements NodeLinks.Listener {
                     state.version(),
                     report.sequence(),
                     judges.vitals().intervalNanos(view) / 1_000_000,
+                    debts.of(view, report),
                     fleet.views().size(),
                     links.managers())));
   }

@@ -27,7 +27,6 @@ import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.raft.Footing;
 import dev.understudy.raft.Raft;
 import dev.understudy.raft.Replicated;
 import dev.understudy.raft.Seat;
@@ -42,8 +41,6 @@ import org.jspecify.annotations.Nullable;
 public final class Manager {
   private static final long FOUNDING_PERIOD_NANOS = 100_000_000L;
   private static final long HANDOVER_NANOS = 1_500_000_000L;
-
-  private static final long RECORD_STOP_NANOS = 2_000_000_000L;
 
   /** Time for a deposed leader's last messages to leave before its process does. */
   private static final long LINGER_NANOS = 50_000_000L;
@@ -68,7 +65,6 @@ public final class Manager {
 
   private @Nullable Leadership leadership;
   private long messages;
-  private boolean stopping;
 
   private Manager(Environment env, ManagerOptions options, Observer observer) {
     this.env = env;
@@ -142,8 +138,13 @@ public final class Manager {
   }
 
   /** Whether it is in a cluster whose leader it knows. */
-  public boolean isReady() {
+  public boolean knowsLeader() {
     return raft.leader() != null;
+  }
+
+  /** See {@link Raft#isReady}. */
+  public boolean isReady() {
+    return raft.isReady();
   }
 
   /** A partition's configuration as applied here; null until the cluster is laid out. */
@@ -160,19 +161,11 @@ public final class Manager {
     return view.status(messages);
   }
 
-  /** Hands over the leadership, if it has it, and calls back within four seconds. */
+  /** Hands over the leadership, if it has it, and calls back within two seconds. */
   public void leave(Runnable mayStop) {
     leavers.add(mayStop);
     boolean handingOver = leadership != null && raft.transferLeadership(Raft.ANY);
-    env.schedule(handingOver ? HANDOVER_NANOS : 0, this::recordStop);
-  }
-
-  private void recordStop() {
-    if (!stopping) {
-      stopping = true;
-      raft.recordStop(this::releaseLeavers);
-    }
-    env.schedule(RECORD_STOP_NANOS, this::releaseLeavers);
+    env.schedule(handingOver ? HANDOVER_NANOS : 0, this::releaseLeavers);
   }
 
   private void releaseLeavers() {
@@ -281,7 +274,7 @@ public final class Manager {
     }
 
     @Override
-    public byte[] doubt(Footing footing) {
+    public byte[] doubt() {
       Outcomes batch = new Outcomes();
       batch.doubt = new Doubts.Raised(env.wallMillis());
       return batch.encode();
@@ -333,7 +326,7 @@ public final class Manager {
     public void onDeposed() {
       stopLeading();
       if (!leavers.isEmpty()) {
-        env.schedule(LINGER_NANOS, Manager.this::recordStop);
+        env.schedule(LINGER_NANOS, Manager.this::releaseLeavers);
       }
     }
   }

@@ -17,6 +17,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.report.Debt;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
@@ -101,7 +102,7 @@ final class Rehearsal implements ClusterState.Listener {
             new ReportMessage.Synced(
                 1, 1, index, 0, false, PARTITIONS, addresses, new byte[0], List.of()),
             new ReportMessage.Ack(index),
-            new ReportMessage.Reported(1, 1, 1, 1, NODES, addresses));
+            new ReportMessage.Reported(1, 1, 1, 1, Debt.NONE, NODES, addresses));
     for (int node = 0; node < EXCHANGES; node++) {
       Encoder out = new Encoder(256);
       messages.forEach(message -> ReportMessage.CODEC.encode(message, out));

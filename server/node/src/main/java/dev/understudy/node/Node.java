@@ -15,6 +15,7 @@ import dev.understudy.node.session.ManagerSession;
 import dev.understudy.node.session.Managers;
 import dev.understudy.node.session.StartNotice;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Switchboard;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's node: recovers its disk, registers with the managers, and then runs its replicas. */
 public final class Node {
+  /** Begins the alarm of a node whose directory must outlive it. */
+  public static final String LAST_COPY_ALARM = "this node stops with the last whole copy of ";
+
   private static final long STUCK_NANOS = 30_000_000_000L;
 
   private final Environment env;
@@ -45,6 +49,7 @@ public final class Node {
   private @Nullable CallMeter meter;
   private String description = "";
   private boolean hasArrived;
+  private boolean leftWithLastCopy;
 
   private Node(Environment env, NodeOptions options, Service service, Observer observer) {
     this.env = env;
@@ -93,7 +98,7 @@ public final class Node {
     if (open == null) {
       env.schedule(0, mayStop);
     } else if (running != null && isRegistered()) {
-      running.parts.managers().leave(() -> open.stop(mayStop));
+      running.leave(() -> open.stop(mayStop));
     } else {
       open.stop(mayStop);
     }
@@ -109,9 +114,16 @@ public final class Node {
     return running == null ? null : running.state.ailment();
   }
 
-  /** Whether it is registered, and nothing keeps it from serving its replicas. */
-  public boolean isServing() {
-    return running != null && running.replicas != null && running.replicas.isServing();
+  /** Whether it is registered and owes no copy, and nothing here keeps it from serving. */
+  public boolean isReady() {
+    return running != null
+        && running.replicas != null
+        && running.parts.managers().readiness().isReady(running.replicas.isServing());
+  }
+
+  /** Whether it has left, and its directory holds data that no other working node has. */
+  public boolean hasLeftWithLastCopy() {
+    return leftWithLastCopy;
   }
 
   /** Whether work on the state has long stood still though the disk takes the log's writes. */
@@ -173,6 +185,41 @@ public final class Node {
               state,
               managers,
               observer);
+    }
+
+    void leave(Runnable then) {
+      parts
+          .managers()
+          .leave(
+              () -> {
+                announceLastCopies();
+                then.run();
+              });
+    }
+
+    private void announceLastCopies() {
+      long count = heldPartitions().stream().filter(this::isLastCopy).count();
+      leftWithLastCopy = count > 0;
+      if (leftWithLastCopy) {
+        env.log(
+            Environment.Level.ALARM,
+            LAST_COPY_ALARM + count + " partitions: keep its directory, and start it again");
+      }
+    }
+
+    /** Where a partition never had a second machine, every stop would raise the alarm. */
+    private boolean isLastCopy(int partition) {
+      Config config = Objects.requireNonNull(replicas).configOf(partition);
+      if (config == null || config.solo() == Config.Solo.PLANNED) {
+        return false;
+      }
+      int machine = NodeIds.machine(options.node());
+      List<Integer> others =
+          config.nodes().stream().filter(node -> NodeIds.machine(node) != machine).toList();
+      return config.isComplete(options.node())
+          && !others.isEmpty()
+          && others.stream()
+              .allMatch(node -> !config.isComplete(node) || parts.managers().hasFailed(node));
     }
 
     @Override

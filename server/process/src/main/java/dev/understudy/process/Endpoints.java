@@ -40,7 +40,7 @@ final class Endpoints implements WebServer.Site {
   public CompletableFuture<Response> get(String path, Map<String, List<String>> query) {
     return switch (path) {
       case "/health" -> probe("ok", role -> !role.needsRestart());
-      case "/ready" -> probe("ready", role -> !roles.isLeaving() && role.isServing());
+      case "/ready" -> probe("ready", role -> !roles.isLeaving() && role.isReady());
       case "/metrics" -> metrics();
       default ->
           CompletableFuture.completedFuture(

@@ -1,6 +1,5 @@
 package dev.understudy.process;
 
-import dev.understudy.env.Environment;
 import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
 import dev.understudy.manager.ClusterPlan;
@@ -10,7 +9,6 @@ import dev.understudy.process.support.Ranges;
 import dev.understudy.settings.Tuning;
 import dev.understudy.workload.scenario.Settings;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -65,27 +63,11 @@ public final class ManagerCommand implements Callable<Integer> {
             plan(settings),
             Tuning.policy(settings));
     String name = "manager:" + server.id();
-    CopyCheck.forgetStopIfCopied(server.directory().resolve(RAFT));
+
     // Managers are few and every failover waits for them, so they take no gap between turns.
     return new Server(new Identity(Rights.MANAGER, server.id()), server, 0)
         .whenReady((loop, role) -> FixedSettings.watch(loop, role, settings))
-        .run(
-            name,
-            List.of(RAFT),
-            MAX_CONNECTIONS,
-            (env, loop, directory) -> {
-              seal(env, directory);
-              return Program.of(options);
-            });
-  }
-
-  /** A full disk must not keep the manager from starting. */
-  private static void seal(Environment env, Path directory) {
-    try {
-      CopyCheck.seal(directory);
-    } catch (IOException failure) {
-      env.log(Environment.Level.WARN, "the next stop will not count as a clean one: " + failure);
-    }
+        .run(name, List.of(RAFT), MAX_CONNECTIONS, (env, loop, directory) -> Program.of(options));
   }
 
   private @Nullable ClusterPlan plan(Settings settings) {

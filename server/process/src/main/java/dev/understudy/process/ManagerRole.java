@@ -24,6 +24,11 @@ public final class ManagerRole implements Role, Observer {
   }
 
   @Override
+  public boolean hasJoined() {
+    return manager.knowsLeader();
+  }
+
+  @Override
   public boolean isReady() {
     return manager.isReady();
   }

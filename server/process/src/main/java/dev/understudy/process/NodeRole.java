@@ -48,13 +48,18 @@ public final class NodeRole implements Role, Observer {
   }
 
   @Override
-  public boolean isReady() {
+  public boolean hasJoined() {
     return node.isRegistered();
   }
 
   @Override
-  public boolean isServing() {
-    return node.isServing();
+  public boolean isReady() {
+    return node.isReady();
+  }
+
+  @Override
+  public boolean hasLeftWithLastCopy() {
+    return node.hasLeftWithLastCopy();
   }
 
   @Override

@@ -6,12 +6,10 @@ import org.jspecify.annotations.Nullable;
 /** What runs on one loop: a node or a manager. Every method is called on that loop. */
 public interface Role {
   /** Whether it has joined the cluster. */
-  boolean isReady();
+  boolean hasJoined();
 
-  /** Whether it does its job at present. */
-  default boolean isServing() {
-    return isReady();
-  }
+  /** Whether a supervisor may go on to start or to replace the next process. */
+  boolean isReady();
 
   /** Whether something is wrong that a restart would mend. */
   default boolean needsRestart() {
@@ -30,6 +28,11 @@ public interface Role {
 
   /** Hands over what it leads, and calls back. */
   void leave(Runnable mayStop);
+
+  /** Whether it has left with data that no other process has. */
+  default boolean hasLeftWithLastCopy() {
+    return false;
+  }
 
   void measure(Metrics metrics);
 }

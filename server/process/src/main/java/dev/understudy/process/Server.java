@@ -125,7 +125,7 @@ public final class Server implements Endpoints.Roles {
       WebServer.start(
           options.listening(options.httpPort), security, new Endpoints(this, security.tls()));
     }
-    while (leaving || !all(Role::isReady).join()) {
+    while (leaving || !all(Role::hasJoined).join()) {
       Waiting.millis(20);
     }
     hosted.forEach(each -> each.loop().execute(() -> onReady.accept(each.loop(), each.role())));
@@ -185,7 +185,7 @@ public final class Server implements Endpoints.Roles {
   private void handOver(List<Hosted> started) {
     leaving = true;
     CountDownLatch left = new CountDownLatch(started.size());
-    started.forEach(each -> each.loop().execute(() -> each.role().leave(left::countDown)));
+    started.forEach(each -> each.loop().execute(() -> leave(each.role(), left)));
     try {
       boolean inTime = left.await(HANDOVER_SECONDS, TimeUnit.SECONDS);
       if (inTime) {
@@ -197,6 +197,16 @@ public final class Server implements Endpoints.Roles {
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private static void leave(Role role, CountDownLatch left) {
+    role.leave(
+        () -> {
+          if (role.hasLeftWithLastCopy()) {
+            Termination.fail();
+          }
+          left.countDown();
+        });
   }
 
   private static boolean stopAtEndOfInput() throws IOException {

@@ -40,21 +40,11 @@ final class Ballot {
   }
 
   boolean isWon(Membership membership, List<Long> writtenOff) {
-    return membership.isMajority(seat -> hasVoted(seat, true))
-        || isUnanimous(membership, writtenOff);
+    return isWonBySure(membership) || isUnanimous(membership, writtenOff);
   }
 
-  /** Of an election that is won. */
-  Footing footing(Membership membership) {
-    if (membership.isMajority(seat -> hasVoted(seat, true))) {
-      return Footing.SURE;
-    }
-    return membership.isMajority(
-            seat ->
-                hasVoted(seat, false)
-                    && Objects.requireNonNull(votes.get(seat.id())).from.vouched())
-        ? Footing.VOUCHED
-        : Footing.DOUBTED;
+  boolean isWonBySure(Membership membership) {
+    return membership.isMajority(seat -> hasVoted(seat, true));
   }
 
   /**
@@ -62,7 +52,7 @@ final class Ballot {
    * may still be about, with terms and entries that the winner will contradict.
    */
   List<Long> passedOver(Membership membership) {
-    if (footing(membership) == Footing.SURE) {
+    if (isWonBySure(membership)) {
       return List.of();
     }
     return membership.seats().stream()

@@ -132,7 +132,7 @@ final class Election {
     if (!ask.trial() && !loyal) {
       replica.observeTerm(ask.term());
     }
-    replica.writeOff(ask.writtenOff(), false);
+    replica.writeOff(ask.writtenOff());
     RaftLog log = replica.log;
     Promises promises = replica.storage.promises();
     boolean upToDate =
@@ -279,7 +279,7 @@ final class Election {
       return;
     }
     if (phase == Phase.TRIAL) {
-      replica.writeOff(ballot.passedOver(membership), false);
+      replica.writeOff(ballot.passedOver(membership));
       stand(false);
     } else {
       phase = Phase.IDLE;
@@ -288,7 +288,7 @@ final class Election {
       replica.lead(
           env.nanos() - stoodAtNanos,
           ballot.electors(membership, replica.writtenOff()),
-          ballot.footing(membership));
+          ballot.isWonBySure(membership));
     }
   }
 

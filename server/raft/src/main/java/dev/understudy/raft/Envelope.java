@@ -19,16 +19,8 @@ record Envelope(Sender from, RaftMessage message) implements Restricted {
    *
    * @param cluster 0 if it has joined none
    * @param sure see {@link Trust}
-   * @param vouched see {@link Trust#isVouchedFor}
    */
-  record Sender(
-      long cluster,
-      long epoch,
-      int id,
-      Address address,
-      DiskMark mark,
-      boolean sure,
-      boolean vouched) {
+  record Sender(long cluster, long epoch, int id, Address address, DiskMark mark, boolean sure) {
     long disk() {
       return mark.disk();
     }
@@ -44,11 +36,7 @@ record Envelope(Sender from, RaftMessage message) implements Restricted {
   }
 
   private void encode(Encoder out) {
-    out.putLong(from.cluster)
-        .putVar(from.epoch)
-        .putVar(from.id)
-        .putBoolean(from.sure)
-        .putBoolean(from.vouched);
+    out.putLong(from.cluster).putVar(from.epoch).putVar(from.id).putBoolean(from.sure);
     out.putLong(from.mark.disk()).putLong(from.mark.boot()).putVar(from.mark.sequence());
     ADDRESS.encode(from.address, out);
     RaftMessage.CODEC.encode(message, out);
@@ -59,9 +47,9 @@ record Envelope(Sender from, RaftMessage message) implements Restricted {
     long epoch = in.getVar();
     int id = in.getVarInt();
     boolean sure = in.getBoolean();
-    boolean vouched = in.getBoolean();
+
     DiskMark mark = new DiskMark(in.getLong(), in.getLong(), in.getVar());
-    Sender from = new Sender(cluster, epoch, id, ADDRESS.decode(in), mark, sure, vouched);
+    Sender from = new Sender(cluster, epoch, id, ADDRESS.decode(in), mark, sure);
     return new Envelope(from, RaftMessage.CODEC.decode(in));
   }
 

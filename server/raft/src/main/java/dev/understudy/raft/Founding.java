@@ -47,6 +47,17 @@ final class Founding {
     return replica.cluster() == 0 && obstacle.equals(UNASKED);
   }
 
+  /** Whether a cluster is to be created, and lacks only managers that have not been started. */
+  boolean awaitsOnlyUnstarted() {
+    List<Address> started =
+        replica.peers().stream().filter(peer -> !replica.links.isVacant(peer)).toList();
+    return isBlank()
+        && started.size() < replica.peers().size()
+        && answers.keySet().containsAll(started)
+        && answers.values().stream().allMatch(answer -> answer.standing.blankWith() != null)
+        && (options.init() || answers.values().stream().anyMatch(answer -> answer.standing.init()));
+  }
+
   /** For the rest of this run, no cluster is created with this manager. */
   void forbid() {
     forbidden = true;

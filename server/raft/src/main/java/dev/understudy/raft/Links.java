@@ -2,14 +2,17 @@ package dev.understudy.raft;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Receiver;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ final class Links {
   private final Listener listener;
   private final Map<Address, Link> outgoing = new LinkedHashMap<>();
   private final List<Link> incoming = new ArrayList<>();
+  private final Set<Address> vacant = new HashSet<>();
   private long ticks;
   private String lastRejection = "";
 
@@ -71,6 +75,11 @@ final class Links {
     return channel != null && channel.isOpen() ? channel.unacknowledgedNanos() : 0;
   }
 
+  /** Whether the last dial found no such host, or nothing listening. Silence shows neither. */
+  boolean isVacant(Address address) {
+    return vacant.contains(address);
+  }
+
   void tick() {
     ticks++;
     outgoing.values().removeIf(link -> link.closeIfSilentFor(REDIAL_AFTER_TICKS));
@@ -108,6 +117,7 @@ final class Links {
       }
       if (channel != null) {
         channel.close();
+        vacant.remove(dialled);
       }
       return true;
     }
@@ -117,6 +127,8 @@ final class Links {
       channel = opened;
       if (dialled == null) {
         incoming.add(this);
+      } else {
+        vacant.remove(dialled);
       }
     }
 
@@ -134,6 +146,11 @@ final class Links {
       heardAtTick = ticks;
       if (dialled == null) {
         return;
+      }
+      if (ending == Channel.Ending.REFUSED || reason.startsWith(Receiver.UNKNOWN_HOST)) {
+        vacant.add(dialled);
+      } else {
+        vacant.remove(dialled);
       }
       if (worked) {
         dial(dialled).replacesBroken = true;

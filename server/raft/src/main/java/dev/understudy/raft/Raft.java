@@ -14,9 +14,6 @@ public interface Raft {
   /** Lets {@link #transferLeadership} choose the voter. */
   int ANY = -1;
 
-  /** An empty file, followed by the run that stopped cleanly. The next run's log outdates it. */
-  String STOP_RECORD = "raft-stopped-";
-
   /** Recovers from the disk and joins the group, accepting {@code RAFT} connections. */
   static Raft start(
       Environment env, Switchboard switchboard, RaftOptions options, Replicated state) {
@@ -49,6 +46,12 @@ public interface Raft {
   /** Whether it leads, or has a leader and has applied all that it has heard to be committed. */
   boolean isUpToDate();
 
+  /**
+   * Whether a supervisor may go on to the next manager: this one has its vote and the log, or the
+   * group cannot begin until more are started.
+   */
+  boolean isReady();
+
   /** The cluster's id, or 0 until this manager has joined one. */
   long cluster();
 
@@ -72,9 +75,6 @@ public interface Raft {
    * any more. If it does come back, it drops its log and joins as a learner. Safe to repeat.
    */
   void writeOff(int id);
-
-  /** Records that this run ends as planned, and calls back unless the disk hangs. */
-  void recordStop(Runnable then);
 
   /** Leaves a cluster that holds nothing, if it is in one, and creates none during this run. */
   void abandon();

@@ -32,7 +32,6 @@ sealed interface RaftMessage {
    * @param yourMark the highest mark held of the asker's disk
    * @param blankWith if the sender has never been in a cluster, the managers that it was told of
    * @param led whether it leads, or follows a leader
-   * @param operatorVouches whether an operator has written one off since it last had a leader
    */
   record Standing(
       @Nullable DiskMark yourMark,
@@ -40,8 +39,7 @@ sealed interface RaftMessage {
       boolean init,
       boolean led,
       boolean diskHealthy,
-      List<Long> writtenOff,
-      boolean operatorVouches)
+      List<Long> writtenOff)
       implements RaftMessage {}
 
   /** Sent for the mark on its envelope. */

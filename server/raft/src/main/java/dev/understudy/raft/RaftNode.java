@@ -83,6 +83,19 @@ final class RaftNode implements Raft {
   }
 
   @Override
+  public boolean isReady() {
+    if (replica == null) {
+      return false;
+    } else if (!replica.log.membership().isVoter(replica.id(), replica.disk())) {
+      return replica.founding.awaitsOnlyUnstarted();
+    }
+    return replica.roll.awaitsOthersToStart()
+        || (isUpToDate()
+            && replica.trust.isSure()
+            && new Membership(seats()).isVoter(replica.id(), replica.disk()));
+  }
+
+  @Override
   public long cluster() {
     return replica == null ? 0 : replica.cluster();
   }
@@ -130,16 +143,7 @@ final class RaftNode implements Raft {
   public void writeOff(int id) {
     if (replica != null && objectionToWritingOff(id).isEmpty()) {
       long disk = Objects.requireNonNull(replica.log.membership().seat(id)).disk();
-      replica.writeOff(disk == 0 ? List.of() : List.of(disk), true);
-    }
-  }
-
-  @Override
-  public void recordStop(Runnable then) {
-    if (replica == null) {
-      then.run();
-    } else {
-      replica.trust.recordStop(then);
+      replica.writeOff(disk == 0 ? List.of() : List.of(disk));
     }
   }
 

@@ -41,12 +41,6 @@ final class Replica implements Links.Listener {
   private long abandonedCluster;
   private boolean startingOver;
 
-  /**
-   * Until there is a leader. Whoever writes a manager off is told that this is safe only if no
-   * other was restored.
-   */
-  private boolean operatorVouches;
-
   /** What a replica is given by the node that hosts it. */
   record Host(
       Environment env,
@@ -161,12 +155,9 @@ final class Replica implements Links.Listener {
     }
   }
 
-  void lead(long electionNanos, Set<Long> electors, Footing byVotes) {
-    Footing footing = byVotes == Footing.DOUBTED && operatorVouches ? Footing.VOUCHED : byVotes;
+  void lead(long electionNanos, Set<Long> electors, boolean bySureVoters) {
     env.log(Environment.Level.INFO, "manager " + id() + " leads term " + term());
-    leader =
-        new Leader(
-            this, electionNanos, electors, footing == Footing.SURE ? null : state.doubt(footing));
+    leader = new Leader(this, electionNanos, electors, bySureVoters ? null : state.doubt());
   }
 
   void stepDown(String reason) {
@@ -186,8 +177,7 @@ final class Replica implements Links.Listener {
     takeNewDisk();
   }
 
-  void writeOff(List<Long> disks, boolean byOperator) {
-    operatorVouches |= byOperator && !writtenOff().containsAll(disks);
+  void writeOff(List<Long> disks) {
     storage.setLineage(storage.lineage().writingOff(disks));
   }
 
@@ -270,8 +260,7 @@ final class Replica implements Links.Listener {
   @Override
   public Envelope.Sender self() {
     DiskMark mark = new DiskMark(disk(), boot, storage.syncedSequence());
-    return new Envelope.Sender(
-        cluster(), epoch(), id(), options.address(), mark, trust.isSure(), trust.isVouchedFor());
+    return new Envelope.Sender(cluster(), epoch(), id(), options.address(), mark, trust.isSure());
   }
 
   @Override
@@ -322,12 +311,11 @@ final class Replica implements Links.Listener {
         options.init(),
         isLed(),
         storage.isHealthy(),
-        writtenOff(),
-        operatorVouches);
+        writtenOff());
   }
 
   private void onStanding(Envelope.Sender from, RaftMessage.Standing standing) {
-    writeOff(standing.writtenOff(), standing.operatorVouches());
+    writeOff(standing.writtenOff());
     if (writtenOff().contains(disk())) {
       startOver("it has been written off", () -> {});
       return;
@@ -407,7 +395,7 @@ final class Replica implements Links.Listener {
     if (startingOver) {
       return;
     }
-    operatorVouches &= !isLed();
+
     election.onTick();
     roll.tick();
     if (ticks++ % PROBE_EVERY_TICKS == 0

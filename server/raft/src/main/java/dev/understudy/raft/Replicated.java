@@ -31,7 +31,7 @@ public interface Replicated {
   default void onCluster(long cluster) {}
 
   /** The command, if any, with which a term opens that sure voters did not elect. */
-  default byte @Nullable [] doubt(Footing footing) {
+  default byte @Nullable [] doubt() {
     return null;
   }
 

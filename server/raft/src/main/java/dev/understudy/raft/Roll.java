@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Who answers, for telling an operator what the group waits for. No election rests on it. */
+/** Who answers, for telling operators and supervisors what is awaited. No election rests on it. */
 final class Roll {
   private static final long FRESH_NANOS = 1_500_000_000L;
 
@@ -17,6 +17,7 @@ final class Roll {
   private final Replica replica;
   private final Map<Integer, Answer> answers = new TreeMap<>();
   private long ledNanos;
+  private boolean everLed;
   private @Nullable Wait announced;
 
   private record Answer(Envelope.Sender from, RaftMessage.Standing standing, long atNanos) {}
@@ -37,6 +38,7 @@ final class Roll {
 
   void tick() {
     if (replica.isLed()) {
+      everLed = true;
       ledNanos = replica.env.nanos();
     }
     Wait wait = waiting();
@@ -50,6 +52,12 @@ final class Roll {
   /** Whether this manager, and all that it hears, have been without a leader for a while. */
   boolean isLeaderless() {
     return !replica.isLed() && replica.env.nanos() - ledNanos >= PATIENCE_NANOS;
+  }
+
+  /** Whether it has had no leader since it started, for lack of managers that do not answer. */
+  boolean awaitsOthersToStart() {
+    Wait wait = everLed ? null : waiting();
+    return wait != null && !wait.awaited().isEmpty();
   }
 
   /** Null while there is a leader, or an election could be won as far as this manager can tell. */

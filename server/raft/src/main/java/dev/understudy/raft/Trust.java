@@ -1,6 +1,5 @@
 package dev.understudy.raft;
 
-import dev.understudy.env.Disk;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
 import java.util.Set;
@@ -24,8 +23,6 @@ final class Trust {
   /** The disk id that it is sure of, or 0. */
   private long sureOfDisk;
 
-  private boolean stoppedCleanly;
-
   /**
    * What a run leaves in memory that a reboot clears, and that no image of the disk carries.
    *
@@ -45,12 +42,6 @@ final class Trust {
 
   /** Weighs what the last run left. It must come before this run writes anything. */
   void readProof() {
-    for (String name : replica.env.disk().filesAtStart().keySet()) {
-      if (name.startsWith(Raft.STOP_RECORD) && !name.endsWith(NewFile.TEMPORARY_SUFFIX)) {
-        stoppedCleanly |= name.equals(Raft.STOP_RECORD + Long.toHexString(recovered.boot()));
-        replica.env.disk().delete(name, Disk.Lane.BULK, failure -> {});
-      }
-    }
     byte[] left = replica.env.bootMemory().atStart();
     if (left.length == 0) {
       return;
@@ -72,32 +63,6 @@ final class Trust {
 
   boolean isSure() {
     return sureOfDisk == replica.disk();
-  }
-
-  /**
-   * Whether it is sure, or at least its last stop was clean. That gives it no vote, as an image can
-   * carry the record of a stop too.
-   */
-  boolean isVouchedFor() {
-    return stoppedCleanly || isSure();
-  }
-
-  /** Calls back when the record is durable, or cannot be made. */
-  void recordStop(Runnable then) {
-    if (!isVouchedFor()) {
-      then.run();
-      return;
-    }
-    new NewFile(
-            replica.env,
-            Raft.STOP_RECORD + Long.toHexString(replica.boot),
-            Disk.Lane.LOG,
-            failure -> then.run())
-        .commit(
-            file -> {
-              file.close();
-              then.run();
-            });
   }
 
   /** Comes after each sync, and before anything that rests on it is acknowledged. */

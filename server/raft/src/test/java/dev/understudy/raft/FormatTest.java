@@ -26,11 +26,10 @@ class FormatTest {
     List<RaftMessage> samples =
         List.of(
             new RaftMessage.Standing(
-                new DiskMark(1, 2, 3), List.of(address), true, false, true, List.of(7L), true),
+                new DiskMark(1, 2, 3), List.of(address), true, false, true, List.of(7L)),
             new RaftMessage.Append(1, 2, 3, 4, List.of(seats.toEntry(1)), 5),
             new RaftMessage.Install(1, 2, 3, block));
-    Envelope.Sender sender =
-        new Envelope.Sender(1, 9, 0, address, new DiskMark(1, 2, 3), true, true);
+    Envelope.Sender sender = new Envelope.Sender(1, 9, 0, address, new DiskMark(1, 2, 3), true);
     RandomGenerator random = new SeededRandom(1);
     int refused = 0;
     for (int i = 0; i < 20_000; i++) {

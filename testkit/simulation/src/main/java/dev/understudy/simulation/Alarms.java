@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor.Harm;
 import dev.understudy.log.SharedLog;
+import dev.understudy.node.Node;
 import dev.understudy.protocol.Config;
 import dev.understudy.simulation.check.Configurations;
 import dev.understudy.simulation.check.Prospects;
@@ -60,6 +61,9 @@ final class Alarms {
       return host != null && host.mayHalt;
     } else if (OF_FORGETFUL_MANAGERS.stream().anyMatch(alarm::contains)) {
       return cluster.managers.stream().anyMatch(manager -> manager.mayHalt);
+    } else if (alarm.startsWith(Node.LAST_COPY_ALARM)) {
+      return cluster.nodes.stream().anyMatch(other -> !other.equals(host) && other.life() > 1)
+          || anyHost(each -> each.everFaulted || each.mayHalt);
     } else if (alarm.contains(NO_MEMBER)) {
       // The check of retention objects if an intact one was given up.
       return anyPartition(config -> config.members().isEmpty());

@@ -28,7 +28,6 @@ import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Settings;
 import dev.understudy.workload.scenario.Targets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +53,7 @@ final class Cluster implements Targets.View {
   private final World world;
   private final Scenario scenario;
   private final Watch watch;
-  private final @Nullable Manager[] running;
+
   private final Map<String, Host> byMachine = new HashMap<>();
   private final List<Host> joiners = new ArrayList<>();
   private final Set<dev.understudy.workload.scenario.ProcessId> joining = new TreeSet<>();
@@ -66,7 +65,7 @@ final class Cluster implements Targets.View {
     this.scenario = scenario;
     this.watch = watch;
     Fleet fleet = scenario.fleet();
-    running = new Manager[fleet.managers()];
+
     for (int id = 0; id < fleet.managers(); id++) {
       int manager = id;
       managers.add(
@@ -166,7 +165,7 @@ final class Cluster implements Targets.View {
             id, machine.address(), managerAddresses, init, Tuning.policy(scenario.settings()));
     machine.certify(new Identity(Rights.MANAGER, id));
     Manager manager = Manager.start(env, options, watch.observer(NodeIds.NONE, machine, env));
-    running[id] = manager;
+    managers.get(id).manager = manager;
     return manager::leave;
   }
 
@@ -189,6 +188,7 @@ final class Cluster implements Targets.View {
                     .openStores(NodeIds.loop(options.node()))
                 : null,
             watch.observer(options.node(), machine, env));
+    node(options.node()).nodes[NodeIds.loop(options.node())] = node;
     return node::leave;
   }
 
@@ -210,10 +210,6 @@ final class Cluster implements Targets.View {
     return byMachine.get(machine.name());
   }
 
-  void forgetManagers() {
-    Arrays.fill(running, null);
-  }
-
   boolean isClient(Host host) {
     return clients.contains(host);
   }
@@ -225,8 +221,8 @@ final class Cluster implements Targets.View {
   /** A leader that has been frozen or cut off may not know yet that another has followed it. */
   @Override
   public int managerLeader() {
-    for (int id = 0; id < running.length; id++) {
-      Manager manager = running[id];
+    for (int id = 0; id < managers.size(); id++) {
+      Manager manager = managers.get(id).manager;
       if (manager != null
           && !managers.get(id).isOut()
           && managers.get(id).isRunning()

@@ -127,6 +127,11 @@ final class Harms {
             mayTakeAll && !(needsManagers && managers.haveEverLostHalf()));
   }
 
+  /** Whether every partition is whole on some other node's intact disk. */
+  boolean isRedundant(Host node) {
+    return checkers.acknowledgements().canSpare(loop -> cluster.node(loop).equals(node), false);
+  }
+
   /** A node that has never held anything may not have been told of the cluster. */
   private boolean isNamed(int node) {
     return IntStream.range(0, checkers.configurations().partitions())

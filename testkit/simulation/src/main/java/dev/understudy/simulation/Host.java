@@ -4,12 +4,15 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
+import dev.understudy.manager.Manager;
+import dev.understudy.node.Node;
 import dev.understudy.state.disk.EmulatedStore;
 import dev.understudy.state.disk.StoreFaults;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -36,6 +39,7 @@ final class Host {
   final List<StoreFaults> stores;
   final List<Fault> faults = new ArrayList<>();
   boolean damaged;
+  boolean everFaulted;
 
   /** When a fault of the scenario last damaged its disks, or the end of time if none has. */
   long damagedNanos = Long.MAX_VALUE;
@@ -49,8 +53,13 @@ final class Host {
   /** What has ever been done to its disks. */
   final Set<Monitor.Harm> harms = EnumSet.noneOf(Monitor.Harm.class);
 
-  /** Whether its last stop was a planned one that ran to its end, with no fault in its way. */
-  boolean stoppedCleanly;
+  /** Whether it has stopped, saying that its disks hold a last copy. */
+  boolean leftWithLastCopy;
+
+  /** What runs on each loop, if it is a node. */
+  final @Nullable Node[] nodes;
+
+  @Nullable Manager manager;
 
   private final World world;
   private final Program program;
@@ -79,6 +88,7 @@ final class Host {
     this.world = world;
     this.name = name;
     this.loops = loops;
+    nodes = new Node[loops.size()];
     stores =
         loops.stream()
             .flatMap(
@@ -141,19 +151,32 @@ final class Host {
     Runnable onLeft =
         () -> {
           if (--staying[0] == 0) {
-            world.after(
-                Duration.ZERO,
-                () -> {
-                  boolean clean = life == leavingLife && healthySince() <= askedAt;
-                  stop.run();
-                  stoppedCleanly |= clean;
-                });
+            world.after(Duration.ZERO, () -> onLeft(leavingLife));
           }
         };
     for (int loop = 0; loop < loops.size(); loop++) {
       Machine machine = loops.get(loop);
       farewells.get(loop).accept(() -> machine.tell(onLeft));
     }
+  }
+
+  private void onLeft(int leavingLife) {
+    if (life == leavingLife) {
+
+      leftWithLastCopy =
+          Arrays.stream(nodes).anyMatch(node -> node != null && node.hasLeftWithLastCopy());
+      stop(Machine::kill);
+    }
+  }
+
+  /** What its readiness probe would say. */
+  boolean isReady() {
+    if (afterLeaving != null || has(Kind.PAUSE)) {
+      return false;
+    }
+    return manager != null
+        ? manager.isReady()
+        : Arrays.stream(nodes).allMatch(node -> node != null && node.isReady());
   }
 
   void onHalted() {
@@ -209,6 +232,7 @@ final class Host {
   /** Sets the machines as the lasting faults demand. Where two overlap, the later one counts. */
   void applyFaults() {
     changedAt = world.nanos();
+    everFaulted |= !faults.isEmpty();
     for (Machine machine : loops) {
       machine.rejoin();
       machine.degradeNetwork(0, Duration.ZERO);
@@ -249,7 +273,8 @@ final class Host {
   }
 
   private void stop(Consumer<Machine> how) {
-    stoppedCleanly &= !isRunning();
+    Arrays.fill(nodes, null);
+    manager = null;
     life++;
 
     loops.forEach(how);
@@ -267,6 +292,8 @@ final class Host {
     if (holds > 0 || isRunning()) {
       return;
     }
+
+    leftWithLastCopy = false;
     life++;
     for (int each = 0; each < loops.size(); each++) {
       int loop = each;

@@ -34,6 +34,7 @@ final class Injector {
   private final Harms harms;
   private final Rollbacks rollbacks;
   private final ArrayDeque<Runnable> replacements = new ArrayDeque<>();
+  private int fired;
 
   /** Hears of each fault, and of its end. */
   interface Listener {
@@ -45,6 +46,9 @@ final class Injector {
     void onDisturbance(List<Host> hit);
 
     void onSlowToStop(Host host);
+
+    /** A supervisor that has kept to the manual would have destroyed a last copy. */
+    void onUnsafeToReplace(Host host);
   }
 
   Injector(World world, Cluster cluster, Targets targets, Harms harms, Listener listener) {
@@ -72,8 +76,12 @@ final class Injector {
   private void fire(Fault fault) {
     List<Host> hit = resolve(fault.target());
     listener.onFault(fault, hit);
+    fired++;
     if (fault.kind() == Kind.RESTART) {
       restart(fault, hit);
+      return;
+    } else if (fault.kind() == Kind.ROLL) {
+      roll(fault, hit);
       return;
     }
     List<Runnable> undo = new ArrayList<>();
@@ -128,6 +136,26 @@ final class Injector {
     }
   }
 
+  private void roll(Fault fault, List<Host> hit) {
+    new Supervisor(world, cluster, host -> listener.onDisturbance(List.of(host)), this::renewDisks)
+        .roll(
+            hit.stream().filter(host -> !cluster.isClient(host)).toList(),
+            Duration.ofNanos(Math.max(0, fault.forNanos())),
+            () -> listener.onUndone(fault, hit));
+  }
+
+  /** Only another fault can leave a last copy there. */
+  private void renewDisks(Host host) {
+    if (!host.leftWithLastCopy && harms.allows(host, true)) {
+      damage(host).loops.forEach(Machine::wipe);
+    } else if (fired == 1 && cluster.nodes.contains(host) && !harms.isRedundant(host)) {
+      listener.onUnsafeToReplace(host);
+    } else {
+      cluster.note(host.name, "its disk is spared");
+    }
+    listener.onDisturbance(List.of(host));
+  }
+
   private List<Host> resolve(List<Target> target) {
     return targets.resolve(target).stream().map(cluster::host).toList();
   }
@@ -148,7 +176,7 @@ final class Injector {
       case POWER_LOSS -> stop(host, Machine::powerLoss);
       case WIPE -> stop(damage(host), Machine::wipe);
       case ROLLBACK -> stop(damage(host), machine -> rollbacks.rollBack(machine, fault));
-      case RESTART -> throw new IllegalStateException("a restart ends in its own time");
+      case RESTART, ROLL -> throw new IllegalStateException("a restart ends in its own time");
       case CORRUPT_DISK -> {
         damage(host).loops.forEach(this::corrupt);
         yield host::revive;

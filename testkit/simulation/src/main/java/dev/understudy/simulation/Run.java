@@ -350,6 +350,11 @@ final class Run implements Injector.Listener {
   }
 
   @Override
+  public void onUnsafeToReplace(Host host) {
+    watch.verdicts.broken("P1", -1, "all were ready, yet " + host.name + " held a last copy");
+  }
+
+  @Override
   public void onDisturbance(List<Host> hit) {
     disturbedAt = world.nanos();
     circumstances.onFailure(hit);

@@ -19,7 +19,7 @@ final class Scales {
     world.monitor(new Monitor() {});
     long all = used(world);
     long managers = stop(cluster.managers);
-    cluster.forgetManagers();
+
     long withoutManagers = used(world);
     long nodes = stop(cluster.nodes);
     long withoutNodes = used(world);

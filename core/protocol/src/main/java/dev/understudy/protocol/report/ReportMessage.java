@@ -178,6 +178,7 @@ public sealed interface ReportMessage {
       Strain strain,
       boolean diskStopped,
       boolean leaving,
+      Stage stage,
       List<Integer> notServing,
       long requests,
       List<PartitionLoad> busiest,
@@ -196,6 +197,7 @@ public sealed interface ReportMessage {
       long version,
       long sequence,
       long intervalMillis,
+      Debt debt,
       int fleetSize,
       List<NodeAddress> managers)
       implements FromLeader {}
@@ -263,8 +265,12 @@ public sealed interface ReportMessage {
    */
   record Waited(int partition, long term, long nanos) implements ReportMessage, AboutPartition {}
 
-  /** A leaving node has no role left that can be handed over. */
-  record MayStop() implements ReportMessage {}
+  /**
+   * A leaving node has no role left that can be handed over.
+   *
+   * @param failedPeers those that are down, and had not said that they would stop
+   */
+  record MayStop(List<Integer> failedPeers) implements ReportMessage {}
 
   /** Passes on an operator's {@code resume}, for one partition or with -1 for all. */
   record Resume(int partition) implements ReportMessage {}

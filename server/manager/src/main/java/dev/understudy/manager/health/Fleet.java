@@ -358,7 +358,7 @@ public final class Fleet {
   }
 
   /** The nodes with which it exchanges heartbeats: those that hold a partition with it. */
-  Set<Integer> peersOf(NodeView view) {
+  public Set<Integer> peersOf(NodeView view) {
     Set<Integer> peers = new TreeSet<>();
     Config last = null;
     for (int partition : view.entry.partitions()) {

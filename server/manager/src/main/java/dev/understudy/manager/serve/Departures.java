@@ -42,13 +42,21 @@ public final class Departures {
       if (link == null || report == null || !report.leaving()) {
         leaving.remove(view);
       } else if (view.entry().record().health() != Health.UP && !isAwaited(view)) {
-        link.send(new ReportMessage.MayStop());
+        link.send(
+            new ReportMessage.MayStop(
+                fleet.peersOf(view).stream().filter(this::hasFailed).toList()));
         leaving.remove(view);
       }
     }
     if (!leaving.isEmpty()) {
       agenda.after(CHECK_NANOS, this::check);
     }
+  }
+
+  private boolean hasFailed(int node) {
+    NodeView view = fleet.view(node);
+    ReportMessage.Report last = view.report();
+    return !view.health().isAlive() && (last == null || !last.leaving());
   }
 
   private boolean isAwaited(NodeView view) {

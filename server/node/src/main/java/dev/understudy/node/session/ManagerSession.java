@@ -50,6 +50,7 @@ public final class ManagerSession implements Managers {
   private final WrittenTerms writtenTerms;
   private final Map<Integer, Address> addresses = new HashMap<>();
   private final List<Runnable> leavers = new ArrayList<>();
+  private List<Integer> failedPeers = List.of();
   private Era era = Era.FIRST;
   private long syncedVersion;
   private int partitions;
@@ -220,6 +221,16 @@ public final class ManagerSession implements Managers {
     reporter.leave();
     long now = env.nanos();
     env.schedule(0, () -> awaitHandover(now, now));
+  }
+
+  @Override
+  public boolean hasFailed(int peer) {
+    return failedPeers.contains(peer);
+  }
+
+  @Override
+  public Readiness readiness() {
+    return reporter.readiness();
   }
 
   /** Without a leader nothing can be handed over, as when every process is stopped at once. */
@@ -463,7 +474,8 @@ public final class ManagerSession implements Managers {
         surveyor.survey(link, survey.targets());
       } else if (message instanceof ReportMessage.Waited waited) {
         node.onWaited(waited.partition(), waited.term(), waited.nanos());
-      } else if (message instanceof ReportMessage.MayStop) {
+      } else if (message instanceof ReportMessage.MayStop mayStop) {
+        failedPeers = mayStop.failedPeers();
         releaseLeavers();
       } else if (message instanceof ReportMessage.Resume resume) {
         node.onResume(resume.partition());

@@ -68,6 +68,11 @@ public interface Managers {
   /** Asks for the node's roles to be handed over, and calls back once it may stop unnoticed. */
   void leave(Runnable mayStop);
 
+  /** Whether the managers, in letting this node leave, have said that the peer has failed. */
+  boolean hasFailed(int peer);
+
+  Readiness readiness();
+
   /** Where a node listens, if the managers have said. They say so for all in a configuration. */
   @Nullable Address addressOf(int node);
 

@@ -29,6 +29,7 @@ final class Reporter {
   private final LongSupplier syncedVersion;
   private final Supplier<ReportMessage.Ping> ping;
   private final StrainGauge gauge;
+  private final Readiness readiness;
 
   /** Damaged partitions, each with the sequence of the first report that carries it. */
   private final Map<Integer, Long> damaged = new TreeMap<>();
@@ -66,7 +67,12 @@ final class Reporter {
     this.node = node;
     this.syncedVersion = syncedVersion;
     this.gauge = new StrainGauge(env);
+    this.readiness = new Readiness(env.disk(), log.cluster() == 0);
     this.keptAliveNanos = env.nanos();
+  }
+
+  Readiness readiness() {
+    return readiness;
   }
 
   void reportDamage(int partition, Runnable heard) {
@@ -123,6 +129,7 @@ final class Reporter {
       waiting.forEach(Runnable::run);
     }
     unanswered = 0;
+    readiness.onTold(answer.debt());
     if (answer.sequence() == sequence && dueNanos == Long.MAX_VALUE) {
       long interval = answer.intervalMillis() * 1_000_000;
       if (unsettledReports > 0) {
@@ -156,6 +163,7 @@ final class Reporter {
             gauge.strain(),
             vitals.diskStopped(),
             leaving,
+            readiness.stage(),
             vitals.notServing(),
             vitals.requests(),
             vitals.busiest(),

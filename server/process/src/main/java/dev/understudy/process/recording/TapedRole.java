@@ -52,8 +52,13 @@ public final class TapedRole implements Role {
   }
 
   @Override
-  public boolean isServing() {
-    return role().isServing();
+  public boolean hasJoined() {
+    return role().hasJoined();
+  }
+
+  @Override
+  public boolean hasLeftWithLastCopy() {
+    return role().hasLeftWithLastCopy();
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.understudy.runtime.OwnThreads;
 public final class Termination {
   private static volatile Runnable lastWork = () -> {};
   private static volatile int exitCode;
+  private static volatile boolean failed;
 
   private Termination() {}
 
@@ -28,10 +29,15 @@ public final class Termination {
     System.exit(code);
   }
 
+  /** Lets that work turn exit code 0 into 1. */
+  public static void fail() {
+    failed = true;
+  }
+
   private static void end() {
     // A start-up that the signal has broken off may still fail, which is no news.
     int code = exitCode;
     lastWork.run();
-    Halt.withCode(code);
+    Halt.withCode(failed ? Math.max(1, code) : code);
   }
 }

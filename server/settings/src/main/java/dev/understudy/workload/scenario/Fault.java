@@ -129,7 +129,9 @@ public record Fault(
     /** The nodes are left out of the first placement, and start only now. */
     JOIN,
     /** An operator replaces the manager with one that has an empty disk. */
-    REPLACE_MANAGER;
+    REPLACE_MANAGER,
+    /** A supervisor gives each an empty disk in turn, as soon as every process is ready. */
+    ROLL;
 
     /** The name in a scenario file. */
     @Override

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 
 /**
@@ -54,7 +55,7 @@ final class FaultDraw {
     joined = ownFaults;
     kinds.add(dice.pick(Kind.KILL, Kind.POWER_LOSS, Kind.ISOLATE, Kind.PAUSE));
     boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
-    for (Kind kind : Kind.values()) {
+    for (Kind kind : EnumSet.complementOf(EnumSet.of(Kind.ROLL))) {
       if ((kind == Kind.SLOW_STORE || kind == Kind.CORRUPT_STORE)
           ? (onDisk && dice.oneIn(2))
           : dice.oneIn(3)) {
@@ -273,6 +274,17 @@ final class FaultDraw {
 
   private String oneManager() {
     return dice.pick("manager:leader", "manager:" + dice.below(fleet.managers()));
+  }
+
+  /** In half of the runs the roll is the only fault, so that nothing excuses a last copy. */
+  static void addRoll(Dice dice, List<Fault> faults, long stormMillis) {
+    if (dice.oneIn(2)) {
+      faults.clear();
+    }
+    long at = dice.below((int) stormMillis / 2) * MILLIS;
+    List<Target> hosts = targets(dice.pick("nodes", "nodes", "all", "managers"));
+    faults.add(Fault.of(at, Kind.ROLL, hosts, dice.pick(0, 0, 300, 4000) * MILLIS));
+    faults.sort(Comparator.comparingLong(Fault::atNanos));
   }
 
   static List<Target> targets(String... names) {

@@ -129,6 +129,10 @@ final class ScenarioDraw {
       faults.addAll(Disasters.draw(fate));
       faults.sort(Comparator.comparingLong(Fault::atNanos));
     }
+    Dice supervisor = new Dice(SeededRandom.mix(seed, 135));
+    if (base == null && !disaster && supervisor.oneIn(16)) {
+      FaultDraw.addRoll(supervisor, faults, stormMillis);
+    }
     // A file's limits are for its own faults. The promises hold under any.
     return new Scenario(
         drawn.fleet(),

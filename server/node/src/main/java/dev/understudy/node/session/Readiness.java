@@ -1,0 +1,49 @@
+package dev.understudy.node.session;
+
+import dev.understudy.env.Disk;
+import dev.understudy.protocol.report.Debt;
+import dev.understudy.protocol.report.Stage;
+
+/** Whether a supervisor may go on to the next node. Without a leader, its last word stands. */
+public final class Readiness {
+  /** An empty file, which keeps a directory {@link Stage#NEW} across restarts. */
+  private static final String NEW_MARK = "never-ready";
+
+  private final Disk disk;
+  private Stage stage;
+  private Debt debt = Debt.COPIES;
+
+  Readiness(Disk disk, boolean blank) {
+    this.disk = disk;
+    stage = blank || disk.filesAtStart().containsKey(NEW_MARK) ? Stage.NEW : Stage.STARTING;
+    if (blank) {
+      disk.open(NEW_MARK, Disk.Lane.BULK).close();
+      syncMark();
+    }
+  }
+
+  /** A node that waits for its peers cannot serve, and they may start only once it is ready. */
+  public boolean isReady(boolean serving) {
+    return debt == Debt.DEFERRED || (debt == Debt.NONE && serving);
+  }
+
+  Stage stage() {
+    return stage;
+  }
+
+  void onTold(Debt told) {
+    debt = told;
+    if (told == Debt.COPIES || stage == Stage.RUNNING) {
+      return;
+    }
+    if (stage == Stage.NEW) {
+      disk.delete(NEW_MARK, Disk.Lane.BULK, failure -> syncMark());
+    }
+    stage = told == Debt.NONE ? Stage.RUNNING : Stage.STARTING;
+  }
+
+  /** The log reports a failing disk. */
+  private void syncMark() {
+    disk.syncDirectory(Disk.Lane.BULK, failure -> {});
+  }
+}

@@ -1,0 +1,57 @@
+package dev.understudy.raft;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+
+/** When a supervisor may go on to the next manager. Each is always told to create a cluster. */
+class ReadinessTest {
+  @Test
+  void aNewGroupComesUpThoughEachStartsOnlyOnceTheLastIsReady() {
+    Group group = new Group(1, 5, Limits.DEFAULTS, 0);
+    for (Group.Manager manager : group.managers) {
+      manager.start();
+      group.world.await(manager.raft::isReady, Group.PATIENCE);
+    }
+
+    assertTrue(group.commitsWithin(ofSeconds(1)));
+  }
+
+  @Test
+  void replacingEveryDiskInTurnKeepsTheLog() {
+    Group group = Group.running(1, 3);
+    group.commitMany(20, 20);
+    for (Group.Manager manager : group.managers) {
+      manager.machine.wipe();
+      manager.start();
+      group.world.await(manager.raft::isReady, Group.PATIENCE);
+    }
+
+    group.commit();
+    assertEquals(group.agreement.committed(), group.awaitLeader().tally.count);
+  }
+
+  @Test
+  void anEmptiedManagerThatHearsNobodyIsNotReady() {
+    Group group = Group.running(1, 3);
+    Group.Manager emptied = group.get(0);
+    emptied.machine.wipe();
+    emptied.machine.isolate();
+    emptied.start();
+
+    assertFalse(group.world.runUntil(emptied.raft::isReady, ofSeconds(30)));
+  }
+
+  @Test
+  void aManagerThatLosesItsMajorityIsNotReady() {
+    Group group = Group.running(1, 3);
+    Group.Manager left = group.awaitLeader();
+    group.followers().forEach(follower -> follower.machine.kill());
+    group.world.runFor(ofSeconds(15));
+
+    assertFalse(left.raft.isReady());
+  }
+}

@@ -1,0 +1,185 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a supervisor may do that knows only the readiness probe, SIGTERM and the exit code. */
+class ReadinessTest {
+  @ParameterizedTest
+  @CsvSource({"3, 3, 1", "5, 3, 1", "2, 2, 1", "3, 3, 2"})
+  void replacingEveryDiskInTurnLosesNothing(int nodes, int replicas, int loops) {
+    try (Story story = withSlowCopies(nodes, "fleet.replicas", replicas, "fleet.loops", loops)) {
+      AtomicBoolean done = new AtomicBoolean();
+      new Supervisor(
+              story.world,
+              story.cluster,
+              host -> {},
+              host -> {
+                assertFalse(host.leftWithLastCopy);
+                wipe(host);
+              })
+          .roll(everyProcess(story), Duration.ZERO, () -> done.set(true));
+
+      story.world.await(done::get, ofMinutes(3));
+      assertEquals(List.of("kept"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void anEmptyNodeWaitsForPartitionsThatNeverNamedIt() {
+    try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "8s")) {
+      int spare =
+          Stream.of(0, 1, 2, 3)
+              .filter(n -> story.config().member(n) == null)
+              .findAny()
+              .orElseThrow();
+      story.wipe(story.backups().get(0));
+      story.wipe(spare);
+      story.run(ofSeconds(2));
+      story.start(spare);
+
+      story.await(story.cluster.nodes.get(spare)::isReady);
+      assertTrue(story.config().isComplete(spare));
+    }
+  }
+
+  @Test
+  void anEmptyNodeStaysUnreadyThroughARestartWhileItsSourcesAreDown() {
+    try (Story story = withSlowCopies(3)) {
+      story.wipe(2);
+      story.start(2);
+      story.await(() -> !story.config().learners().isEmpty());
+      story.cluster.nodes.forEach(host -> host.hold(Machine::powerLoss));
+      story.start(2);
+
+      assertFalse(story.world.runUntil(story.cluster.nodes.get(2)::isReady, ofSeconds(20)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void theLossOfOneNodeLeavesTheOthersReady(int nodes) {
+    try (Story story = withSlowCopies(nodes, "settings.copy_delay", "3s")) {
+      List<Host> others = story.cluster.nodes.subList(1, nodes);
+      story.wipe(0);
+      assertFalse(story.world.runUntil(() -> !areReady(others), ofSeconds(20)));
+
+      others.forEach(host -> host.hold(Machine::kill));
+      others.forEach(Host::release);
+      story.await(() -> areReady(others));
+    }
+  }
+
+  @Test
+  void aRunningNodeIsUnreadyWhileItMakesASecondCopy() {
+    try (Story story = withSlowCopies(4)) {
+      story.backups().forEach(story::wipe);
+      int standIn = story.standIn();
+      Host host = story.cluster.nodes.get(standIn);
+
+      story.await(() -> !host.isReady());
+      story.world.await(host::isReady, ofMinutes(1));
+      assertTrue(story.config().isComplete(standIn));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, true", "6, true", "3, false", "6, false"})
+  void processesThatEachStartOnceTheEarlierOnesAreReadyComeUp(int nodes, boolean planned) {
+    try (Story story = withSlowCopies(nodes)) {
+      List<Host> order = everyProcess(story);
+      List<Host> backwards = new ArrayList<>(order);
+      Collections.reverse(backwards);
+      for (Host host : backwards) {
+        if (planned) {
+          stop(story, List.of(host));
+        } else {
+          host.hold(Machine::powerLoss);
+        }
+      }
+
+      for (Host host : order) {
+        host.release();
+        story.run(ofSeconds(10));
+        story.await(() -> areReady(order.subList(0, order.indexOf(host) + 1)));
+      }
+      assertEquals(List.of("kept"), story.client.bodies());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNodeThatStopsWithALastCopySaysSo(boolean othersAreBackEmpty) {
+    try (Story story = withSlowCopies(3)) {
+      List.of(1, 2).forEach(story::wipe);
+      if (othersAreBackEmpty) {
+        List.of(1, 2).forEach(story::start);
+        story.standIn();
+        story.cluster.managers.forEach(host -> host.hold(Machine::kill));
+      }
+
+      assertEquals(1, stop(story, story.cluster.nodes.subList(0, 1)));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0", "3, 3, 0", "3, 3, 3000", "6, 3, 0", "6, 3, 5", "9, 3, 20"})
+  void aStopOfTheWholeClusterRaisesNoAlarm(int nodes, int replicas, int gapMillis) {
+    try (Story story = withSlowCopies(nodes, "fleet.replicas", replicas)) {
+      assertEquals(0, stop(story, story.cluster.nodes, ofMillis(gapMillis)));
+    }
+  }
+
+  private static Story withSlowCopies(int nodes, Object... keysAndValues) {
+    List<Object> all = new ArrayList<>(List.of(keysAndValues));
+    all.addAll(List.of("fleet.racks", Math.min(3, nodes), "fleet.nodes", nodes));
+    all.addAll(List.of("fleet.partitions", 12, "fleet.ballast", "300MB"));
+    Story story = new Story(1, all.toArray());
+    story.client.append("kept");
+    story.await(() -> areReady(everyProcess(story)));
+    return story;
+  }
+
+  private static long stop(Story story, List<Host> hosts) {
+    return stop(story, hosts, Duration.ZERO);
+  }
+
+  /** Gives how many said that they held a last copy. */
+  private static long stop(Story story, List<Host> hosts, Duration gap) {
+    for (Host host : hosts) {
+      host.leave(() -> {}, () -> {});
+      story.run(gap);
+    }
+    story.await(() -> hosts.stream().noneMatch(Host::isRunning));
+    return hosts.stream().filter(host -> host.leftWithLastCopy).count();
+  }
+
+  private static void wipe(Host host) {
+    host.mayHalt = true;
+    host.loops.forEach(Machine::wipe);
+  }
+
+  private static boolean areReady(List<Host> hosts) {
+    return hosts.stream().allMatch(Host::isReady);
+  }
+
+  private static List<Host> everyProcess(Story story) {
+    return Stream.concat(story.cluster.managers.stream(), story.cluster.nodes.stream()).toList();
+  }
+}
