@@ -1,48 +1,83 @@
 package dev.understudy.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.IOException;
+import dev.understudy.client.RequestId;
+import dev.understudy.inbox.Inbox;
+import dev.understudy.inbox.Message;
+import dev.understudy.remote.Cluster;
+import dev.understudy.remote.Remote;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The directory of a cluster that commit 6bfe78a ran on RocksDB, with a log of 64 KiB. Each of six
- * users got 300 messages. One node was stopped before the last ten, and the rest killed after them.
- * A manager keeps its address, so the test needs ports 9740 to 9743.
+ * The directories of clusters that earlier releases ran. A manager keeps its address, so the tests
+ * need ports 9740 to 9743 and 25100 to 25123.
  */
 class ReleasedClusterTest {
   @TempDir private Path scratch;
+  @TempDir private Path directory;
 
   @AfterEach
   void stop() throws Exception {
-    Run.start(scratch, "cluster", "down", "--dir", scratch.resolve("cluster")).exits(0);
+    Run.start(scratch, "cluster", "down", "--dir", directory).exits(0);
   }
 
+  /**
+   * It ran on RocksDB, with a log of 64 KiB. Each of six users got 300 messages. One node was
+   * stopped before the last ten, and the rest killed after them.
+   */
   @Test
-  void itOpensWhole() throws Exception {
-    String address = Run.start(scratch, "cluster", "up", "--dir", unpack()).exits(0);
-    List<Run> reads = new ArrayList<>();
-    for (int user = 0; user < 6; user++) {
-      reads.add(Run.start(scratch, "call", "--cluster", address, "list", "u" + user, 1000));
+  void theFirstOpensWhole() throws Exception {
+    try (Cluster cluster = open("/left-by-6bfe78a.zip")) {
+      for (int user = 0; user < 6; user++) {
+        assertEquals(300, checkAndAppend(cluster.service(Inbox.class).blocking(), "u" + user));
+      }
     }
-    for (int user = 0; user < reads.size(); user++) {
-      String prefix = "u" + user + " ";
-      assertEquals(
-          IntStream.range(0, 300).mapToObj(age -> prefix + (300 - age)).toList(),
-          new ObjectMapper().readTree(reads.get(user).exits(0)).findValuesAsText("body"));
-    }
-    assertEquals(
-        "301", Run.start(scratch, "call", "--cluster", address, "append", "u0", "new").exits(0));
   }
 
-  private Path unpack() throws IOException {
-    return Zips.unpack("/left-by-6bfe78a.zip", scratch.resolve("cluster"));
+  /** The README beside them says what each holds. */
+  @ParameterizedTest
+  @ValueSource(strings = {"disk", "memory", "heap"})
+  void oneThatWasKilledUnderLoadKeepsItsWritesAndTheirIds(String name) throws Exception {
+    try (Cluster cluster = open("/left-by-31de97cf/" + name + ".zip")) {
+      Remote<Inbox> inbox = cluster.service(Inbox.class);
+      List<String> written = Files.readAllLines(directory.resolve("written.properties"));
+      assertEquals(4, written.size());
+      for (String line : written) {
+        String[] words = line.split("[= ]", -1);
+        long acknowledged = Long.parseLong(words[1]);
+        assertEquals(acknowledged, inbox.blocking(RequestId.parse(words[2])).append(words[0], ""));
+        long found = checkAndAppend(inbox.blocking(), words[0]);
+        assertTrue(found == acknowledged || found == acknowledged + 1, found + " for " + line);
+      }
+    }
+  }
+
+  /** Returns how many messages the user had. */
+  private static long checkAndAppend(Inbox inbox, String user) {
+    List<String> bodies = inbox.list(user, 1000).stream().map(Message::body).toList();
+    long count = inbox.append(user, "new") - 1;
+    assertEquals(
+        LongStream.range(0, count).mapToObj(age -> user + " " + (count - age)).toList(), bodies);
+    return count;
+  }
+
+  private Cluster open(String archive) throws Exception {
+    List<Object> up =
+        new ArrayList<>(List.of("cluster", "up", "--dir", Zips.unpack(archive, directory)));
+    if (Files.exists(directory.resolve("classes"))) {
+      up.add("--classpath=" + directory.resolve("classes"));
+    }
+    return Cluster.connect(Run.start(scratch, up.toArray()).exits(0));
   }
 }
