@@ -10,8 +10,8 @@
   <description>The command line.</description>
 
   <properties>
-    <!-- Each test has a cluster of its own, and mostly waits for it. -->
-    <forkCount>0.125C</forkCount>
+    <!-- Each test has a cluster of real processes, which need cores too. -->
+    <tests.perCore>0.5</tests.perCore>
   </properties>
 
   <dependencies>

@@ -10,6 +10,12 @@
   <artifactId>understudy-runtime</artifactId>
   <description>The real environment: Netty, TLS and files.</description>
 
+  <properties>
+    <!-- These tests fill or watch their JVM's memory, threads and log, so each has it alone. -->
+    <tests.sideBySide>false</tests.sideBySide>
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-env</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-handler</artifactId></dependency>

@@ -10,6 +10,12 @@
   <artifactId>understudy-process</artifactId>
   <description>Runs a node or a manager on real sockets and disks.</description>
 
+  <properties>
+    <!-- These tests fill or watch their JVM's memory, threads and log, so each has it alone. -->
+    <tests.sideBySide>false</tests.sideBySide>
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-settings</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-runtime</artifactId></dependency>

@@ -11,8 +11,8 @@
   <description>Whole clusters in the emulator: faults, checkers, exploration.</description>
 
   <properties>
-    <!-- These tests run on emulated time, so sharing the machine changes no result. -->
-    <forkCount>0.125C</forkCount>
+    <!-- Pauses do not show in emulated time, so only the collector's throughput counts. -->
+    <argLine>-XX:+UseParallelGC -XX:+UseCondCardMark</argLine>
   </properties>
 
   <dependencies>

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.understudy.cli.cluster.FreePorts;
 import dev.understudy.process.support.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +20,8 @@ import javax.tools.ToolProvider;
 /** One command, run in a process of its own as a user would run it. */
 record Run(Process process, Path out, Path err) implements AutoCloseable {
   private static final long LIMIT_SECONDS = 180;
+  private static final List<String> STARTS_A_CLUSTER = List.of("up", "drill", "demo");
+  private static final int PORTS_OF_A_CLUSTER = 24;
 
   static Run start(Path scratch, Object... arguments) throws IOException {
     return inShell("exec \"$@\"", scratch, arguments);
@@ -39,9 +42,13 @@ record Run(Process process, Path out, Path err) implements AutoCloseable {
                 "-XX:+UseSerialGC",
                 "-Djava.io.tmpdir=" + scratch,
                 "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName()));
-    Arrays.stream(arguments).map(String::valueOf).forEach(command::add);
+                System.getProperty("java.class.path")));
+    List<String> words = Arrays.stream(arguments).map(String::valueOf).toList();
+    if (words.stream().anyMatch(STARTS_A_CLUSTER::contains)) {
+      command.add("-D" + FreePorts.SET_ASIDE + "=" + FreePorts.firstOf(PORTS_OF_A_CLUSTER));
+    }
+    command.add(Main.class.getName());
+    command.addAll(words);
     Path out = Files.createTempFile(scratch, "out", "");
     Path err = Files.createTempFile(scratch, "err", "");
     return new Run(

@@ -9,9 +9,13 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Picks ports for a cluster whose user has named none. */
 public final class FreePorts {
+  /** The system property that names the first port to try. */
+  public static final String SET_ASIDE = "understudy.firstFreePort";
+
   /** Any outgoing connection may take a port in this range while its server is down. */
   private static final Path OUTGOING_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
@@ -20,13 +24,23 @@ public final class FreePorts {
   private static final int CHOICES = 9_000;
   private static final int ATTEMPTS = 50;
 
+  /**
+   * How far above the lowest port the next search begins. A port looks free until its server binds
+   * it, so processes begin at random, unless a parent that starts many has set a run aside for
+   * each.
+   */
+  private static final AtomicInteger nextOffset =
+      new AtomicInteger(
+          Integer.getInteger(SET_ASIDE, LOWEST + ThreadLocalRandom.current().nextInt(CHOICES))
+              - LOWEST);
+
   private FreePorts() {}
 
-  /** The first of a run of free ports. It is random, so that clusters started at once differ. */
+  /** The first of a run of free ports, which follows the last run that this process was given. */
   public static int firstOf(int count) {
     int choices = choices(count, firstOutgoing());
     for (int attempt = 1; ; attempt++) {
-      int first = LOWEST + ThreadLocalRandom.current().nextInt(choices);
+      int first = LOWEST + Math.floorMod(nextOffset.getAndAdd(count), choices);
       try {
         for (int port = first; port < first + Math.min(count, CHOICES); port++) {
           Ports.requireFree(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));

@@ -75,6 +75,9 @@ class TlsTest {
 
   @Test
   void anExpiryIsNamedAndNewKeysAreTakenUpWithoutARestart() throws Exception {
+    // These come first, since a JVM's first use of TLS can outlast the brief keys.
+    Path fresh = keys("fresh", Duration.ofDays(1));
+    Tls freshClient = Tls.load(fresh, Rights.CLIENT);
     Path brief = keys("brief", Duration.ofSeconds(5));
     Tls server = Tls.load(brief, Rights.SERVER);
     Tls client = Tls.load(brief, Rights.CLIENT);
@@ -90,7 +93,6 @@ class TlsTest {
             .getMessage()
             .contains("server.pem expired at"));
 
-    Path fresh = keys("fresh", Duration.ofDays(1));
     Files.copy(fresh.resolve("server.pem"), brief.resolve("server.pem"), REPLACE_EXISTING);
     assertTrue(
         assertThrows(SetupException.class, () -> Tls.load(brief, Rights.SERVER))
@@ -102,7 +104,7 @@ class TlsTest {
     while (server.expiries().values().stream().anyMatch(Instant.now()::isAfter)) {
       Thread.sleep(20);
     }
-    assertEquals(7, next(dial(Tls.load(fresh, Rights.CLIENT)).frames).length);
+    assertEquals(7, next(dial(freshClient).frames).length);
   }
 
   @Test
