@@ -1,7 +1,10 @@
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.understudy.client.ClientSettings;
+import dev.understudy.client.Outcome;
 import dev.understudy.inbox.Inbox;
 import dev.understudy.inbox.Message;
+import dev.understudy.remote.CallFailedException;
 import dev.understudy.remote.Cluster;
 import dev.understudy.remote.Remote;
 import java.io.BufferedOutputStream;
@@ -26,6 +29,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -34,6 +39,7 @@ import org.HdrHistogram.Recorder;
 /**
  * The workload of scenarios/cost-per-write.toml through {@link Remote}, as an application calls it.
  * Each user's ids must be 1 to n, each given once, and n must be the newest message at the end.
+ * Only a call whose outcome is unknown may leave a gap, so a refused one must have had no effect.
  */
 public final class TypedBench {
   private static final int USERS = Integer.getInteger("users", 45_000);
@@ -47,6 +53,12 @@ public final class TypedBench {
   /** Beyond this, due calls wait unsent. Their waits still count from when they were due. */
   private static final int MAX_OPEN = 200_000;
 
+  /** After an overload, a call that takes longer shows that things are not yet normal. */
+  private static final long NORMAL_NANOS = SECOND / 10;
+
+  private static final long TIMEOUT_NANOS = Long.getLong("timeout", 30_000) * 1_000_000;
+
+  private final AtomicIntegerArray unknown = new AtomicIntegerArray(USERS);
   private final String[] users = new String[USERS];
   private final BitSet[] ids = new BitSet[USERS];
   private final int[] draws = zipfDraws();
@@ -61,7 +73,8 @@ public final class TypedBench {
     Arrays.setAll(users, user -> "u" + user);
     Arrays.setAll(ids, user -> new BitSet());
     for (int i = 0; i < connections; i++) {
-      clusters.add(Cluster.connect(managers));
+      clusters.add(
+          Cluster.connect(managers, null, ClientSettings.DEFAULTS.withTimeoutNanos(TIMEOUT_NANOS)));
       clients.add(clusters.get(i).service(Inbox.class));
     }
   }
@@ -75,6 +88,8 @@ public final class TypedBench {
         printFloor(Path.of(arguments[1]));
       } else if (parts[0].equals("paced")) {
         bench.pace(Integer.parseInt(parts[1]), Integer.parseInt(parts[2]));
+      } else if (parts[0].equals("overload")) {
+        bench.new Overload().run(Integer.parseInt(parts[1]), Integer.parseInt(parts[2]));
       } else {
         bench.run(parts[0], Integer.parseInt(parts[1]), Integer.parseInt(parts[2]));
       }
@@ -144,11 +159,90 @@ public final class TypedBench {
         .whenComplete(
             (id, failure) -> {
               if (failure != null || !record(user, id, dueNanos)) {
-                (failure != null ? failure : givenTwice(user, id)).printStackTrace();
-                System.exit(1);
+                exitWith(failure != null ? failure : givenTwice(user, id));
               }
               room.release();
             });
+  }
+
+  /** Offers more than the last phase's rate, and then a quarter of it until all is normal. */
+  private final class Overload {
+    private final Recorder refusals = new Recorder(3600 * SECOND, 2);
+    private final LongAdder ended = new LongAdder();
+    private volatile long abnormalNanos;
+    private long made;
+
+    void run(int percent, int seconds) {
+      offer(percent, seconds * SECOND / 2);
+      waits.reset();
+      refusals.reset();
+      long before = made;
+      offer(percent, seconds * SECOND / 2);
+      double percentOfPeak = 100 / (lastRate * seconds / 2);
+      double offered = (made - before) * percentOfPeak;
+      Histogram answers = waits.getIntervalHistogram();
+      Histogram refused = refusals.getIntervalHistogram();
+      long fell = System.nanoTime();
+      do {
+        offer(25, SECOND / 2);
+      } while (System.nanoTime() - abnormalNanos < SECOND || made - ended.sum() > lastRate / 10);
+      System.out.printf(
+          "overload, %.0f%% offered: goodput %.0f%%, p99 %.0f ms; refused after %.1f ms, p99 %.0f;"
+              + " %d unknown so far; normal after %.2f s%n",
+          offered,
+          answers.getCountBetweenValues(0, TIMEOUT_NANOS) * percentOfPeak,
+          answers.getValueAtPercentile(99) / 1e6,
+          refused.getValueAtPercentile(50) / 1e6,
+          refused.getValueAtPercentile(99) / 1e6,
+          IntStream.range(0, USERS).map(unknown::get).sum(),
+          Math.max(0, abnormalNanos - fell) / 1e9);
+      while (ended.sum() < made) {
+        LockSupport.parkNanos(PACING_NANOS);
+      }
+    }
+
+    /** Times count from each call, since this thread may itself fall behind. */
+    private void offer(int percent, long nanos) {
+      double gapNanos = SECOND / (lastRate * percent / 100);
+      long start = System.nanoTime();
+      for (long calls = 0, now = start; now < start + nanos; now = System.nanoTime()) {
+        if (calls * gapNanos > now - start) {
+          LockSupport.parkNanos(PACING_NANOS);
+        } else {
+          calls++;
+          call(clients.get((int) (made++ / 32 % clients.size())), drawUser(), now);
+        }
+      }
+    }
+
+    private void call(Remote<Inbox> inbox, int user, long start) {
+      // Unlike whenComplete, this wraps no failure in an exception with a stack trace.
+      inbox
+          .async(each -> each.append(users[user], body))
+          .handle(
+              (id, failure) -> {
+                long now = System.nanoTime();
+                if (failure instanceof CallFailedException failed) {
+                  if (failed.outcome() == Outcome.REFUSED) {
+                    refusals.recordValue(now - start);
+                  } else {
+                    unknown.incrementAndGet(user);
+                  }
+                } else if (failure != null || !record(user, id, start)) {
+                  exitWith(failure != null ? failure : givenTwice(user, id));
+                }
+                if (failure != null || now - start > NORMAL_NANOS) {
+                  abnormalNanos = now;
+                }
+                ended.increment();
+                return null;
+              });
+    }
+  }
+
+  private static void exitWith(Throwable failure) {
+    failure.printStackTrace();
+    System.exit(1);
   }
 
   private static void print(String phase, double rate, Histogram measured) {
@@ -250,7 +344,7 @@ public final class TypedBench {
     int count = ids[user].cardinality();
     List<Message> newest = clients.get(user % clients.size()).blocking().list(users[user], 1);
     long stored = newest.isEmpty() ? 0 : newest.get(0).id();
-    if (ids[user].nextClearBit(1) != count + 1 || stored != count) {
+    if (ids[user].get(0) || ids[user].length() > stored + 1 || stored > count + unknown.get(user)) {
       throw new IllegalStateException(
           "%s has %d answers, but its newest message is %d".formatted(users[user], count, stored));
     }

@@ -26,6 +26,7 @@ import dev.understudy.service.Service;
 import dev.understudy.service.Services;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.service.Versions;
+import dev.understudy.state.PartitionState;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.calls.CallLimits;
 import dev.understudy.state.disk.DiskEngine;
@@ -47,7 +48,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -538,7 +538,7 @@ class SlowCallTest implements Host.Events {
     return ran;
   }
 
-  private void run(int partition, String name, Consumer<Entry> then) {
+  private void run(int partition, String name, PartitionState.Completed then) {
     TypedMethod method = service.contract().method(name);
     long index = ++lastIndex[partition];
     Entry draft = new Entry(1, index, 0, 0, new Write(7, index, 0, 0, method.encode("k")));

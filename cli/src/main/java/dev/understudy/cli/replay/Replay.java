@@ -138,7 +138,7 @@ public final class Replay {
       // The stored state is still loading.
       Waiting.millis(10);
     }
-    Entry ran = loop.await(then -> state.run(entry, then), () -> reportSlow(entry));
+    Entry ran = loop.await(then -> state.run(entry, then::accept), () -> reportSlow(entry));
     return Objects.requireNonNull(ran.effect());
   }
 

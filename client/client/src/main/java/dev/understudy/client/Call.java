@@ -20,6 +20,9 @@ final class Call {
 
   final long startedNanos;
 
+  /** After this it is not sent, and no node begins it. */
+  long deadlineNanos;
+
   /** Null for a read. */
   @Nullable RequestId id;
 
@@ -65,15 +68,19 @@ final class Call {
     return tag >>> ATTEMPT_BITS;
   }
 
-  CallMessage.Request request(boolean relay) {
+  CallMessage.Request request(boolean relay, long deadline) {
     if (id == null) {
-      return new CallMessage.ReadRequest(tag(), lane.partition, relay, command);
+      return new CallMessage.ReadRequest(tag(), lane.partition, relay, deadline, command);
     }
     // A partition keeps its own floor for each client, so only its own open calls hold that down.
     long confirmedBelow = explicit ? 0 : lane.oldest().serial;
     Write write = new Write(id.client(), id.sequence(), id.issuedMillis(), confirmedBelow, command);
     return new CallMessage.WriteRequest(
-        tag(), lane.partition, relay, chained == null ? write : write.at(chained.place()));
+        tag(),
+        lane.partition,
+        relay,
+        deadline,
+        chained == null ? write : write.at(chained.place()));
   }
 
   /** The outcome if the client stops trying now. */

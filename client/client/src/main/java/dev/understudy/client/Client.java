@@ -16,9 +16,9 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls a cluster, in bytes. It retries each call until it is answered or its time is up, and a
- * write takes effect at most once. Calls that are open together may take effect in any order,
- * unless they are in one {@link Chain}.
+ * Calls a cluster, in bytes. It retries each call until it is answered or its time is up, unless an
+ * {@link Overload} has it refused. A write takes effect at most once. Calls that are open together
+ * may take effect in any order, unless they are in one {@link Chain}.
  *
  * <p>Use it only on its environment's loop, and make calls only once it is ready.
  */
@@ -29,7 +29,6 @@ public final class Client {
   private final ClusterClock clock = new ClusterClock();
   private final Directory directory;
   private final Dispatcher dispatcher;
-  private final List<Runnable> refusals = new ArrayList<>();
   private final List<Runnable> awaitingSchema = new ArrayList<>();
   private final long identity;
 
@@ -107,6 +106,11 @@ public final class Client {
     dispatcher.overloadListener = listener;
   }
 
+  /** Lets each call wait for all its time in an overload, for a caller that pushes back itself. */
+  public void neverShed() {
+    dispatcher.overload.ignore();
+  }
+
   /** An id that can be written down, and retried from any process until it expires. */
   public RequestId newId() {
     checkReady();
@@ -181,7 +185,7 @@ public final class Client {
   public void close() {
     directory.close();
     dispatcher.close();
-    deliverRefusals();
+    dispatcher.endings.deliver();
   }
 
   private void submit(
@@ -195,34 +199,21 @@ public final class Client {
       long now) {
     checkReady();
     long serial = nextSerial++;
-    String objection = dispatcher.objection(command.length, now - madeNanos);
+    int partition = Partitioning.partitionOf(key, routes.partitions());
+    String objection = dispatcher.objection(partition, command.length, chained, madeNanos, now);
     if (objection != null) {
-      byte[] reason = objection.getBytes(StandardCharsets.UTF_8);
       if (chained != null) {
         chained.onDone(Outcome.REFUSED);
       }
-      if (refusals.isEmpty()) {
-        env.schedule(0, this::deliverRefusals);
-      }
-      refusals.add(() -> callback.onDone(Outcome.REFUSED, reason));
+      dispatcher.endings.add(callback, Outcome.REFUSED, objection.getBytes(StandardCharsets.UTF_8));
       return;
     }
-    Lane lane = dispatcher.lane(Partitioning.partitionOf(key, routes.partitions()));
+    Lane lane = dispatcher.lane(partition);
     Call call = new Call(serial, lane, command, callback, madeNanos, now);
     call.id = id;
     call.explicit = explicit;
     call.chained = chained;
     dispatcher.start(call);
-  }
-
-  private void deliverRefusals() {
-    runAndClear(refusals);
-  }
-
-  private static void runAndClear(List<Runnable> tasks) {
-    List<Runnable> due = List.copyOf(tasks);
-    tasks.clear();
-    due.forEach(Runnable::run);
   }
 
   private void checkReady() {
@@ -248,7 +239,9 @@ public final class Client {
           onPagesLoaded();
         }
       }
-      runAndClear(awaitingSchema);
+      List<Runnable> due = List.copyOf(awaitingSchema);
+      awaitingSchema.clear();
+      due.forEach(Runnable::run);
     }
 
     @Override

@@ -33,7 +33,20 @@ final class Dispatcher implements NodeConnection.Listener {
   /** Each tick scans the table of lanes, so it shrinks to this after a burst. */
   private static final int KEPT_LANE_SLOTS = 4096;
 
+  private static final long MOST_MARGIN_NANOS = 250_000_000;
+  private static final long ENDLESS_NANOS = Long.MAX_VALUE / 4;
+
+  /** What came before an overload was known is cut back to so many round trips' worth. */
+  private static final int KEPT_ROUNDS = 3;
+
+  private static final int MOST_CUT_IN_A_TICK = 32_768;
+
+  private static final String BEHIND_FAILURE = "an earlier call on this key failed";
+  private static final String OVERLOADED = "overloaded: calls come faster than they are answered";
+
   final TimeSurvey survey;
+  final Endings endings;
+  final Overload overload;
   LongConsumer overloadListener = nanos -> {};
 
   private final Environment env;
@@ -61,23 +74,41 @@ final class Dispatcher implements NodeConnection.Listener {
     this.routes = routes;
     this.directory = directory;
     this.clock = clock;
+    endings = new Endings(env);
+    overload = new Overload(settings.timeoutNanos());
     links = new NodeConnections(env, switchboard, routes, settings.maxConnections(), this);
     navigator = new Navigator(routes, links, directory);
     survey = new TimeSurvey(env, routes, links, directory);
   }
 
-  /** Why a call of that size cannot start, or null if it can. */
-  @Nullable String objection(int commandBytes, long waitedNanos) {
+  /** Why a call cannot start, or null if it can. */
+  @Nullable String objection(
+      int partition, int commandBytes, Chain.@Nullable Member chained, long madeNanos, long now) {
     if (closed) {
       return "the client is closed";
     } else if (commandBytes > Write.MAX_COMMAND_BYTES) {
       return "the call is longer than " + Write.MAX_COMMAND_BYTES + " bytes";
+    } else if (chained != null && chained.isBehindFailure()) {
+      return BEHIND_FAILURE;
     } else if (calls.size() >= settings.maxOpenCalls() || openBytes >= settings.maxOpenBytes()) {
       return "the client has too many open calls";
-    } else if (waitedNanos >= settings.timeoutNanos()) {
+    } else if (now > deadlineOf(madeNanos)) {
       return "timed out in the client, which is overloaded";
     }
+    Lane lane = overload.holds(now) ? lanes.get(partition) : null;
+    if (lane != null && lane.hasBacklogOf(1) && lane.waitsForTurn(now)) {
+      overload.onRefused(now);
+      return OVERLOADED;
+    }
     return null;
+  }
+
+  /** It leaves time for an answer, so that a call which a node drops is known to be refused. */
+  private long deadlineOf(long madeNanos) {
+    long timeoutNanos = settings.timeoutNanos();
+    return timeoutNanos >= ENDLESS_NANOS
+        ? Long.MAX_VALUE
+        : madeNanos + timeoutNanos - Math.min(MOST_MARGIN_NANOS, timeoutNanos / 8);
   }
 
   Lane lane(int partition) {
@@ -89,6 +120,7 @@ final class Dispatcher implements NodeConnection.Listener {
     Lane lane = call.lane;
     links.recentNanos = now;
     links.pace.onCall();
+    call.deadlineNanos = deadlineOf(call.madeNanos);
     calls.add(call);
     openBytes += call.command.length;
     lane.add(call);
@@ -119,9 +151,7 @@ final class Dispatcher implements NodeConnection.Listener {
     links.onOpenCalls(calls.size());
     for (Lane lane : troubled) {
       while (isOutOfTime(lane, now)) {
-        String cause = routes.route(lane.partition) == null ? directory.problem() : lane.trouble;
-        lane.onTimeout();
-        giveUp(lane.oldest(), "timed out at partition " + lane.partition + ": " + cause);
+        giveUp(lane.oldest(), onTimeout(lane));
       }
       Call write = lane.oldestWrite();
       if (write != null) {
@@ -144,6 +174,9 @@ final class Dispatcher implements NodeConnection.Listener {
     long stalledIfQuietNanos = now - links.pace.beyondUsual(STALLED_AFTER_NANOS);
     List<Lane> troubled = new ArrayList<>();
     List<Lane> idle = new ArrayList<>();
+    List<Lane> overlong = new ArrayList<>();
+    boolean clear = true;
+    long waitNanos = 0;
     for (Lane lane : lanes.values()) {
       if (!lane.isWaiting(now)) {
         idle.add(lane);
@@ -157,12 +190,42 @@ final class Dispatcher implements NodeConnection.Listener {
           || isOutOfTime(lane, now)) {
         troubled.add(lane);
       }
+      clear &= !lane.isHeldBack(now);
+      if (lane.waitsForTurn(now)) {
+        waitNanos = Math.max(waitNanos, now - lane.firstUnsent().madeNanos);
+        if (lane.hasBacklogOf(KEPT_ROUNDS)) {
+          overlong.add(lane);
+        }
+      }
+    }
+    overload.onTick(clear, waitNanos, calls.size(), isNearlyFull(), now);
+    if (overload.holds(now)) {
+      cutBack(overlong, now);
     }
     idle.forEach(lane -> lanes.remove(lane.partition));
     if (lanes.capacity() > Math.max(KEPT_LANE_SLOTS, 16 * lanes.size())) {
       lanes.compact();
     }
     return troubled;
+  }
+
+  private boolean isNearlyFull() {
+    return calls.size() > settings.maxOpenCalls() - settings.maxOpenCalls() / 16
+        || openBytes > settings.maxOpenBytes() - settings.maxOpenBytes() / 16;
+  }
+
+  /**
+   * The newest go, so that the calls which stay are a beginning of each key's. One that may have
+   * run stays too.
+   */
+  private void cutBack(List<Lane> overlong, long now) {
+    int left = MOST_CUT_IN_A_TICK;
+    for (Lane lane : overlong) {
+      for (; left > 0 && lane.hasBacklogOf(KEPT_ROUNDS) && lane.lastUnsent().doubts == 0; left--) {
+        drop(lane.lastUnsent(), OVERLOADED);
+        overload.onRefused(now);
+      }
+    }
   }
 
   private boolean needsSearch(Lane lane, long now) {
@@ -245,7 +308,7 @@ final class Dispatcher implements NodeConnection.Listener {
   private void onFailure(Call call, NodeConnection link, CallMessage.Response response) {
     Lane lane = call.lane;
     if (call.chained != null && call.chained.isBehindFailure()) {
-      giveUp(call, "an earlier call on this key failed");
+      giveUp(call, BEHIND_FAILURE);
       return;
     }
     switch (response.status()) {
@@ -372,7 +435,44 @@ final class Dispatcher implements NodeConnection.Listener {
     finish(call, call.outcomeWithoutAnswer(), reason.getBytes(StandardCharsets.UTF_8));
   }
 
+  @Override
+  public boolean isWorthSending(Call call, long now) {
+    Lane lane = call.lane;
+    if (now > call.deadlineNanos && lane.waitsForTurn(now)) {
+      overload.onRefused(now);
+      drop(call, OVERLOADED);
+    } else if (now > call.deadlineNanos) {
+      drop(call, onTimeout(lane));
+    } else if (call.chained != null && call.chained.isBehindFailure()) {
+      drop(call, BEHIND_FAILURE);
+    } else if (!call.callback.isWanted()) {
+      drop(call, "its caller has gone");
+    } else {
+      return true;
+    }
+    return false;
+  }
+
+  /** Returns the reason for the caller. */
+  private String onTimeout(Lane lane) {
+    lane.onTimeout();
+    String cause = routes.route(lane.partition) == null ? directory.problem() : lane.trouble;
+    return "timed out at partition " + lane.partition + ": " + cause;
+  }
+
+  /** Gives up a call that waits to be sent. Its caller hears of it later. */
+  private void drop(Call call, String reason) {
+    Outcome outcome = call.outcomeWithoutAnswer();
+    forget(call, outcome);
+    endings.add(call.callback, outcome, reason.getBytes(StandardCharsets.UTF_8));
+  }
+
   private void finish(Call call, Outcome outcome, byte[] body) {
+    forget(call, outcome);
+    call.callback.onDone(outcome, body);
+  }
+
+  private void forget(Call call, Outcome outcome) {
     calls.remove(call.serial);
     openBytes -= call.command.length;
     call.lane.remove(call);
@@ -382,7 +482,6 @@ final class Dispatcher implements NodeConnection.Listener {
     if (call.chained != null) {
       call.chained.onDone(outcome);
     }
-    call.callback.onDone(outcome, body);
   }
 
   void close() {

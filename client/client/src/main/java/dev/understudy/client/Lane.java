@@ -20,6 +20,9 @@ final class Lane {
   /** Long enough to have asked the replicas, a relay and a manager, each more than once. */
   private static final long SEARCH_NANOS = 5_000_000_000L;
 
+  /** With no answer for longer, a backlog may be due to a failure. */
+  private static final long MOVING_NANOS = 250_000_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   final int partition;
@@ -60,6 +63,7 @@ final class Lane {
   private int writesInFlight;
 
   private long progressNanos;
+  private long answeredNanos;
   private boolean stalled;
   private boolean overloaded;
   private int window = Integer.MAX_VALUE;
@@ -165,8 +169,36 @@ final class Lane {
     return unsent > 0;
   }
 
-  long firstUnsentSerial() {
-    return Objects.requireNonNull(firstUnsent).serial;
+  Call firstUnsent() {
+    return Objects.requireNonNull(firstUnsent);
+  }
+
+  Call lastUnsent() {
+    Call call = Objects.requireNonNull(newest);
+    while (call.link != null) {
+      call = Objects.requireNonNull(call.older);
+    }
+    return call;
+  }
+
+  /** Whether the calls that wait would take so many round trips, at the number now in flight. */
+  boolean hasBacklogOf(int rounds) {
+    return unsent >= rounds * Math.max(SMALLEST_WINDOW, inFlight);
+  }
+
+  /** Whether it has calls that will not leave with this turn. */
+  boolean isHeldBack(long now) {
+    return unsent > 0
+        && (target == null || doubtsRoute || target.outbox.hasBacklog || !maySend(now));
+  }
+
+  /** Whether nothing but the calls ahead holds them back. A failure is no reason to refuse. */
+  boolean waitsForTurn(long now) {
+    return isHeldBack(now)
+        && !stalled
+        && !doubtsRoute
+        && target != null
+        && now - (overloaded ? answeredNanos : target.outbox.answeredNanos) < MOVING_NANOS;
   }
 
   /**
@@ -183,12 +215,11 @@ final class Lane {
     return stalled && window == Integer.MAX_VALUE;
   }
 
-  void sendFirstUnsent(NodeConnection link, long now) {
-    send(Objects.requireNonNull(firstUnsent), link, now);
-  }
-
-  /** Makes an attempt with a call that waits. */
+  /** Makes an attempt with a call that waits, or ends it if that would be of no use. */
   void send(Call call, NodeConnection link, long now) {
+    if (!link.isWorthSending(call, now)) {
+      return;
+    }
     unqueue(call);
     call.attempts++;
     call.doubts++;
@@ -297,6 +328,7 @@ final class Lane {
     // Reads can be answered while every write is stuck.
     if (call.id != null || call.older == null) {
       progressNanos = now;
+      answeredNanos = now;
       if (stalled) {
         stalled = false;
         Objects.requireNonNull(target).outbox.movingCalls += inFlight;

@@ -2,6 +2,7 @@ package dev.understudy.client;
 
 import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.ConnectionClock;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
@@ -36,6 +37,9 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
   interface Listener {
     void onMessage(NodeConnection link, CallMessage message);
 
+    /** Comes before each attempt. If it is false, the call has left its lane. */
+    boolean isWorthSending(Call call, long now);
+
     /** The attempts on the link will get no answer. If undelivered, none of them arrived. */
     void onLost(NodeConnection link, boolean undelivered, String reason);
   }
@@ -52,6 +56,7 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
   long keptUntilNanos = Long.MIN_VALUE;
 
   private final NodeConnections links;
+  private final ConnectionClock clock = new ConnectionClock();
   private @Nullable Channel<CallMessage> channel;
   private @Nullable Address address;
 
@@ -101,6 +106,7 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
       address = links.addressOf(node);
       channel = address == null ? null : links.dial(address, this);
       askedNanos = channel == null ? 0 : now;
+      clock.set(0, now);
       setFirstDial(channel != null && heardNanos == 0 && failedNanos == 0);
     }
     return channel != null;
@@ -143,11 +149,15 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
     }
   }
 
+  boolean isWorthSending(Call call, long now) {
+    return links.listener.isWorthSending(call, now);
+  }
+
   void send(Call call, boolean relayed, long now) {
     if (call.command.length >= Upload.LARGE_BYTES) {
       upload.onSent(call.command.length, now);
     }
-    send(call.request(relayed));
+    send(call.request(relayed, clock.millisAt(call.deadlineNanos)));
   }
 
   /** For how long the node has owed an answer beyond the usual, or 0. */
@@ -310,6 +320,7 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
     if (failedNanos != 0) {
       links.redials.onSuccess();
     }
+    clock.set(0, links.env.nanos());
     heard();
   }
 
@@ -322,6 +333,8 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
       patienceNanos = FIRST_PATIENCE_NANOS;
     } else if (message instanceof CallMessage.Pong) {
       upload.onPong(heardNanos);
+    } else if (message instanceof CallMessage.Age age) {
+      clock.set(age.millis(), links.env.nanos());
     }
     links.listener.onMessage(this, message);
   }

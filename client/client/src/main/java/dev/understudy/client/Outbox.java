@@ -20,6 +20,7 @@ final class Outbox {
   boolean hasBacklog;
 
   boolean isDue;
+  long answeredNanos;
 
   private final PriorityQueue<Turn> turns = new PriorityQueue<>(1);
   private final Window window = new Window();
@@ -40,12 +41,13 @@ final class Outbox {
   /** Queues a lane, if it has something that it may send and no place yet. */
   void offer(Lane lane, long now) {
     if (lane.turn == null && lane.hasUnsent() && lane.maySend(now)) {
-      lane.turn = new Turn(lane.firstUnsentSerial(), lane);
+      lane.turn = new Turn(lane.firstUnsent().serial, lane);
       turns.add(lane.turn);
     }
   }
 
   void onAnswered(long tookNanos, long now) {
+    answeredNanos = now;
     window.onAnswered(tookNanos, inUse, now);
   }
 
@@ -68,10 +70,10 @@ final class Outbox {
         Turn next = turns.peek();
         long last = next == null ? Long.MAX_VALUE : next.serial + RUN_SERIALS;
         while (lane.hasUnsent()
-            && lane.firstUnsentSerial() <= last
+            && lane.firstUnsent().serial <= last
             && lane.maySend(now)
             && hasRoomFor(lane)) {
-          lane.sendFirstUnsent(link, now);
+          lane.send(lane.firstUnsent(), link, now);
         }
         if (hasRoomFor(lane)) {
           offer(lane, now);

@@ -1,5 +1,7 @@
 package dev.understudy.client;
 
+import dev.understudy.protocol.CallMessage;
+
 /**
  * How many calls a link may have at its node: enough to keep the node busy, and so few that they
  * queue there only briefly. The client can reorder its own queue, but not the node's.
@@ -15,7 +17,7 @@ final class Window {
   private static final long PERIOD_NANOS = 1_000_000_000;
 
   /** A crowd of clients that each had the least would queue at the node for seconds. */
-  private static final int LEAST_CROWDED_CALLS = 16;
+  private static final int LEAST_CROWDED_CALLS = CallMessage.Response.FEW_CALLS;
 
   /** In a crowd it grows by one for so many answers, so about one attempt in as many is refused. */
   private static final int CROWDED_ANSWERS_A_STEP = 16;

@@ -138,6 +138,11 @@ final class ScriptedCluster {
     BooleanSupplier crowded = () -> false;
 
     long answerAfterNanos;
+
+    /** The node works on one request at a time, for this long. */
+    long workNanos;
+
+    private long busyUntilNanos;
     boolean knowsRoutes = true;
     int requests;
     int relayed;
@@ -217,10 +222,12 @@ final class ScriptedCluster {
           body = ByteBuffer.allocate(Long.BYTES).putLong(horizonMillis).array();
         }
         CallMessage answer = new CallMessage.Response(request.tag(), status, body);
-        if (answerAfterNanos == 0) {
+        busyUntilNanos = Math.max(busyUntilNanos, env.nanos()) + workNanos;
+        long delayNanos = answerAfterNanos + (workNanos == 0 ? 0 : busyUntilNanos - env.nanos());
+        if (delayNanos == 0) {
           channel.send(answer);
         } else {
-          env.schedule(answerAfterNanos, () -> channel.send(answer));
+          env.schedule(delayNanos, () -> channel.send(answer));
         }
       }
     }

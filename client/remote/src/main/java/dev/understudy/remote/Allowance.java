@@ -9,6 +9,7 @@ final class Allowance {
   private final ClientSettings settings;
   private final AtomicInteger calls = new AtomicInteger();
   private final AtomicLong bytes = new AtomicLong();
+  private volatile boolean loopIsBehind;
 
   Allowance(ClientSettings settings) {
     this.settings = settings;
@@ -16,12 +17,26 @@ final class Allowance {
 
   /** Counts a call, if there is room. The last one may pass the limit, so that any size can go. */
   boolean take(int commandBytes) {
+    if (loopIsBehind) {
+      return false;
+    }
     boolean room = calls.getAndIncrement() < settings.maxOpenCalls();
     if (bytes.getAndAdd(commandBytes) < settings.maxOpenBytes() && room) {
       return true;
     }
     giveBack(commandBytes);
     return false;
+  }
+
+  /**
+   * Takes the wait of the next call for the loop. Many threads can make calls faster than one loop
+   * can even refuse them, and all would then reach it too late.
+   */
+  void onLoopWait(long nanos) {
+    boolean behind = nanos > settings.timeoutNanos() / 4;
+    if (behind != loopIsBehind) {
+      loopIsBehind = behind;
+    }
   }
 
   void giveBack(int commandBytes) {

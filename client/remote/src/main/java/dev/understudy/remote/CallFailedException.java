@@ -10,7 +10,18 @@ public final class CallFailedException extends RuntimeException {
   private final String reason;
 
   CallFailedException(Outcome outcome, String reason) {
-    super((outcome == Outcome.REFUSED ? "refused: " : "outcome unknown: ") + reason);
+    this(outcome, reason, true);
+  }
+
+  /**
+   * The stack of the client's own thread tells a caller nothing, and is most of a refusal's cost.
+   */
+  CallFailedException(Outcome outcome, String reason, boolean withStack) {
+    super(
+        (outcome == Outcome.REFUSED ? "refused: " : "outcome unknown: ") + reason,
+        null,
+        true,
+        withStack);
     this.outcome = outcome;
     this.reason = reason;
   }

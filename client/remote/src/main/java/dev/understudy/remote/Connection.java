@@ -239,6 +239,8 @@ public final class Connection implements AutoCloseable {
       }
       call.startOn(client);
     }
+    Submission<?> next = submitted.peek();
+    allowance.onLoopWait(next == null ? 0 : env.nanos() - next.madeNanos());
     startDue.set(false);
     if (!submitted.isEmpty() && startDue.compareAndSet(false, true)) {
       env.schedule(0, startSubmitted);

@@ -223,7 +223,9 @@ public final class Remote<S> {
         return cluster.await(stub.submission(id, arguments, stub.method().encode(arguments)));
       } catch (ExecutionException failed) {
         // The loop's stack would tell the caller nothing.
-        throw Objects.requireNonNull(failed.getCause()).fillInStackTrace();
+        throw failed.getCause() instanceof CallFailedException unanswered
+            ? new CallFailedException(unanswered.outcome(), unanswered.reason())
+            : Objects.requireNonNull(failed.getCause()).fillInStackTrace();
       } catch (InterruptedException interrupted) {
         Thread.currentThread().interrupt();
         Outcome outcome = stub.method().signature().write() ? Outcome.UNKNOWN : Outcome.REFUSED;

@@ -50,6 +50,10 @@ final class Submission<R> implements Callback {
     return true;
   }
 
+  long madeNanos() {
+    return madeNanos;
+  }
+
   void startOn(Client client) {
     if (chain == null) {
       client.start(write, id, key, command, this, madeNanos);
@@ -74,7 +78,7 @@ final class Submission<R> implements Callback {
     }
     if (outcome != Outcome.OK) {
       String reason = new String(body, StandardCharsets.UTF_8);
-      future.completeExceptionally(new CallFailedException(outcome, reason));
+      future.completeExceptionally(new CallFailedException(outcome, reason, false));
       return;
     }
     try {

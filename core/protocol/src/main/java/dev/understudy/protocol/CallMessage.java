@@ -40,37 +40,52 @@ public sealed interface CallMessage {
     long tag();
 
     boolean relay();
+
+    /**
+     * The time on the {@link ConnectionClock} after which it must not begin to run, or {@link
+     * ConnectionClock#NEVER}.
+     */
+    long deadline();
   }
 
-  record WriteRequest(long tag, int partition, boolean relay, Write write) implements Request {
-    private static final int RELAY = 1;
-    private static final int CHAINED = 2;
+  record WriteRequest(long tag, int partition, boolean relay, long deadline, Write write)
+      implements Request {
+    public WriteRequest(long tag, int partition, boolean relay, Write write) {
+      this(tag, partition, relay, ConnectionClock.NEVER, write);
+    }
 
     private void encode(Encoder out) {
       Place place = write.place();
-      out.putVar(tag)
-          .putVar(partition)
-          .putByte((relay ? RELAY : 0) | (place == null ? 0 : CHAINED));
-      write.encode(out);
+      write.encode(RequestHead.encode(this, place != null, out));
       if (place != null) {
         place.encode(out);
       }
     }
 
     private static WriteRequest decode(Decoder in) {
-      long tag = in.getVar();
-      int partition = in.getVarInt();
-      int flags = in.getByte();
+      RequestHead head = RequestHead.decode(in);
       Write write = Write.decode(in);
       return new WriteRequest(
-          tag,
-          partition,
-          (flags & RELAY) != 0,
-          (flags & CHAINED) == 0 ? write : write.at(Place.decode(in)));
+          head.tag(),
+          head.partition(),
+          head.relay(),
+          head.deadline(),
+          head.chained() ? write.at(Place.decode(in)) : write);
     }
   }
 
-  record ReadRequest(long tag, int partition, boolean relay, byte[] command) implements Request {
+  record ReadRequest(long tag, int partition, boolean relay, long deadline, byte[] command)
+      implements Request {
+    public ReadRequest(long tag, int partition, boolean relay, byte[] command) {
+      this(tag, partition, relay, ConnectionClock.NEVER, command);
+    }
+
+    private static ReadRequest decode(Decoder in) {
+      RequestHead head = RequestHead.decode(in);
+      return new ReadRequest(
+          head.tag(), head.partition(), head.relay(), head.deadline(), in.getBytes());
+    }
+
     @Override
     public String toString() {
       return "ReadRequest[tag=" + tag + ", partition=" + partition + "]";
@@ -78,6 +93,9 @@ public sealed interface CallMessage {
   }
 
   record Response(long tag, Status status, byte[] body) implements CallMessage {
+    /** A node takes so many calls of each connection however long its queue is. */
+    public static final int FEW_CALLS = 4;
+
     private static final byte[] CROWDED = {1};
 
     /** A refusal that asks for fewer calls at once to this node, whatever their partition. */
@@ -110,6 +128,9 @@ public sealed interface CallMessage {
 
   record Pong(long clusterWallMillis) implements CallMessage {}
 
+  /** The node's reading of the {@link ConnectionClock}, for a client that sends deadlines. */
+  record Age(long millis) implements CallMessage {}
+
   Codec<CallMessage> CODEC =
       new Family<CallMessage>()
           .with(WriteRequest.class, WriteRequest::encode, WriteRequest::decode)
@@ -121,14 +142,14 @@ public sealed interface CallMessage {
                       in.getVar(), Records.choose(Status.ALL, in.getByte()), in.getBytes()))
           .with(
               ReadRequest.class,
-              (m, out) ->
-                  out.putVar(m.tag).putVar(m.partition).putBoolean(m.relay).putBytes(m.command),
-              in -> new ReadRequest(in.getVar(), in.getVarInt(), in.getBoolean(), in.getBytes()))
+              (m, out) -> RequestHead.encode(m, false, out).putBytes(m.command),
+              ReadRequest::decode)
           .with(Locate.class)
           .with(Located.class)
           .with(Ping.class, (m, out) -> {}, in -> new Ping())
           .with(
               Pong.class,
               (m, out) -> out.putLong(m.clusterWallMillis),
-              in -> new Pong(in.getLong()));
+              in -> new Pong(in.getLong()))
+          .with(Age.class);
 }

@@ -69,7 +69,7 @@ class StoreContractTest {
   private Entry runAndCompare(EngineRig primary, Entry plain, boolean failing) {
     byte[] command = Arrays.copyOf(plain.write().command(), Long.BYTES + (failing ? 1 : 0));
     Entry draft = new Entry(1, plain.index(), 0, 0, new Write(7, plain.index(), 0, 0, command));
-    Entry ran = primary.await(then -> primary.state.run(draft, then));
+    Entry ran = primary.await(then -> primary.state.run(draft, then::accept));
     if (failing) {
       assertTrue(Dropped.is(ran.effect().result()));
     } else {

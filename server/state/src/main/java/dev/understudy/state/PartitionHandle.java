@@ -80,6 +80,11 @@ final class PartitionHandle implements PartitionState {
   }
 
   @Override
+  public long queueNanos() {
+    return live == null ? 0 : live.queueNanos();
+  }
+
+  @Override
   public void apply(Entry entry, @Nullable Answer answer) {
     if (node.usesStore && entry.write() != null && entry.effect() == null) {
       if (!node.mayRunLoggedCalls()) {
@@ -126,7 +131,7 @@ final class PartitionHandle implements PartitionState {
   }
 
   @Override
-  public void run(Entry draft, Consumer<Entry> then) {
+  public void run(Entry draft, Completed then) {
     live().run(draft, then);
   }
 

@@ -33,6 +33,9 @@ public interface PartitionState {
    */
   boolean isBehind();
 
+  /** How long a call would wait behind the work of all partitions, if that queue is lasting. */
+  long queueNanos();
+
   /**
    * Applies the committed entry after {@link #appliedIndex}. A repeated request id gets its first
    * result, and one that is too old gets {@code EXPIRED}.
@@ -53,7 +56,7 @@ public interface PartitionState {
    * later calls see its changes although they are not committed. Callbacks come in order, and none
    * comes once the term or the state has ended.
    */
-  void run(Entry draft, Consumer<Entry> then);
+  void run(Entry draft, Completed then);
 
   /** Forgets the writes that have run and are not applied. A successor may still commit them. */
   void endTerm();
@@ -123,9 +126,21 @@ public interface PartitionState {
   /** Whether that is under way. Until it is done, a crash could bring back a longer history. */
   boolean isErasing();
 
+  /** Someone who waits for a call. */
+  interface Waiter {
+    /** After this time the call does not begin, and ends as {@code OVERLOADED}. */
+    default long deadlineNanos() {
+      return Long.MAX_VALUE;
+    }
+  }
+
+  /** Takes the entry of a write that has had its turn. */
+  @FunctionalInterface
+  interface Completed extends Consumer<Entry>, Waiter {}
+
   /** Takes the outcome of a write or read. */
   @FunctionalInterface
-  interface Answer {
+  interface Answer extends Waiter {
     void accept(CallMessage.Status status, byte[] result);
   }
 }

@@ -56,6 +56,10 @@ final class StoryClient {
   }
 
   StoryClient(Story story) {
+    this(story, Long.MAX_VALUE);
+  }
+
+  StoryClient(Story story, long timeoutNanos) {
     this.story = story;
     machine = story.world.add("caller:" + story.world.machines().size());
     env = machine.start();
@@ -63,7 +67,7 @@ final class StoryClient {
         Client.start(
             env,
             story.cluster.managerAddresses,
-            ClientSettings.DEFAULTS.withTimeoutNanos(Long.MAX_VALUE),
+            ClientSettings.DEFAULTS.withTimeoutNanos(timeoutNanos),
             () -> {});
     story.await(client::isReady);
   }

@@ -294,7 +294,7 @@ public final class Channel<M> {
       }
       dialAccepted = hello.refusal().isEmpty();
       Identity listener = Objects.requireNonNull(connection).identity();
-      String objection = switchboard.objection(hello);
+      String objection = switchboard.objection(hello, false);
       if (objection.isEmpty()) {
         objection = hello.objectionToListener(listener, Objects.requireNonNull(dialedFor));
       }

@@ -22,21 +22,13 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
    * That of servers and operators. An earlier release accepts any later revision, and only another
    * version keeps it from reading the messages that follow a greeting.
    */
-  private static final int SERVERS_VERSION = 2;
+  private static final int SERVERS_VERSION = 3;
 
-  /** From this revision on, a client slows down when a node refuses it as one of a crowd. */
-  public static final int CROWDED_REFUSALS = 3;
+  /** Servers and operators need it of each other, and a client of its servers. */
+  static final int REVISION = 6;
 
-  /** From this revision on, a client takes long answers in pieces. */
-  public static final int ANSWERS_IN_PIECES = 5;
-
-  /** From this revision on, a client is told when a manager's overview may be stale. */
-  public static final int STALE_OVERVIEWS = 5;
-
-  /** Servers and operators of earlier revisions speak another protocol. Their clients do not. */
-  private static final int SERVERS_REVISION = 5;
-
-  static final int REVISION = SERVERS_REVISION;
+  /** A client of this revision differs only in that its calls have no deadline. */
+  private static final int LEAST_CLIENTS_REVISION = 5;
 
   private static final int MAGIC = 0x59445355;
   private static final Codec<Body> BODY = Records.codec(Body.class);
@@ -53,7 +45,7 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
               throw new MalformedException("the other side does not speak Understudy's protocol");
             }
             int version = in.getInt();
-            if (version != PROTOCOL_VERSION && version != SERVERS_VERSION) {
+            if (version < PROTOCOL_VERSION || version > SERVERS_VERSION) {
               throw new MalformedException(
                   "protocol version " + version + " cannot talk to version " + PROTOCOL_VERSION);
             }
@@ -69,9 +61,17 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
         : SERVERS_VERSION;
   }
 
-  /** Whether its messages would be misread. */
-  boolean isOutdated() {
-    return revision < SERVERS_REVISION && !purpose.isOpenTo(Rights.CLIENT);
+  /** Why its sender is too old to talk to, or empty. */
+  String objectionToRevision(boolean dialed) {
+    if (!purpose.isOpenTo(Rights.CLIENT) || !dialed) {
+      return revision >= REVISION
+          ? ""
+          : "an earlier release and this one cannot work together: stop every node and manager,"
+              + " and start them all with the new release";
+    }
+    return revision >= LEAST_CLIENTS_REVISION
+        ? ""
+        : "this client's release is too old for the cluster: upgrade the client";
   }
 
   /** Why a dialer with that certificate may not greet so, or empty. */

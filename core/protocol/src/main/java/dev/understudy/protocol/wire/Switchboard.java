@@ -93,15 +93,12 @@ public final class Switchboard {
   }
 
   /** What is wrong with the other side's greeting, or empty. */
-  String objection(Hello hello) {
+  String objection(Hello hello, boolean itDialed) {
     if (cluster != 0 && hello.cluster() != 0 && hello.cluster() != cluster) {
       return "cluster %016x cannot talk to cluster %016x".formatted(hello.cluster(), cluster);
     }
-    if (hello.isOutdated() && hello.refusal().isEmpty()) {
-      return "an earlier release and this one cannot work together: stop every node and manager,"
-          + " and start them all with the new release";
-    }
-    return hello.refusal();
+    String outdated = hello.objectionToRevision(itDialed);
+    return outdated.isEmpty() ? hello.refusal() : outdated;
   }
 
   /** The other side can cause these at will, so at most one a second is logged. */
@@ -171,8 +168,8 @@ public final class Switchboard {
       Consumer<Incoming> acceptor = acceptors.get(purpose);
       if (!hello.refusal().isEmpty()) {
         refuse(purpose, "only the side that accepts a connection may refuse it");
-      } else if (!objection(hello).isEmpty()) {
-        refuse(purpose, objection(hello));
+      } else if (!objection(hello, true).isEmpty()) {
+        refuse(purpose, objection(hello, true));
       } else if (!hello.objectionToDialer(dialer).isEmpty()) {
         refuse(purpose, hello.objectionToDialer(dialer));
       } else if (acceptor == null) {

@@ -12,11 +12,16 @@ import org.junit.jupiter.api.Test;
 
 class HelloTest {
   @Test
-  void onlyTheClientsOfEarlierRevisionsAreTalkedTo() {
+  void onlyAClientOfTheLastReleaseIsTalkedTo() {
     for (Hello.Purpose purpose : Hello.Purpose.values()) {
+      Hello last = new Hello(1, purpose, Member.NOBODY, "", 5);
+      assertEquals(purpose.isOpenTo(Rights.CLIENT), last.objectionToRevision(true).isEmpty());
+      assertTrue(last.objectionToRevision(false).contains("stop every node and manager"));
       assertEquals(
-          purpose != Hello.Purpose.CALLS && purpose != Hello.Purpose.ROUTES,
-          new Hello(1, purpose, Member.NOBODY, "", 4).isOutdated());
+          purpose.isOpenTo(Rights.CLIENT) ? "upgrade the client" : "stop every node and manager",
+          new Hello(1, purpose, Member.NOBODY, "", 4)
+              .objectionToRevision(true)
+              .split("[:,] ", -1)[1]);
     }
   }
 
@@ -42,7 +47,7 @@ class HelloTest {
   @Test
   void onlyWhatClientsSendAndRefusalsKeepTheFirstVersion() {
     for (Hello.Purpose purpose : Hello.Purpose.values()) {
-      assertEquals(purpose.isOpenTo(Rights.CLIENT) ? 1 : 2, versionOf(purpose, ""));
+      assertEquals(purpose.isOpenTo(Rights.CLIENT) ? 1 : 3, versionOf(purpose, ""));
       assertEquals(1, versionOf(purpose, "no"));
     }
   }

@@ -53,13 +53,6 @@ public final class RouteServer {
   }
 
   private final class Asker implements Channel.Handler<RouteMessage> {
-    private boolean knowsOfStaleness;
-
-    @Override
-    public void onOpen(Channel<RouteMessage> channel, Hello hello) {
-      knowsOfStaleness = hello.revision() >= Hello.STALE_OVERVIEWS;
-    }
-
     @Override
     public void onMessage(Channel<RouteMessage> channel, RouteMessage message) {
       if (busy.getAsBoolean()) {
@@ -69,9 +62,7 @@ public final class RouteServer {
       observer.onManagerMessages(2);
       RouteMessage answer = answer(states.get(), message);
       channel.send(
-          knowsOfStaleness
-                  && answer instanceof RouteMessage.Overview overview
-                  && !upToDate.getAsBoolean()
+          answer instanceof RouteMessage.Overview overview && !upToDate.getAsBoolean()
               ? new RouteMessage.Stale(overview)
               : answer);
       if (channel.backlogBytes() > MAX_BACKLOG_BYTES) {

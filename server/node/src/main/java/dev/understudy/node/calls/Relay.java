@@ -7,6 +7,7 @@ import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.CallMessage.ReadRequest;
 import dev.understudy.protocol.CallMessage.Request;
 import dev.understudy.protocol.CallMessage.WriteRequest;
+import dev.understudy.protocol.ConnectionClock;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
@@ -67,6 +68,7 @@ final class Relay {
     private final Channel<CallMessage> channel;
     private final Map<Long, Passed> open = new LinkedHashMap<>();
     private final Upload upload = new Upload();
+    private final ConnectionClock clock = new ConnectionClock();
     private long lastTag;
     private long activeAt;
     private boolean pinged;
@@ -76,6 +78,7 @@ final class Relay {
       this.node = node;
       channel = parts.switchboard().connect(address, Hello.Purpose.CALLS, CallMessage.CODEC, this);
       channel.receivePieces();
+      clock.set(0, parts.env().nanos());
     }
 
     void pass(Caller caller, Request request) {
@@ -88,10 +91,11 @@ final class Relay {
       }
       int partition = request.partition();
       open.put(++lastTag, new Passed(caller, request.tag(), partition));
+      long deadline = clock.millisAt(caller.deadlineNanos());
       channel.send(
           request instanceof WriteRequest write
-              ? new WriteRequest(lastTag, partition, false, write.write())
-              : new ReadRequest(lastTag, partition, false, ((ReadRequest) request).command()));
+              ? new WriteRequest(lastTag, partition, false, deadline, write.write())
+              : new ReadRequest(lastTag, partition, false, deadline, Calls.commandOf(request)));
       int bytes = Calls.commandOf(request).length;
       if (bytes >= Upload.LARGE_BYTES) {
         upload.onSent(bytes, parts.clock().awakeNanos());
@@ -116,6 +120,7 @@ final class Relay {
     @Override
     public void onOpen(Channel<CallMessage> opened, Hello hello) {
       greeted = true;
+      clock.set(0, parts.env().nanos());
     }
 
     @Override
@@ -134,6 +139,8 @@ final class Relay {
         }
       } else if (message instanceof CallMessage.Pong) {
         upload.onPong(activeAt);
+      } else if (message instanceof CallMessage.Age age) {
+        clock.set(age.millis(), parts.env().nanos());
       }
     }
 

@@ -11,6 +11,9 @@ final class Admission {
   /** What holding a request costs beyond its command. */
   private static final int OVERHEAD_BYTES = 256;
 
+  /** A longer queue at the worker makes it no busier, and only makes every answer later. */
+  private static final long QUEUE_NANOS = 100_000_000;
+
   private long heldBytes;
 
   /** One partition's part of the total. */
@@ -35,6 +38,11 @@ final class Admission {
       bytes -= weight;
       heldBytes -= weight;
     }
+  }
+
+  /** Whether a call with so much time left should not join a queue of that length. */
+  static boolean isTooLong(long queueNanos, long leftNanos) {
+    return queueNanos > Math.max(0, Math.min(QUEUE_NANOS, leftNanos / 2));
   }
 
   static int weightOf(byte[] command) {

@@ -1,7 +1,6 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.state.NodeState;
-import org.agrona.collections.Int2IntHashMap;
 
 /**
  * Slows the writes whose results would fill the heap. Every replica keeps a result for at least two
@@ -9,8 +8,6 @@ import org.agrona.collections.Int2IntHashMap;
  * node may not be theirs, and other writes are not held up at all.
  */
 final class LargeResults {
-  private static final int LARGE_BYTES = 1024;
-
   /** The writes that are open may be expected to bring this part of the node's room for ids. */
   private static final int OPEN_SHARE = 8;
 
@@ -22,10 +19,8 @@ final class LargeResults {
 
   private static final long SPARE_NANOS = 2_000_000_000L;
 
+  final ResultSizes sizes = new ResultSizes();
   private final NodeState state;
-
-  /** A moving mean for each method that has had a large result. */
-  private final Int2IntHashMap usualBytes = new Int2IntHashMap(-1);
 
   private long openBytes;
   private long pausedUntilNanos;
@@ -35,12 +30,6 @@ final class LargeResults {
 
   LargeResults(NodeState state) {
     this.state = state;
-  }
-
-  /** What a write of that method is expected to return, or 0 if that is small. */
-  int expectedBytes(int method) {
-    int usual = usualBytes.get(method);
-    return usual > LARGE_BYTES ? usual : 0;
   }
 
   /**
@@ -72,14 +61,5 @@ final class LargeResults {
   void onEnded(int expectedBytes, boolean spare) {
     spareTakenUntilNanos = spare ? 0 : spareTakenUntilNanos;
     openBytes -= expectedBytes;
-  }
-
-  void onResult(int method, int bytes) {
-    int usual = usualBytes.get(method);
-    if (usual >= 0) {
-      usualBytes.put(method, usual + (bytes - usual) / 8);
-    } else if (bytes > LARGE_BYTES) {
-      usualBytes.put(method, bytes);
-    }
   }
 }

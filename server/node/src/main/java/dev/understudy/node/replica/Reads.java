@@ -138,6 +138,11 @@ final class Reads {
     }
 
     @Override
+    public long deadlineNanos() {
+      return caller.deadlineNanos();
+    }
+
+    @Override
     public void accept(Status status, byte[] result) {
       running.remove(this);
       answer(status, result);

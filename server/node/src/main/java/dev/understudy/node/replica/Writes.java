@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +48,7 @@ final class Writes {
   /** Entries that the state has completed and that are not yet logged, or null if there is none. */
   private @Nullable List<Entry> ran;
 
-  private final Consumer<Entry> onRan = this::onRan;
+  private final PartitionState.Completed onRan = this::onRan;
   private long lastLoggedIndex;
 
   // One linked queue, whose numbered writes come before those that are not yet.
@@ -86,7 +85,7 @@ final class Writes {
     boolean stuck = waitedNanos > STUCK_PATIENCES * replica.node.links.patienceNanos();
     LargeResults results = replica.node.largeResults;
     int method = Glance.methodOf(command);
-    int expectedBytes = original == null ? results.expectedBytes(method) : 0;
+    int expectedBytes = original == null ? results.sizes.expectedBytes(method) : 0;
     if ((original == null && (stuck || !primary.canTakeWrites()))
         || !results.hasRoomFor(expectedBytes, expectedBytes > 0 && isPrompt(), now)
         || !primary.share.tryTake(weight)) {
@@ -173,7 +172,7 @@ final class Writes {
     return idWindowMillis;
   }
 
-  private void run(@Nullable Write write, Consumer<Entry> then) {
+  private void run(@Nullable Write write, PartitionState.Completed then) {
     NodeClock clock = replica.node.parts.clock();
     long nowMillis = clock.turnNanos() / 1_000_000;
     long elapsedMillis = nowMillis - lastNumberedMillis;
@@ -271,7 +270,7 @@ final class Writes {
     return first;
   }
 
-  private final class Taken implements PartitionState.Answer, Consumer<Entry> {
+  private final class Taken implements PartitionState.Answer, PartitionState.Completed {
     private final Caller caller;
     private final long tag;
     private final int weight;
@@ -298,6 +297,11 @@ final class Writes {
       this.write = request.write();
       this.weight = weight;
       this.takenNanos = takenNanos;
+    }
+
+    @Override
+    public long deadlineNanos() {
+      return caller.deadlineNanos();
     }
 
     void addRetry(Taken retry) {
@@ -331,7 +335,7 @@ final class Writes {
       primary.share.giveBack(weight);
       replica.node.largeResults.onEnded(expectedBytes, spare);
       if (outcome == Status.OK) {
-        replica.node.largeResults.onResult(method, body.length);
+        replica.node.largeResults.sizes.onResult(method, body.length);
       }
       replica.node.writes++;
       caller.answer(tag, outcome, body);

@@ -7,13 +7,13 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Track;
 import java.util.ArrayDeque;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +105,7 @@ public final class StoreCalls {
   }
 
   /** As {@link PartitionState#run}. */
-  public void run(Entry draft, Consumer<Entry> then) {
+  public void run(Entry draft, Completed then) {
     runnerTerm = draft.term();
     Write write = draft.write();
     if (write == null) {
@@ -305,12 +305,15 @@ public final class StoreCalls {
   private abstract class Call extends StoreJob {
     final Runner by;
     final Request request;
+    private final long deadlineNanos;
     private @Nullable StoreCall call;
     private @Nullable String warning;
     private int cost = 1;
+    private boolean late;
 
-    Call(Runner by, Request request) {
+    Call(Runner by, Request request, long deadlineNanos) {
       super(StoreCalls.this);
+      this.deadlineNanos = deadlineNanos;
       this.by = by;
       this.request = request;
     }
@@ -331,6 +334,16 @@ public final class StoreCalls {
     }
 
     @Override
+    public final long deadlineNanos() {
+      return deadlineNanos;
+    }
+
+    @Override
+    public final void onLate() {
+      late = true;
+    }
+
+    @Override
     public final boolean isCall() {
       return true;
     }
@@ -345,7 +358,7 @@ public final class StoreCalls {
       if (by.isAbandoned()) {
         return null;
       }
-      Effect instead = screen(machine);
+      Effect instead = late ? Runner.NO_ROOM : screen(machine);
       if (instead != null) {
         onOutcome(instead);
         return null;
@@ -392,11 +405,11 @@ public final class StoreCalls {
   }
 
   private final class Run extends Call {
-    private final Consumer<Entry> then;
+    private final Completed then;
     private @Nullable Entry ran;
 
-    Run(Runner by, Request request, Consumer<Entry> then) {
-      super(by, request);
+    Run(Runner by, Request request, Completed then) {
+      super(by, request, then.deadlineNanos());
       this.then = then;
     }
 
@@ -433,7 +446,7 @@ public final class StoreCalls {
     long sawIndex;
 
     Read(Runner by, Request request, Answer answer) {
-      super(by, request);
+      super(by, request, answer.deadlineNanos());
       this.answer = answer;
     }
 

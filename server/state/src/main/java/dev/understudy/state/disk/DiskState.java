@@ -3,6 +3,7 @@ package dev.understudy.state.disk;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
@@ -64,6 +65,11 @@ final class DiskState implements LiveState {
   }
 
   @Override
+  public long queueNanos() {
+    return engine.queue.lastingNanos();
+  }
+
+  @Override
   public void apply(Entry entry, @Nullable Answer answer) {
     appliedIndex = entry.index();
     calls.apply(entry, answer);
@@ -81,7 +87,7 @@ final class DiskState implements LiveState {
   }
 
   @Override
-  public void run(Entry draft, Consumer<Entry> then) {
+  public void run(Entry draft, Completed then) {
     calls.run(draft, then);
   }
 

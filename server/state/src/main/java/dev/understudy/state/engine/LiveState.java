@@ -3,6 +3,7 @@ package dev.understudy.state.engine;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.Rerun;
 import dev.understudy.state.copy.Snapshots;
 import java.util.function.Consumer;
@@ -21,6 +22,10 @@ public interface LiveState {
     return false;
   }
 
+  default long queueNanos() {
+    return 0;
+  }
+
   void apply(Entry entry, @Nullable Answer answer);
 
   void apply(Entries run);
@@ -29,7 +34,7 @@ public interface LiveState {
     return true;
   }
 
-  default void run(Entry draft, Consumer<Entry> then) {
+  default void run(Entry draft, Completed then) {
     then.accept(draft);
   }
 

@@ -6,6 +6,7 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.service.Versions;
 import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.Rerun;
 import dev.understudy.state.Unreadable;
 import dev.understudy.state.calls.StoreCalls;
@@ -117,12 +118,17 @@ final class MemoryState implements LiveState {
   }
 
   @Override
+  public long queueNanos() {
+    return engine.queue.lastingNanos();
+  }
+
+  @Override
   public boolean canRunAfter(long index) {
     return !engine.host.service().usesStore() || (held == null && appliedIndex >= index);
   }
 
   @Override
-  public void run(Entry draft, Consumer<Entry> then) {
+  public void run(Entry draft, Completed then) {
     if (calls == null) {
       then.accept(heap == null ? draft : heap.complete(draft));
     } else {

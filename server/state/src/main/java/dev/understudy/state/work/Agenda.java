@@ -57,6 +57,9 @@ final class Agenda {
         track.parked.add(task);
         continue;
       }
+      if (nanos > task.deadlineNanos()) {
+        task.onLate();
+      }
       Invocation call = task.run();
       if (call != null) {
         Running watched = new Running(task, call);

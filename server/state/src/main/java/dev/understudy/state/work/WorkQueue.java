@@ -43,6 +43,7 @@ public final class WorkQueue {
   private final Runnable onGathered = this::onGathered;
   private final Gathering gathering = new Gathering();
   private final Consumer<Task> enqueue = this::enqueue;
+  private final Outflow outflow = new Outflow();
   private final long fullBytes;
   private int batchesOut;
 
@@ -73,6 +74,14 @@ public final class WorkQueue {
     default boolean isCall() {
       return false;
     }
+
+    /** It is compared with when its batch was sent, as the worker may read no clock. */
+    default long deadlineNanos() {
+      return Long.MAX_VALUE;
+    }
+
+    /** Comes on the worker, just before {@link #run}, if the deadline has passed. */
+    default void onLate() {}
 
     /** What it takes, or as a call has taken, where the cheapest call takes 1. */
     default int cost() {
@@ -221,6 +230,11 @@ public final class WorkQueue {
     return bytes > fullBytes / 16;
   }
 
+  /** How long the tasks that wait will take, or 0 unless some have been waiting for a while. */
+  public long lastingNanos() {
+    return outflow.nanosFor(waiting.size());
+  }
+
   public long stalledNanos() {
     return Math.max(batchesOut == 0 ? 0 : env.nanos() - progressNanos, watchdog.stalledNanos());
   }
@@ -313,6 +327,7 @@ public final class WorkQueue {
       batch.add(waiting.remove());
     }
     long now = env.nanos();
+    outflow.onLeft(batch.size(), waiting.isEmpty(), now);
     if (batchesOut++ == 0) {
       progressNanos = now;
     }

@@ -1,0 +1,81 @@
+package dev.understudy.client;
+
+/**
+ * Tells an overload from a backlog that will clear. A batch, a bounded number of calls in flight
+ * and what piles up in a failover all stop growing, so they are waited for. A backlog that goes on
+ * growing while nodes answer would only make every call late.
+ */
+final class Overload {
+  /** Growth must last for this part of the time-out, as a divisor. */
+  private static final int GROWTH_SHARE = 10;
+
+  /** Or for this long, if the time-out allows, since a pause of a node's collector does as much. */
+  private static final long LEAST_GROWTH_NANOS = 250_000_000;
+
+  private static final long PERIOD_NANOS = 50_000_000;
+
+  /** A shorter wait in the client is no reason to refuse, unless the time-out is short too. */
+  private static final long LONG_WAIT_NANOS = 500_000_000;
+
+  /** It is over after so long without a refusal, which outlasts a failover. */
+  private static final long UNREFUSED_NANOS = 2_000_000_000;
+
+  /** Or after so long without a backlog, or else each of a caller's batches would prolong it. */
+  private static final long CLEAR_NANOS = 200_000_000;
+
+  private final long growthNanos;
+  private long periodEndNanos;
+  private int mostOpenCalls;
+  private long grownNanos;
+  private long untilNanos;
+  private boolean ignored;
+  private long clearSinceNanos = Long.MAX_VALUE;
+
+  Overload(long timeoutNanos) {
+    growthNanos =
+        Math.max(timeoutNanos / GROWTH_SHARE, Math.min(LEAST_GROWTH_NANOS, timeoutNanos / 4));
+  }
+
+  void ignore() {
+    ignored = true;
+  }
+
+  boolean holds(long now) {
+    return !ignored && now < untilNanos && now - clearSinceNanos < CLEAR_NANOS;
+  }
+
+  /**
+   * Follows the backlog.
+   *
+   * @param clear whether no call is held back, for any reason
+   * @param waitNanos the longest wait of a call that waits only for its turn, or 0 if none does
+   * @param full whether only the client's limits keep the open calls from growing
+   */
+  void onTick(boolean clear, long waitNanos, int openCalls, boolean full, long now) {
+    untilNanos = holds(now) ? untilNanos : 0;
+    clearSinceNanos = clear ? Math.min(clearSinceNanos, now) : Long.MAX_VALUE;
+    if (openCalls < mostOpenCalls / 2) {
+      mostOpenCalls = 0;
+      grownNanos = 0;
+    }
+    if (now < periodEndNanos) {
+      return;
+    }
+    long passedNanos = PERIOD_NANOS + Math.min(3 * PERIOD_NANOS, now - periodEndNanos);
+    periodEndNanos = now + PERIOD_NANOS;
+    if (waitNanos > 0 && (full || openCalls > mostOpenCalls)) {
+      grownNanos += passedNanos;
+      if (grownNanos >= growthNanos && waitNanos >= Math.min(growthNanos, LONG_WAIT_NANOS)) {
+        onRefused(now);
+      }
+    }
+    mostOpenCalls = Math.max(mostOpenCalls, openCalls);
+  }
+
+  /** A call has been given up for want of a turn, so there is an overload, or still is. */
+  void onRefused(long now) {
+    untilNanos = now + UNREFUSED_NANOS;
+    clearSinceNanos = Long.MAX_VALUE;
+    grownNanos = 0;
+  }
+}

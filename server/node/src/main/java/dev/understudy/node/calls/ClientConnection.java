@@ -1,0 +1,250 @@
+package dev.understudy.node.calls;
+
+import dev.understudy.node.link.NodeParts;
+import dev.understudy.node.replica.Caller;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.CallMessage.Request;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.ConnectionClock;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.service.Glance;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One client's connection. It passes on the requests that have time and room, and answers. */
+final class ClientConnection implements Channel.Handler<CallMessage> {
+  private static final long CROWD_PERIOD_NANOS = 16_000_000_000L;
+
+  /** A client that does not read its answers is not read from either. */
+  private static final long MAX_BACKLOG_BYTES = 8 << 20;
+
+  private static final int BACKLOG_CHECK_BYTES = 64 << 10;
+
+  /** What a request takes on the wire, beyond its command. */
+  private static final int REQUEST_BYTES = 32;
+
+  /** The same in memory. */
+  private static final int HELD_BYTES = 256;
+
+  /** How often a client that sends deadlines is told the connection's time, as clocks drift. */
+  private static final long AGE_NANOS = 1_000_000_000;
+
+  private static final byte[] EMPTY = {};
+
+  private final Calls calls;
+  private final NodeParts parts;
+  private final ConnectionClock clock = new ConnectionClock();
+  private final LargeReads largeReads = new LargeReads(() -> channel().backlogBytes());
+  private @Nullable Channel<CallMessage> channel;
+  private long toldAgeNanos;
+  private int toldPartition;
+  private long toldVersion;
+  private int uncheckedBytes;
+  private int openCalls;
+  private boolean isMuted;
+  private boolean isOverdue;
+  private int shareLeftBytes;
+
+  ClientConnection(Calls calls) {
+    this.calls = calls;
+    parts = calls.parts;
+  }
+
+  private Channel<CallMessage> channel() {
+    return Objects.requireNonNull(channel);
+  }
+
+  @Override
+  public void onOpen(Channel<CallMessage> opened, Hello hello) {
+    channel = opened;
+    toldAgeNanos = parts.clock().turnNanos();
+    clock.set(0, toldAgeNanos);
+    opened.onOverdue(this::onOverdue);
+    opened.sendPieces();
+  }
+
+  private void onOverdue(int shareBytes) {
+    isOverdue = true;
+    shareLeftBytes = shareBytes;
+    parts.env().atEndOfTurn(() -> isOverdue = false);
+  }
+
+  /** The first request is taken whatever its size, so that large ones get through too. */
+  private boolean hasRoomFor(Request request) {
+    if (!isOverdue) {
+      // Only in passing, since a lasting crowd would leave each client a few calls at a time.
+      boolean mayPretend = parts.clock().turnNanos() % CROWD_PERIOD_NANOS < CROWD_PERIOD_NANOS / 16;
+      return !(mayPretend && parts.env().rarely("a request is refused as one of a crowd"));
+    } else if (shareLeftBytes <= 0) {
+      return false;
+    }
+    shareLeftBytes -= REQUEST_BYTES + Calls.commandOf(request).length;
+    return true;
+  }
+
+  @Override
+  public void expect(List<CallMessage> messages) {
+    int[] partitions = new int[messages.size()];
+    int count = 0;
+    for (CallMessage message : messages) {
+      if (message instanceof CallMessage.WriteRequest write) {
+        partitions[count++] = write.partition();
+      }
+    }
+    calls.replicas.expect(partitions, count);
+  }
+
+  @Override
+  public void onMessage(Channel<CallMessage> from, CallMessage message) {
+    if (message instanceof Request request) {
+      onRequest(request);
+    } else if (message instanceof CallMessage.Locate locate) {
+      calls.locator.locate(locate, this::send);
+    } else if (message instanceof CallMessage.Ping) {
+      send(new CallMessage.Pong(parts.clock().wallMillis()));
+    } else {
+      from.close();
+    }
+  }
+
+  private void onRequest(Request request) {
+    Attempt attempt = new Attempt(request);
+    if (!hasRoomFor(request)) {
+      calls.replicas.countRefusal();
+      attempt.refuseAsCrowded(request.tag());
+    } else if (attempt.isLate() || !attempt.tryStart(request)) {
+      calls.replicas.countRefusal();
+      attempt.refuseForNow(request.tag());
+    }
+  }
+
+  @Override
+  public void onClosed(Channel<CallMessage> closed, Channel.Ending ending, String reason) {
+    largeReads.clear();
+  }
+
+  private void send(CallMessage message) {
+    Channel<CallMessage> to = channel();
+    to.send(message);
+    uncheckedBytes += 32;
+    if (uncheckedBytes >= BACKLOG_CHECK_BYTES) {
+      uncheckedBytes = 0;
+      long backlogBytes = to.backlogBytes();
+      if (backlogBytes > 8 * MAX_BACKLOG_BYTES) {
+        // Requests already taken can have large answers. The client will ask again.
+        to.close();
+        largeReads.clear();
+      } else if (backlogBytes > MAX_BACKLOG_BYTES && !isMuted) {
+        isMuted = true;
+        to.setReading(false);
+        calls.behind.add(this);
+      }
+    }
+  }
+
+  /** Goes on as far as the client has taken its answers. */
+  void onTick() {
+    if (isMuted && channel().backlogBytes() <= MAX_BACKLOG_BYTES / 2) {
+      isMuted = false;
+      channel().setReading(true);
+    }
+    largeReads.startThoseThatFit();
+    if (isMuted || largeReads.anyWait()) {
+      calls.behind.add(this);
+    }
+  }
+
+  /** One request, from when it is read until it is answered. */
+  private final class Attempt implements Caller {
+    private final @Nullable CallMeter meter = calls.meter;
+    private final long cameNanos = meter == null ? 0 : parts.env().nanos();
+    private final long deadlineNanos;
+    private final int method;
+    private final boolean reads;
+
+    /** The room that is kept for its result. */
+    private int keptBytes;
+
+    Attempt(Request request) {
+      deadlineNanos = clock.nanosAt(request.deadline());
+      method = Glance.methodOf(Calls.commandOf(request));
+      reads = request instanceof CallMessage.ReadRequest;
+      openCalls++;
+    }
+
+    @Override
+    public boolean isOneOfMany() {
+      return openCalls > CallMessage.Response.FEW_CALLS;
+    }
+
+    @Override
+    public long deadlineNanos() {
+      return deadlineNanos;
+    }
+
+    boolean isLate() {
+      return parts.clock().turnNanos() > deadlineNanos;
+    }
+
+    boolean tryStart(Request request) {
+      int expectedBytes = reads ? calls.readSizes.expectedBytes(method) : 0;
+      if (expectedBytes <= LargeReads.LARGE_BYTES) {
+        calls.onRequest(this, request);
+        return true;
+      }
+      calls.behind.add(ClientConnection.this);
+      Runnable start =
+          () -> {
+            keptBytes = expectedBytes;
+            calls.onRequest(this, request);
+          };
+      return largeReads.offer(
+          new LargeReads.Read(HELD_BYTES + Calls.commandOf(request).length, expectedBytes, start));
+    }
+
+    @Override
+    public void answer(long tag, Status status, byte[] body) {
+      if (reads && status == Status.OK) {
+        calls.readSizes.onResult(method, body.length);
+        if (largeReads.mustDrop(body.length, keptBytes)) {
+          parts.env().reached("a large read finds its connection behind");
+          refuseForNow(tag);
+          return;
+        }
+      }
+      if (meter != null) {
+        meter.onAnswered(method, status, body, parts.env().nanos() - cameNanos);
+      }
+      openCalls--;
+      tellAgeIfDue();
+      uncheckedBytes += body.length;
+      send(new CallMessage.Response(tag, status, body));
+      if (keptBytes > 0) {
+        largeReads.onEnded(keptBytes);
+      }
+    }
+
+    /** A call may seem late only because the client's reading is old, or was slow to come. */
+    private void tellAgeIfDue() {
+      if (deadlineNanos != Long.MAX_VALUE
+          && parts.clock().turnNanos() - toldAgeNanos > (isLate() ? 0 : AGE_NANOS)) {
+        toldAgeNanos = parts.clock().turnNanos();
+        send(new CallMessage.Age(clock.millisAt(toldAgeNanos)));
+      }
+    }
+
+    @Override
+    public void redirect(long tag, int partition, Status status) {
+      Config config = calls.replicas.configOf(partition);
+      if (config != null && (partition != toldPartition || config.version() != toldVersion)) {
+        toldPartition = partition;
+        toldVersion = config.version();
+        send(calls.locator.located(partition));
+      }
+      answer(tag, status, EMPTY);
+    }
+  }
+}
