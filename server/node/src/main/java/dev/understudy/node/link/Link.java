@@ -1,42 +1,27 @@
 package dev.understudy.node.link;
 
-import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.node.Timing;
 import dev.understudy.node.link.PeerMessage.DiskNews;
 import dev.understudy.node.link.PeerMessage.Health;
 import dev.understudy.node.link.PeerMessage.Heartbeat;
 import dev.understudy.protocol.Member;
-import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** This node's tie to one peer, over one connection at a time, for all partitions they share. */
+/** Carries heartbeats, and the messages of all partitions that this node shares with one peer. */
 public final class Link implements Channel.Handler<PeerMessage> {
-  private static final int ECHO_PATIENCES = 3;
-  private static final int SETTLING_HICCUPS = 10;
-
-  /** A silence of this many hiccups makes a link unsteady. */
-  private static final int UNSTEADY_HICCUPS = 3;
-
-  /** For how many setbacks a link must have been steady before its silence is a surprise. */
-  private static final int PUNCTUAL_SETBACKS = 7;
-
   final GoBetween.Peer asPeer = new GoBetween.Peer();
+  final PeerWatch watch;
+  final Dialler dialler;
   private final Links links;
   private final Environment env;
   private final int peer;
   private final PortCheck port;
   private final List<Runnable> beforeHeartbeat = new ArrayList<>();
   private List<Runnable> afterHeartbeat = new ArrayList<>();
-  private @Nullable Channel<PeerMessage> channel;
-
-  /** An earlier dial, which goes on beside the next ones in case the path is only long. */
-  private @Nullable Channel<PeerMessage> overdue;
-
   private Member remote = Member.NOBODY;
   private Leases leases = new Leases();
   private Congestion congestion;
@@ -45,29 +30,16 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private int users;
 
   private boolean up;
-  private boolean refused;
   private boolean carriesData;
   private boolean heartbeatMayRide;
   private boolean roundDue;
   private long heartbeatSentNanos;
   private long openedNanos;
 
-  /** When the peer last spoke, if that was after the last tick; otherwise 0. */
-  private long spokeNanos;
-
   private long wallOffsetMillis;
-  private long heartbeats;
-  private long gapNanos;
 
   // These are on the awake clock.
-  private long heardAt;
-  private long answeredAt;
-  private long connectedAt;
-  private long steadyAt;
-  private long dialAt;
-  private long overdueAt;
   private long usedAt;
-  private long gapForgottenAt;
   private long syncedAt;
 
   Link(Links links, int peer) {
@@ -76,8 +48,9 @@ public final class Link implements Channel.Handler<PeerMessage> {
     this.peer = peer;
     port = new PortCheck(links, this);
     congestion = new Congestion(links.timing);
-    heardAt = links.clock.awakeNanos();
-    usedAt = heardAt;
+    dialler = new Dialler(links, this);
+    watch = new PeerWatch(links, this);
+    usedAt = links.clock.awakeNanos();
   }
 
   public int peer() {
@@ -99,16 +72,12 @@ public final class Link implements Channel.Handler<PeerMessage> {
    * every write that waited for it.
    */
   public boolean isSteady() {
-    long awake = links.clock.awakeNanos();
-    long hiccupNanos = links.timing.hiccupNanos();
-    return up
-        && awake - steadyAt >= SETTLING_HICCUPS * hiccupNanos
-        && awake - heardAt <= UNSTEADY_HICCUPS * hiccupNanos;
+    return watch.isSteady();
   }
 
   /** Whether there is nothing to complain of. */
   public boolean isWell() {
-    return up && complaint(links.clock.awakeNanos()) == null;
+    return up && watch.complaint(links.clock.awakeNanos()) == null;
   }
 
   public boolean isSaturated() {
@@ -122,11 +91,13 @@ public final class Link implements Channel.Handler<PeerMessage> {
   }
 
   public long backlogBytes() {
+    Channel<PeerMessage> channel = dialler.channel();
     return channel == null ? 0 : channel.backlogBytes();
   }
 
   /** Sends, if the link is up. A heartbeat that is nearly due shares the frame. */
   public void send(PeerMessage message) {
+    Channel<PeerMessage> channel = dialler.channel();
     if (up && channel != null) {
       channel.send(message);
       if (heartbeatMayRide) {
@@ -185,6 +156,10 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return up && port.isClosed();
   }
 
+  boolean isTooSlow(long awake) {
+    return congestion.isHarmful(awake);
+  }
+
   boolean isCongested() {
     return congestion.lasts(links.clock.awakeNanos());
   }
@@ -214,11 +189,8 @@ public final class Link implements Channel.Handler<PeerMessage> {
   /** Counts a partition that needs this link. */
   public void retain() {
     if (users++ == 0 && !up) {
-      heardAt = links.clock.awakeNanos();
-      refused = false;
-      if (channel == null) {
-        dial();
-      }
+      watch.onNeeded();
+      dialler.onNeeded();
     }
   }
 
@@ -239,39 +211,24 @@ public final class Link implements Channel.Handler<PeerMessage> {
         return false;
       }
     }
-    disconnect();
-    channel = incoming;
-    connectedAt = links.clock.awakeNanos();
+    dialler.take(incoming);
     onOpen(incoming, hello);
     return true;
   }
 
   @Override
   public void onOpen(Channel<PeerMessage> opened, Hello hello) {
-    if (opened == overdue) {
-      overdue = null;
-      disconnect();
-      channel = opened;
-      connectedAt = links.clock.awakeNanos();
-    }
-    dropOverdue();
-    if (hello.sender().node() != peer) {
-      // Another node has the peer's address now, so the peer does not listen there.
-      refused = true;
-      disconnect();
+    if (!dialler.onOpen(opened, hello)) {
       return;
     }
-    heartbeats = remote.equals(hello.sender()) ? heartbeats : 0;
+    watch.onOpen(remote.equals(hello.sender()));
     remote = hello.sender();
 
     opened.usePieces();
     openedNanos = env.nanos();
     up = true;
-    refused = false;
     health = Health.WELL;
     disk = DiskNews.NONE;
-    answeredAt = links.clock.awakeNanos();
-    steadyAt = answeredAt;
 
     sendHeartbeat(true);
     links.goBetween.onUp(this);
@@ -296,7 +253,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
 
   @Override
   public void onMessage(Channel<PeerMessage> from, PeerMessage message) {
-    spokeNanos = links.clock.turnNanos();
+    watch.onSpoke();
     if (message instanceof Heartbeat beat) {
       onHeartbeat(beat);
     } else if (message instanceof PeerMessage.OfManagers errand) {
@@ -309,64 +266,38 @@ public final class Link implements Channel.Handler<PeerMessage> {
 
   @Override
   public void onPiece() {
-    spokeNanos = links.clock.turnNanos();
+    watch.onSpoke();
     congestion.onPiece();
     onPiecesMoved();
   }
 
   /** Heartbeats cannot be answered before what is ahead of them has arrived. */
   private void onPiecesMoved() {
-    answeredAt = links.clock.awakeNanos();
+    watch.onAnswered();
     if (lagNanos() > 2 * Math.max(links.timing.hiccupNanos(), 2 * links.timing.heartbeatNanos())) {
-      congestion.prolong(answeredAt);
-      steadyAt = answeredAt;
+      congestion.prolong(links.clock.awakeNanos());
+      watch.onUnsteady();
     }
   }
 
   @Override
   public void onClosed(Channel<PeerMessage> closed, Channel.Ending ending, String reason) {
-    if (closed == overdue) {
-      overdue = null;
-      return;
-    }
-    refused = ending == Channel.Ending.REFUSED;
-    disconnect();
+    dialler.onClosed(closed, ending);
   }
 
   /** Keeps the connection alive. Returns false once nothing has needed it for a long time. */
   boolean onTick(long nowNanos) {
     Timing timing = links.timing;
     long awake = links.clock.awakeNanos();
-    if (spokeNanos != 0) {
-      // Whatever exceeds a tick was this node's own pause.
-      long spokeAt = awake - Math.min(nowNanos - spokeNanos, timing.tickNanos());
-      spokeNanos = 0;
-      noteGap(spokeAt - heardAt, awake);
-      heardAt = Math.max(heardAt, spokeAt);
-    }
+    watch.onTick(nowNanos, awake);
     if (users == 0 && awake - usedAt > 8 * timing.setbackNanos()) {
-      dropOverdue();
-      disconnect();
+      dialler.close();
       return false;
     }
-    if (awake - overdueAt > Patience.NOISE_SETBACKS * timing.setbackNanos()) {
-      dropOverdue();
+    if (dialler.onTick(awake)) {
+      return true;
     }
-    // TCP backs off on a silent connection, so a fresh one finds a healed network sooner.
-    int setbacks = isCongested() ? Congestion.PATIENCE_SETBACKS : up ? 2 : 1;
-    long patience = setbacks * timing.setbackNanos();
-    if (channel != null && awake - Math.max(heardAt, connectedAt) > patience) {
-      refused = false;
-      if (!up && overdue == null) {
-        overdue = channel;
-        overdueAt = awake;
-        channel = null;
-      }
-      disconnect();
-    }
-    if (channel == null && users > 0 && awake >= dialAt) {
-      dial();
-    } else if (nowNanos - heartbeatSentNanos >= timing.heartbeatNanos() * 3 / 4) {
+    if (nowNanos - heartbeatSentNanos >= timing.heartbeatNanos() * 3 / 4) {
       sendHeartbeat(false);
     } else {
       heartbeatMayRide = nowNanos - heartbeatSentNanos >= timing.heartbeatNanos() / 4;
@@ -374,88 +305,14 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return true;
   }
 
-  private void noteGap(long nanos, long awake) {
-    long setbackNanos = links.timing.setbackNanos();
-    if (nanos > UNSTEADY_HICCUPS * links.timing.hiccupNanos()) {
-      steadyAt = awake;
-    }
-    boolean noise =
-        isSettled()
-            && nanos > 2 * links.timing.hiccupNanos()
-            && nanos <= Patience.NOISE_SETBACKS * setbackNanos;
-    if (noise && nanos >= recentGapNanos()) {
-      gapNanos = nanos;
-      gapForgottenAt = awake + Patience.MEMORY_SETBACKS * setbackNanos;
-    }
+  /** Whether some partition needs it. */
+  boolean isNeeded() {
+    return users > 0;
   }
 
-  /** Whether this life of the peer has been heard for about a second. */
-  private boolean isSettled() {
-    return heartbeats * links.timing.heartbeatNanos()
-        >= SETTLING_HICCUPS * links.timing.hiccupNanos();
-  }
-
-  /** The longest silence that has lately ended by itself, or 0. */
-  long recentGapNanos() {
-    return links.clock.awakeNanos() < gapForgottenAt ? gapNanos : 0;
-  }
-
-  /** When, on the awake clock, the present silence becomes a complaint. */
-  long complaintDueAt() {
-    if (users == 0 || spokeNanos != 0) {
-      return Long.MAX_VALUE;
-    }
-    // Waiting on a refusal costs little, as a successor owes the grace anyway, and it keeps the
-    // survivors of a moment from shrinking their partitions while a whole cluster is being killed.
-    return heardAt + (refused ? links.timing.refusedNanos() : patienceNanos());
-  }
-
-  private long patienceNanos() {
-    // Peers that start together are all busy loading code and opening their partitions.
-    boolean starting = !isSettled() && links.isStarting();
-    int setbacks = starting ? Patience.NOISE_SETBACKS : links.doubtsItself() ? 1 : 0;
-    setbacks = Math.max(setbacks, isCongested() ? Congestion.PATIENCE_SETBACKS : 0);
-    return Math.max(silenceNanos(), setbacks * links.timing.setbackNanos());
-  }
-
-  /**
-   * A peer that is short of processor time, or behind a lossy network, is late again and again. One
-   * that has never been late and then falls silent is more likely to have stopped.
-   */
-  private long silenceNanos() {
-    Timing timing = links.timing;
-    boolean punctual =
-        up
-            && recentGapNanos() == 0
-            && links.clock.awakeNanos() - steadyAt >= PUNCTUAL_SETBACKS * timing.setbackNanos()
-            && links.silenceNanos() == timing.suspicionNanos();
-    return punctual ? timing.surpriseNanos() : links.silenceNanos();
-  }
-
-  /** What is wrong with the peer at that time on the awake clock, if anything. */
-  Suspicion.@Nullable Reason complaint(long awake) {
-    if (users == 0) {
-      return null;
-    } else if (awake >= complaintDueAt()) {
-      return refused ? Suspicion.Reason.DEAD : Suspicion.Reason.SILENT;
-    } else if (up && health == Health.DISK_STOPPED) {
-      return Suspicion.Reason.DISK_STOPPED;
-    } else if (up && (isUnheard(awake) || congestion.isHarmful(awake))) {
-      return Suspicion.Reason.STALLED;
-    }
-    return null;
-  }
-
-  /** Whether the peer speaks, but does not hear this node. */
-  private boolean isUnheard(long awake) {
-    return (health == Health.DEAF && !links.doubtsItself())
-        || awake - answeredAt
-            >= ECHO_PATIENCES * Math.max(patienceNanos(), links.timing.setbackNanos());
-  }
-
-  private Health ownHealth() {
-    boolean silent = spokeNanos == 0 && links.clock.awakeNanos() - heardAt >= silenceNanos();
-    return silent && isSettled() && links.doubtsItself() ? Health.DEAF : links.health;
+  /** What the peer last said of itself. */
+  Health health() {
+    return health;
   }
 
   /** Whether the link is up and needed, so that the peer should be heard. */
@@ -473,21 +330,6 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return syncedAt >= awake;
   }
 
-  /** Whether the peer has been silent for longer than a hiccup explains. */
-  boolean isQuiet(long awake) {
-    return spokeNanos == 0 && awake - heardAt >= 2 * links.timing.hiccupNanos();
-  }
-
-  /**
-   * When, on the awake clock, the peer's machine will have left heartbeats unacknowledged for long
-   * enough for an early complaint. No pause explains that.
-   */
-  long earlyComplaintDueAt(long awake) {
-    long owedNanos =
-        isExpected() && isQuiet(awake) && channel != null ? channel.unacknowledgedNanos() : 0;
-    return owedNanos == 0 ? Long.MAX_VALUE : awake + links.timing.unreachableNanos() - owedNanos;
-  }
-
   /** Whether {@link #wallOffsetMillis} is recent. */
   boolean tellsTime() {
     return up && leases.grantedNanos() != 0 && !isCongested();
@@ -500,10 +342,10 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private void onHeartbeat(Heartbeat beat) {
     long now = env.nanos();
     if (beat.echoNanos() != leases.answeredNanos()) {
-      answeredAt = links.clock.awakeNanos();
+      watch.onAnswered();
       links.observer.onLease(peer, beat.echoNanos() + beat.leaseNanos());
     }
-    heartbeats++;
+    watch.onHeartbeat();
     leases.onHeartbeat(beat, now);
     if (congestion.onPeerCounted(beat.pieces())) {
       onPiecesMoved();
@@ -515,7 +357,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     }
     disk = beat.disk();
     if (links.disk.isOutdoneHere(disk) || isSaturated()) {
-      steadyAt = links.clock.awakeNanos();
+      watch.onUnsteady();
     }
     // On an idle link, a heartbeat that leaves now also carries TCP's acknowledgement of this one.
     if (beat.urgent() || (heartbeatMayRide && !carriesData)) {
@@ -527,6 +369,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
 
   private void sendHeartbeat(boolean urgent) {
     heartbeatMayRide = false;
+    Channel<PeerMessage> channel = dialler.channel();
     if (!up || channel == null) {
       return;
     }
@@ -540,7 +383,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
             heartbeatSentNanos,
             env.wallMillis(),
             links.timing.leaseNanos(),
-            ownHealth(),
+            watch.ownHealth(),
             links.disk.news(),
             links.idLimitMillis(),
             congestion.piecesHere(),
@@ -555,28 +398,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     }
   }
 
-  private void dial() {
-    Address address = links.managers.addressOf(peer);
-    if (address != null) {
-      connectedAt = links.clock.awakeNanos();
-      channel =
-          links.switchboard.connect(address, Hello.Purpose.REPLICATION, PeerMessage.CODEC, this);
-    }
-  }
-
-  private void dropOverdue() {
-    if (overdue != null) {
-      overdue.close();
-      overdue = null;
-    }
-  }
-
-  private void disconnect() {
-    if (channel != null) {
-      channel.close();
-      channel = null;
-    }
-    dialAt = links.clock.awakeNanos() + env.random().nextLong(2 * links.timing.hiccupNanos());
+  void onDisconnected() {
     if (up) {
       up = false;
       // Followers read the grace that they owe before the leases are forgotten.

@@ -158,7 +158,7 @@ public final class Links {
   public boolean hearsNoPeer() {
     long awake = clock.awakeNanos();
     return !byPeer.isEmpty()
-        && byPeer.values().stream().allMatch(link -> link.complaint(awake) != null);
+        && byPeer.values().stream().allMatch(link -> link.watch.complaint(awake) != null);
   }
 
   public int size() {
@@ -185,9 +185,9 @@ public final class Links {
       if (!link.onTick(now)) {
         byPeer.remove(link.peer());
       }
-      long gapNanos = link.recentGapNanos();
+      long gapNanos = link.watch.recentGapNanos();
       gapsNanos[gaps++] = gapNanos == 0 && !link.isUp() ? Patience.DOWN : gapNanos;
-      if (link.complaint(awake) == null && link.tellsTime()) {
+      if (link.watch.complaint(awake) == null && link.tellsTime()) {
         wallOffsets[clocks++] = link.wallOffsetMillis();
       }
     }
@@ -195,7 +195,7 @@ public final class Links {
     noteLoad(awake);
     clock.agree(wallOffsets, clocks);
 
-    if (shareOfPeers(link -> link.isQuiet(awake)) > CUT_OFF_SHARE) {
+    if (shareOfPeers(link -> link.watch.isQuiet(awake)) > CUT_OFF_SHARE) {
       doubtsItselfUntil = awake + timing.setbackNanos();
     }
     if (areMostCongested()) {
@@ -236,10 +236,10 @@ public final class Links {
     List<Suspicion> suspicions = new ArrayList<>();
     long nextAt = Long.MAX_VALUE;
     for (Link link : byPeer.values()) {
-      Suspicion.Reason reason = link.complaint(awake);
+      Suspicion.Reason reason = link.watch.complaint(awake);
       if (reason == null) {
-        nextAt = Math.min(nextAt, link.complaintDueAt());
-        long earlyAt = link.earlyComplaintDueAt(awake);
+        nextAt = Math.min(nextAt, link.watch.complaintDueAt());
+        long earlyAt = link.watch.earlyComplaintDueAt(awake);
         if (earlyAt > awake) {
           nextAt = Math.min(nextAt, earlyAt);
         } else if (!doubtsItself()) {
