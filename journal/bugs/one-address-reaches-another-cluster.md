@@ -4,10 +4,13 @@
 
 **What happens.** A gateway that was running refused the new cluster, and its write got `REFUSED`. A new `understudy call` wrote into it.
 
-**Not fixable.** Take two runs in which a cluster is killed, another starts on its address, and a client starts on a new machine with only that address. In one its user means the old cluster, and it must refuse.
-In the other the user means the new one, and it must call. Every process has the same arguments, files and messages in both, so it does the same in both.
+**Cause.** The address was all that a new client knew. A user who meant the old cluster and one who meant the new one gave the same arguments.
 
-Demanding an id would remove the choice, and fail every program that follows the manual. Remembering clusters in a file on the client's machine
-would refuse every cluster that is rightly made anew, and would not help a new machine. `--cluster-id` and `ClientSettings.withCluster` prevent it.
+**Fix.** The address that `cluster up` and `status` print names the cluster: `ID@HOST:PORT,...`. A bare list still means whichever cluster answers there.
+`Address.parseAll` is public, and programs pass its result on as a `List<Address>`. So that list carries the id, and they need no change.
 
-**Test.** `OneAddressTest`, where `aNewClientDoesNotUseTheOtherCluster` is expected to fail.
+**Not chosen.** Demanding an id would fail every program that follows the released manual. Remembering clusters in a file on the client's machine
+would refuse every cluster that is rightly made anew, and would not help a new machine. `address` in `cluster.json` stays a bare list, since scripts split it; `cluster_address` has the id.
+`rebuild-managers` ignores the id, since the managers that it mends may have been given another by `--init`.
+
+**Tests.** `OneAddressTest`, and `ClusterTest` on real processes.

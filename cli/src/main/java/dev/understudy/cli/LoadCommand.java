@@ -68,7 +68,7 @@ final class LoadCommand implements Callable<Integer> {
     Part share = Part.parse(part);
     Path history = run.history();
     LoadRun.Source source = workload.source(service);
-    Cores.keepOffNodesOf(cluster.address());
+    Cores.keepOffNodesOf(cluster.bareAddress().toString());
     try (Operations operations = cluster.operations()) {
       operations.status();
       operations.await("every partition serves", Operations::isServing, SERVING_LIMIT, () -> {});

@@ -39,7 +39,7 @@ final class RebuildCommand implements Callable<Integer> {
 
   /** A client keeps to the cluster that it first finds, which these managers may be leaving. */
   private Progress ask() {
-    try (Operations operations = cluster.operations()) {
+    try (Operations operations = cluster.operationsAtBareAddress()) {
       return operations.ask(new RebuildManagers(cluster.managers(), confirmed), Progress.class);
     }
   }

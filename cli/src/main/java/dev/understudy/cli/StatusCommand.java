@@ -1,5 +1,6 @@
 package dev.understudy.cli;
 
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.options.OutputOptions;
 import dev.understudy.cli.support.Failure;
@@ -102,6 +103,7 @@ final class StatusCommand implements Callable<Integer> {
       fields.put("note", partition.note());
     }
     fields.put("cluster", "%016x".formatted(status.cluster()));
+    fields.put("cluster_address", addressOf(status));
     fields.put("unavailable", status.unavailable());
     fields.put("awaited", status.awaitedMachines().stream().map(id -> "node:" + id).toList());
     fields.put("restoring", status.restoring());
@@ -121,10 +123,17 @@ final class StatusCommand implements Callable<Integer> {
     return fields;
   }
 
+  private static String addressOf(Status status) {
+    return new ClusterAddress(
+            status.cluster(), status.managers().stream().map(ManagerStatus::address).toList())
+        .toString();
+  }
+
   private static void print(Status status, @Nullable PartitionStatus partition) {
     System.out.printf("Cluster %016x, led by manager:%d%n", status.cluster(), status.leader());
     System.out.println(
         Operations.summary(status) + ", " + status.requestsPerSecond() + " requests/s");
+    System.out.println("Address: " + addressOf(status));
     status.warnings().forEach(warning -> System.out.println("WARNING: " + warning));
     for (ManagerStatus manager : status.managers()) {
       if (!manager.reachable() || !manager.voter()) {

@@ -53,6 +53,10 @@ class ClusterTest {
                 "--partitions=12",
                 "--small")
             .exits(0);
+    JsonNode status = run("status", "--cluster", address, "--json").json();
+    assertTrue(address.startsWith(status.get("cluster").asText() + "@"), address);
+    assertEquals(address, status.get("cluster_address").asText());
+    run("call", "--cluster", address, "--cluster-id", "f".repeat(16), "unread", "alice").exits(2);
     String id = run("call", "--cluster", address, "--new-id").exits(0);
     assertEquals(
         "1", run("call", "--cluster", address, "--id", id, "append", "alice", "hi").exits(0));

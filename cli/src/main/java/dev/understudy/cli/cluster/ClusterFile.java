@@ -1,5 +1,7 @@
 package dev.understudy.cli.cluster;
 
+import dev.understudy.env.Address;
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.process.support.Json;
 import dev.understudy.runtime.DurableFiles;
 import java.io.IOException;
@@ -12,12 +14,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The contents of {@code cluster.json}.
  *
+ * @param address the managers
+ * @param clusterAddress the same with the cluster's id, once the cluster has been seen up
  * @param foundingNodes how many nodes the first layout waits for; 0 once the cluster exists, after
  *     which no manager is told to create it again
  * @param removed the names of processes that have left the cluster for good
  */
 public record ClusterFile(
     String address,
+    @Nullable String clusterAddress,
     List<Started> processes,
     int format,
     ClusterLayout shape,
@@ -39,7 +44,7 @@ public record ClusterFile(
 
   public static ClusterFile describing(ClusterLayout shape, Launch launch, int foundingNodes) {
     return new ClusterFile(
-        shape.address(), List.of(), FORMAT, shape, launch, foundingNodes, List.of());
+        shape.address(), null, List.of(), FORMAT, shape, launch, foundingNodes, List.of());
   }
 
   public static boolean existsIn(Path directory) {
@@ -59,11 +64,12 @@ public record ClusterFile(
   }
 
   public ClusterFile with(ClusterLayout newShape, Launch newLaunch) {
-    return new ClusterFile(address, processes, format, newShape, newLaunch, foundingNodes, removed);
+    return new ClusterFile(address, clusterAddress, processes, format, newShape, newLaunch, foundingNodes, removed);
   }
 
-  ClusterFile founded() {
-    return new ClusterFile(address, processes, format, shape, launch, 0, removed);
+  ClusterFile founded(long cluster) {
+    String named = new ClusterAddress(cluster, Address.parseAll(address)).toString();
+    return new ClusterFile(address,named, processes, format, shape, launch, 0, removed);
   }
 
   ClusterFile with(Started process) {
@@ -72,13 +78,14 @@ public record ClusterFile(
     if (!all.contains(process)) {
       all.add(process);
     }
-    return new ClusterFile(address, all, format, shape, launch, foundingNodes, removed);
+    return new ClusterFile(address, clusterAddress, all, format, shape, launch, foundingNodes, removed);
   }
 
   ClusterFile without(String name) {
     List<Started> rest = processes.stream().filter(each -> !each.name().equals(name)).toList();
     return new ClusterFile(
         address,
+        clusterAddress,
         rest,
         format,
         shape,

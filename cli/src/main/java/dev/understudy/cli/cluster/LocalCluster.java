@@ -178,7 +178,7 @@ public final class LocalCluster implements AutoCloseable {
               joining.removeIf(LocalProcess::isReady);
             });
     synchronized (this) {
-      save(file.founded());
+      save(file.founded(status.cluster()));
     }
     return status;
   }

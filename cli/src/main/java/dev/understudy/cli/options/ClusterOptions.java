@@ -1,5 +1,6 @@
 package dev.understudy.cli.options;
 
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.env.Address;
@@ -17,7 +18,8 @@ public final class ClusterOptions {
       names = "--cluster",
       required = true,
       paramLabel = "ADDRESS",
-      description = "The managers, as HOST:PORT,HOST:PORT,...")
+      description = "The cluster's id and managers, as ID@HOST:PORT,HOST:PORT,... Without ID@, whichever"
+ + " cluster answers there.")
   private String address = "";
 
   @Option(
@@ -28,12 +30,14 @@ public final class ClusterOptions {
 
   @Mixin private SecurityOptions security = new SecurityOptions();
 
-  public String address() {
-    return address;
+  /** The address without its id. */
+  public ClusterAddress bareAddress() {
+    return new ClusterAddress(0, managers());
   }
 
   public List<Address> managers() {
-    return Address.parseAll(address);
+    List<Address> given = Address.parseAll(address);
+    return new ClusterAddress(ClusterAddress.idOf(given, separateId()), given);
   }
 
   public Security security(Rights role) {
@@ -41,14 +45,19 @@ public final class ClusterOptions {
   }
 
   public Operations operations() {
-    return new Operations(managers(), clusterId(), security(Rights.OPERATOR));
+    return new Operations(managers(), separateId(), security(Rights.OPERATOR));
+  }
+
+  /** For managers that may have lost the id that the address has. */
+  public Operations operationsAtBareAddress() {
+    return new Operations(bareAddress(), separateId(), security(Rights.OPERATOR));
   }
 
   public ClientSettings clientSettings() {
     return id == null ? ClientSettings.DEFAULTS : ClientSettings.DEFAULTS.withCluster(id);
   }
 
-  private long clusterId() {
+  private long separateId() {
     return clientSettings().cluster();
   }
 }

@@ -1,5 +1,6 @@
 package dev.understudy.client;
 
+import dev.understudy.env.ClusterAddress;
 import java.time.Duration;
 
 /**
@@ -11,8 +12,8 @@ import java.time.Duration;
  * @param maxConnections beyond this many nodes, the idle connections used longest ago are closed
  * @param loadAllRoutes whether to load every route at the start, and so need no manager later.
  *     Otherwise a manager is asked for each partition at its first use.
- * @param cluster the id of the only cluster to talk to, or 0 for the one that most of the given
- *     managers are in
+ * @param cluster the id of the only cluster to talk to, or 0 for the one that the address
+ *     names, or else that most of its managers are in
  */
 public record ClientSettings(
     long timeoutNanos,
@@ -44,11 +45,7 @@ public record ClientSettings(
 
   /** Names the cluster by the id that {@code status} shows. */
   public ClientSettings withCluster(String id) {
-    if (!id.matches("[0-9a-fA-F]{16}") || id.matches("0+")) {
-      throw new IllegalArgumentException(
-          "'" + id + "' is not a cluster's id, which `status` shows as 16 hexadecimal digits");
-    }
-    long named = Long.parseUnsignedLong(id, 16);
+    long named = ClusterAddress.parseId(id);
     return new ClientSettings(
         timeoutNanos, maxOpenCalls, maxOpenBytes, maxConnections, loadAllRoutes, named);
   }

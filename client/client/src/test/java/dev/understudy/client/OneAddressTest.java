@@ -1,5 +1,8 @@
 package dev.understudy.client;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import dev.understudy.env.Address;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -13,9 +16,9 @@ class OneAddressTest {
   private final ScriptedCluster cluster = new ScriptedCluster(4);
   private final Machine manager = cluster.managers.get(0);
 
-  private Client start() {
+  private Client start(String id) {
     return Client.start(
-        cluster.clientEnv, List.of(manager.address()), ClientSettings.DEFAULTS, () -> {});
+        cluster.clientEnv, Address.parseAll(id + manager.address()), ClientSettings.DEFAULTS, () -> {});
   }
 
   private void handOver() {
@@ -25,7 +28,7 @@ class OneAddressTest {
 
   @Test
   void aClientThatIsRunningKeepsToItsCluster() {
-    Client client = start();
+    Client client = start("");
     cluster.world.await(client::isReady, ofSeconds(5));
     handOver();
     client.refreshSchema();
@@ -34,13 +37,19 @@ class OneAddressTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without the cluster's id, the address is all that a new client knows",
-      withExceptions = AssertionError.class)
   void aNewClientDoesNotUseTheOtherCluster() {
     handOver();
-    start();
+    Client client = start("%016x@".formatted(ScriptedCluster.CLUSTER));
     cluster.world.runFor(ofSeconds(10));
     assertEquals(0, cluster.foreignQuestions);
+    assertFalse(client.isReady());
+  }
+
+  @Test
+  void anAddressWithoutAnIdMeansTheClusterThatAnswersThere() {
+    handOver();
+    start("");
+    cluster.world.runFor(ofSeconds(10));
+    assertTrue(cluster.foreignQuestions > 0);
   }
 }

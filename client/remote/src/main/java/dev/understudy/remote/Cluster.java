@@ -1,5 +1,6 @@
 package dev.understudy.remote;
 
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.client.RequestId;
 import dev.understudy.env.Address;
@@ -26,7 +27,7 @@ public final class Cluster implements AutoCloseable {
   /**
    * Connects without TLS, and with the default settings.
    *
-   * @param managers {@code HOST:PORT,HOST:PORT,...}
+   * @param managers the address that {@code status} shows: {@code ID@HOST:PORT,HOST:PORT,...}
    */
   public static Cluster connect(String managers) {
     return connect(managers, null, ClientSettings.DEFAULTS);
@@ -35,7 +36,7 @@ public final class Cluster implements AutoCloseable {
   /**
    * Connects, and waits up to 15 seconds, or a call's time-out if that is less, for a manager.
    *
-   * @param managers {@code HOST:PORT,HOST:PORT,...}
+   * @param managers the address that {@code status} shows: {@code ID@HOST:PORT,HOST:PORT,...}
    * @param keys a directory from {@code understudy keys}, or null for no TLS
    * @throws CallFailedException if no manager answers
    */
@@ -47,6 +48,8 @@ public final class Cluster implements AutoCloseable {
   /** The same, with keys that are already loaded, so that several connections can share them. */
   public static Cluster connect(
       List<Address> managers, Security security, ClientSettings settings) {
+    // Two ids that differ must fail on this thread, before another is started.
+    ClusterAddress.idOf(managers, settings.cluster());
     return new Cluster(Connection.connect(managers, security, settings));
   }
 

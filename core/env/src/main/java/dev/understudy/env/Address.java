@@ -15,9 +15,12 @@ public record Address(String host, int port) {
     return new Address(text.substring(0, colon).strip(), Integer.parseInt(digits));
   }
 
-  /** Reads {@code HOST:PORT,HOST:PORT,...}. */
+  /** Reads {@code HOST:PORT,HOST:PORT,...}, or a {@link ClusterAddress} with its id. */
   public static List<Address> parseAll(String text) {
-    return Arrays.stream(text.split(",", -1)).map(Address::parse).toList();
+    int mark = text.indexOf('@');
+    return new ClusterAddress(
+        mark < 0 ? 0 : ClusterAddress.parseId(text.substring(0, mark).strip()),
+        Arrays.stream(text.substring(mark + 1).split(",", -1)).map(Address::parse).toList());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.understudy.manager;
 
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
@@ -47,7 +48,7 @@ public final class Operator {
       throw new IllegalArgumentException("no manager's address was given");
     }
     this.env = env;
-    this.switchboard = new Switchboard(env, cluster, Member.NOBODY);
+    this.switchboard = new Switchboard(env, ClusterAddress.idOf(managers, cluster), Member.NOBODY);
     this.managers = List.copyOf(managers);
     this.target = managers.get(0);
   }

@@ -50,7 +50,7 @@ public final class ClusterFinder {
     return questions.stream().allMatch(question -> question.cluster == 0)
         ? each
         : "too few of these managers agree on which cluster is meant; give its current managers,"
-            + " or its id (--cluster-id): "
+            + " or its id (ID@HOST:PORT,...): "
             + each;
   }
 
