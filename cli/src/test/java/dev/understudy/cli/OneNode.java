@@ -1,5 +1,6 @@
 package dev.understudy.cli;
 
+import dev.understudy.cli.cluster.ClusterFile;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.understudy.protocol.Partitioning;
 import java.io.IOException;
@@ -48,6 +49,16 @@ final class OneNode {
   void down() throws Exception {
     if (directory.resolve("cluster.json").toFile().exists()) {
       Run.start(scratch, "cluster", "down", "--dir", directory).exits(0);
+    }
+  }
+
+  void kill(String name) throws IOException {
+    for (ClusterFile.Started each : ClusterFile.read(directory).processes()) {
+      if (each.name().equals(name)) {
+        ProcessHandle process = ProcessHandle.of(each.pid()).orElseThrow();
+        process.destroyForcibly();
+        process.onExit().join();
+      }
     }
   }
 

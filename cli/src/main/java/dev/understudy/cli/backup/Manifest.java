@@ -1,5 +1,6 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.service.Admissions;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.understudy.process.support.Json;
 import dev.understudy.service.Schemas;
@@ -56,9 +57,14 @@ record Manifest(
     return HexFormat.fromHexDigitsToLong(checksum(), 0, 16) | 1;
   }
 
-  /** The first, unless the second has something that it lacks. An empty one has nothing. */
+  /** The first, unless the second has something that it lacks, with the lineage of both. An empty one has nothing. */
   static byte[] newerSchema(byte[] known, byte[] other) {
-    return Arrays.equals(known, other) || Schemas.objection(known, other) == null ? known : other;
+    if (Arrays.equals(known, other)) {
+      return known;
+    }
+    return Schemas.objection(known, other) == null
+        ? Admissions.inheriting(known, other)
+        : Admissions.inheriting(other, known);
   }
 
   boolean archived() {

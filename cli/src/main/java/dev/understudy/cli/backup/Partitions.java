@@ -131,6 +131,11 @@ public final class Partitions implements AutoCloseable {
     return answer.join();
   }
 
+  /** Has the managers remember what code has written the rows that were saved under a schema. */
+  void inherit(byte[] savedSchema) {
+    operations.ask(new OperatorMessage.Inherit(savedSchema), OperatorMessage.Progress.class);
+  }
+
   String clusterId() {
     return "%016x".formatted(cluster);
   }

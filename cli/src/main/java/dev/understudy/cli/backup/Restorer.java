@@ -1,5 +1,6 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.service.Admissions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.service.Schemas;
 import dev.understudy.state.ids.Restoration.Stage;
@@ -59,6 +60,7 @@ public final class Restorer {
   }
 
   Report restore(List<Cut> cuts) {
+    partitions.inherit(cuts.stream().map(Cut::schema).reduce(backup.schema(), Admissions::inheriting));
     // No partition serves until all are loaded, so that no caller builds on a restore that fails.
     List<Standing> closed = closeAll();
     List<Long> lastSteps =
@@ -119,7 +121,7 @@ public final class Restorer {
   }
 
   private void requireService(byte[] savedSchema) {
-    String objection = Schemas.objection(partitions.schema.encode(), savedSchema);
+    String objection = Admissions.objectionToRestore(partitions.schema.encode(), savedSchema);
     if (objection != null) {
       throw new IllegalArgumentException(
           "this cluster's nodes could not have joined the one that was saved: " + objection);

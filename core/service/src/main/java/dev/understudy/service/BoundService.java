@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import dev.understudy.api.SameParameterOrder;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.Store;
 import dev.understudy.protocol.wire.Decoder;
@@ -65,7 +66,7 @@ public final class BoundService implements Service {
             state.shape(),
             factory.choices(),
             List.of(),
-            factory.codecs());
+            factory.codecs()).statingSameOrder(contract.type().isAnnotationPresent(SameParameterOrder.class));
   }
 
   /** This service with a check that may end a call, by an error, while its arguments are read. */

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     They are encoded last, where a client need not know of them.
  * @param codecs what the service's codecs store, or null if an earlier release made the schema.
  *     They are encoded among the versions, in whole longs, so that its clients pass over them.
+ * @param statesSameOrder whether the interface is marked {@code SameParameterOrder}
+ * @param lineage empty, except in an enabled schema
  */
 public record Schema(
     String name,
@@ -30,17 +32,32 @@ public record Schema(
     Shape state,
     List<Choice> settings,
     List<Long> versions,
-    @Nullable List<StoredType> codecs) {
+    @Nullable List<StoredType> codecs,
+    boolean statesSameOrder,
+    Lineage lineage) {
   private static final int FORMAT = 1;
 
   /** Ends the versions, as none of them would be this but by a chance of 2^-64. */
   private static final long CODECS_FOLLOW = 0x31736365646f63L;
+
+  /** The same, for the last two components. It comes after any codecs, where clients stop reading. */
+  private static final long LINEAGE_FOLLOWS = 0x316567616e696cL;
 
   /** Too short to name a method. */
   private static final byte[] QUESTION = {'?', 'm', 'e'};
 
   public Schema(String name, List<Signature> methods, Shape state, List<Choice> settings) {
     this(name, methods, state, settings, List.of(), null);
+  }
+
+  public Schema(
+      String name,
+      List<Signature> methods,
+      Shape state,
+      List<Choice> settings,
+      List<Long> versions,
+      @Nullable List<StoredType> codecs) {
+    this(name, methods, state, settings, versions, codecs, false, Lineage.NONE);
   }
 
   /** The command of a read that a node answers itself, with the schema of its own code. */
@@ -53,7 +70,15 @@ public record Schema(
   }
 
   Schema withVersions(List<Long> kept) {
-    return new Schema(name, methods, state, settings, List.copyOf(kept), codecs);
+    return new Schema(name, methods, state, settings, List.copyOf(kept), codecs, statesSameOrder, lineage);
+  }
+
+  Schema withLineage(Lineage known) {
+    return new Schema(name, methods, state, settings, versions, codecs, statesSameOrder, known);
+  }
+
+  Schema statingSameOrder(boolean states) {
+    return new Schema(name, methods, state, settings, versions, codecs, states, lineage);
   }
 
   /** Whether the nodes take commands from {@link TypedMethod#statingItsResults}. */
@@ -127,15 +152,22 @@ public record Schema(
       out.putString(choice.name()).putString(choice.value()).putBoolean(choice.isDefault());
     }
     versions.forEach(out::putLong);
+    int start = out.length();
     if (codecs != null) {
-      int start = out.length();
-      out.putLong(CODECS_FOLLOW).putVar(codecs.size());
-      codecs.forEach(codec -> codec.shape().encode(out.putString(codec.name())));
-      while ((out.length() - start) % Long.BYTES != 0) {
-        out.putByte(0);
-      }
+      StoredType.encodeAll(codecs, out.putLong(CODECS_FOLLOW));
+      padToWholeLongs(out, start);
+    }
+    if (statesSameOrder || !lineage.equals(Lineage.NONE)) {
+      lineage.encode(out.putLong(LINEAGE_FOLLOWS).putBoolean(statesSameOrder));
+      padToWholeLongs(out, start);
     }
     return out.toBytes();
+  }
+
+  private static void padToWholeLongs(Encoder out, int start) {
+    while ((out.length() - start) % Long.BYTES != 0) {
+      out.putByte(0);
+    }
   }
 
   /** Throws {@link MalformedException} on bad input. */
@@ -167,18 +199,23 @@ public record Schema(
     }
     List<Long> versions = new ArrayList<>();
     List<StoredType> codecs = null;
-    while (codecs == null && in.remaining() > 0) {
+    boolean statesSameOrder = false;
+    Lineage lineage = Lineage.NONE;
+    while (in.remaining() > 0) {
       long next = in.getLong();
       if (next == CODECS_FOLLOW) {
-        codecs =
-            Stream.generate(() -> new StoredType(in.getString(), Shape.decode(in, 0)))
-                .limit(in.getCount())
-                .toList();
+        codecs = StoredType.decodeAll(in);
+        in.skip(in.remaining() % Long.BYTES);
+      } else if (next == LINEAGE_FOLLOWS) {
+        statesSameOrder = in.getBoolean();
+        lineage = Lineage.decode(in);
+        // A later release may add more.
+        break;
       } else {
         versions.add(next);
       }
     }
     return new Schema(
-        name, List.copyOf(methods), state, List.copyOf(settings), List.copyOf(versions), codecs);
+        name, List.copyOf(methods), state, List.copyOf(settings), List.copyOf(versions), codecs, statesSameOrder, lineage);
   }
 }

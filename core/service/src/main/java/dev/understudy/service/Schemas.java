@@ -24,7 +24,7 @@ public final class Schemas {
 
   private Schemas() {}
 
-  /** Why a node with that schema may not join, or null if it may. An empty one enables nothing. */
+  /** What a node lacks of all that is enabled, or null if nothing. An empty one enables nothing. */
   public static @Nullable String objection(byte[] nodeSchema, byte[] enabledSchema) {
     try {
       Schema node = Schema.decode(nodeSchema);
@@ -86,27 +86,6 @@ public final class Schemas {
   }
 
   /**
-   * Why a node may not join after others have had those schemas, or null if it may. A store
-   * service's code writes rows as soon as it runs, long before its codecs are enabled. A node may
-   * go back to fewer codecs, but not have another in the place of one.
-   */
-  public static @Nullable String objectionAfter(byte[] nodeSchema, List<byte[]> admittedSchemas) {
-    Schema node = Schema.decode(nodeSchema);
-    if (!node.usesStore()
-        || admittedSchemas.stream().anyMatch(each -> Arrays.equals(each, nodeSchema))) {
-      return null;
-    }
-    for (byte[] bytes : admittedSchemas) {
-      Schema admitted = Schema.decode(bytes);
-      List<StoredType> lost = unrelatedCodecs(admitted, node);
-      if (!lost.isEmpty() && !unrelatedCodecs(node, admitted).isEmpty()) {
-        return lacksCodec(node, lost.get(0));
-      }
-    }
-    return null;
-  }
-
-  /**
    * What is needed to read all that a node writes. That takes its own codecs, though they may not
    * be enabled yet.
    */
@@ -118,28 +97,15 @@ public final class Schemas {
     List<StoredType> own = Schema.decode(nodeSchema).codecs();
     return !on.usesStore() || own == null
         ? enabledSchema
-        : new Schema(on.name(), on.methods(), on.state(), on.settings(), on.versions(), own)
+        : new Schema(on.name(), on.methods(), on.state(), on.settings(), on.versions(), own).withLineage(on.lineage())
             .encode();
-  }
-
-  /** Those of one schema of which the other has no earlier or later version. */
-  private static List<StoredType> unrelatedCodecs(Schema one, Schema other) {
-    return codecsOf(one).stream()
-        .filter(
-            mine ->
-                shapesFor(mine, one, other)
-                    .noneMatch(
-                        theirs ->
-                            mine.shape().isContinuedBy(theirs)
-                                || theirs.isContinuedBy(mine.shape())))
-        .toList();
   }
 
   private static Stream<Shape> shapesFor(StoredType codec, Schema own, Schema other) {
     return codec.candidates(codecsOf(own), codecsOf(other)).stream().map(StoredType::shape);
   }
 
-  private static String lacksCodec(Schema node, StoredType stored) {
+  static String lacksCodec(Schema node, StoredType stored) {
     return ("the cluster may hold rows from a Codec of %s, but this node's codecs are %s. A new"
             + " version may add optional fields at the end, and enum constants; it must keep"
             + " the rest, and the order of the constants in a set or among a map's keys. For"
@@ -210,7 +176,7 @@ public final class Schemas {
     return Schema.decode(schema).codecs() != null;
   }
 
-  private static List<StoredType> codecsOf(Schema schema) {
+  static List<StoredType> codecsOf(Schema schema) {
     return Objects.requireNonNullElse(schema.codecs(), List.of());
   }
 

@@ -150,6 +150,15 @@ public record Signature(
             });
   }
 
+  /** A class file without names gives arg0, arg1 and so on. */
+  boolean namesParameters() {
+    return IntStream.range(0, parameters.size()).anyMatch(i -> !parameters.get(i).name().equals("arg" + i));
+  }
+
+  boolean hasParametersOfOneType() {
+    return parameters.stream().map(Field::shape).distinct().count() < parameters.size();
+  }
+
   /** Whether callers of one version and code of the other read all that both have alike. */
   public boolean agreesWith(Signature other) {
     return common(other) != null

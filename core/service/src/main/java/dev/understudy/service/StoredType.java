@@ -1,5 +1,8 @@
 package dev.understudy.service;
 
+import java.util.stream.Stream;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.Decoder;
 import java.util.List;
 
 /**
@@ -20,6 +23,17 @@ public record StoredType(String name, Shape shape) {
 
   private boolean isNamedIn(List<StoredType> types) {
     return types.stream().anyMatch(type -> type.name.equals(name));
+  }
+
+  static void encodeAll(List<StoredType> types, Encoder out) {
+    out.putVar(types.size());
+    types.forEach(type -> type.shape.encode(out.putString(type.name)));
+  }
+
+  static List<StoredType> decodeAll(Decoder in) {
+    return Stream.generate(() -> new StoredType(in.getString(), Shape.decode(in, 0)))
+        .limit(in.getCount())
+        .toList();
   }
 
   @Override

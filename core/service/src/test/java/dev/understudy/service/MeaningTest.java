@@ -114,29 +114,69 @@ class MeaningTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The class files do not say which is which",
-      withExceptions = AssertionError.class)
   void parametersWithoutNamesMayNotBeMovedEither() throws Exception {
-    assertNotNull(
-        Schemas.objection(
-            compiled("-g:none", "String to, String from"),
-            compiled("-g:none", "String from, String to")));
+    byte[] running = version(1, compiled("-g:none", "String from, String to"));
+    byte[] swapped = compiled("-g:none", "String to, String from");
+
+    assertNull(objectionAfter(running, running));
+    assertNotNull(objectionAfter(version(2, swapped), running));
+    assertNotNull(Admissions.objectionToUpgrade(swapped, running));
+    assertNotNull(objectionAfter(version(2, compiled("-g", "String to, String from")), running));
+    assertNotNull(objectionAfter(running, version(2, compiled("-g", "String to, String from"))));
+  }
+
+  @Test
+  void aStatementThatNoneHasMovedCountsOnlyOnTheWayFromNoNamesToNames() throws Exception {
+    String stated = "@SameParameterOrder";
+    byte[] nameless = version(1, compiled("-g:none", "String from, String to"));
+    byte[] named = version(2, compiled("-g", stated, "String from, String to"));
+
+    assertNull(objectionAfter(named, nameless));
+    assertNotNull(objectionAfter(version(3, compiled("-g:none", stated, "String to, String from")), nameless));
+    assertNotNull(objectionAfter(version(3, compiled("-g", stated, "String to, String from")), named));
+  }
+
+  @Test
+  void namesAreNotNeededIfTypesDifferOrTheReleaseBeforeRecordedNoVersion() throws Exception {
+    byte[] distinct = compiled("-g:none", "int from, String to");
+    byte[] alike = compiled("-g:none", "String from, String to");
+
+    assertNull(objectionAfter(version(2, distinct), version(1, distinct)));
+    assertNull(objectionAfter(version(1, alike), version(Versions.UNNAMED, alike)));
+  }
+
+  private static byte[] version(long version, byte[] schema) {
+    return Schema.decode(schema).withVersions(List.of(version)).encode();
+  }
+
+  private static @Nullable String objectionAfter(byte[] node, byte[] admitted) {
+    return Admissions.objection(node, Admissions.noting(admitted, List.of(admitted)));
+  }
+
+  /** In a cluster that has enabled no codec. */
+  private static @Nullable String objectionAfterTrying(byte[] node, byte[] tried) {
+    Schema full = Schema.decode(tried);
+    byte[] bare = new Schema(full.name(), full.methods(), full.state(), full.settings()).encode();
+    return Admissions.objection(node, Admissions.noting(bare, List.of(tried)));
   }
 
   private byte[] compiled(String option, String parameters) throws Exception {
+    return compiled(option, "", parameters);
+  }
+
+  private byte[] compiled(String option, String mark, String parameters) throws Exception {
     Path classes = Files.createTempDirectory(scratch, "classes");
     Path file =
         Files.writeString(
             classes.resolve("Code.java"),
             """
             import dev.understudy.api.*;
-            interface Chat { @Write void send(@Key long room, double weight, %s); }
+            %s interface Chat { @Write void send(@Key long room, double weight, %s); }
             record Code(Store store) implements Chat {
               public void send(long room, double weight, %<s) { String local = to; }
             }
             """
-                .formatted(parameters));
+                .formatted(mark, parameters));
     assertEquals(
         0, ToolProvider.getSystemJavaCompiler().run(null, null, null, option, file.toString()));
     try (URLClassLoader loader = new URLClassLoader(new URL[] {classes.toUri().toURL()})) {
@@ -161,9 +201,9 @@ class MeaningTest {
     byte[] grown = withCodecs(twins.formatted("String from, String to, Optional<Long> n"), both);
 
     assertNotNull(Schemas.objection(swapped, old));
-    assertNotNull(Schemas.objectionAfter(swapped, List.of(old)));
+    assertNotNull(objectionAfterTrying(swapped, old));
     assertNull(Schemas.objection(grown, old));
-    assertNull(Schemas.objectionAfter(grown, List.of(old)));
+    assertNull(objectionAfterTrying(grown, old));
     byte[] mixed = Schemas.toEnable(List.of(grown, old), old);
     assertNull(Schemas.objection(old, mixed));
     assertNull(Schemas.objection(grown, mixed));
@@ -179,7 +219,7 @@ class MeaningTest {
             "Codec<Row> rows, Codec<OldRow> earlier");
 
     assertNull(Schemas.objection(next, old));
-    assertNull(Schemas.objectionAfter(next, List.of(old)));
+    assertNull(objectionAfterTrying(next, old));
     for (List<byte[]> nodes : List.of(List.of(old, next), List.of(next, old))) {
       byte[] mixed = Schemas.toEnable(nodes, old);
       assertNull(Schemas.objection(old, mixed));

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import dev.understudy.service.Admissions;
 import dev.understudy.api.Store;
 import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
@@ -57,7 +58,7 @@ final class Deployment implements Reruns {
    * @param zeroNanos the true time from which the scenario's times count
    */
   List<Fault> rollOut(BoundService next, List<Host> nodes, Scenario scenario, long zeroNanos) {
-    String objection = Schemas.objection(next.schema(), versions.get(0).schema());
+    String objection = Admissions.objectionToUpgrade(next.schema(), versions.get(0).schema());
     if (objection != null) {
       throw new ScenarioException("the new version would be refused: " + objection);
     }

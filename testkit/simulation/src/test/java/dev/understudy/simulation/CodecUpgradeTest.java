@@ -1,5 +1,16 @@
 package dev.understudy.simulation;
 
+import dev.understudy.protocol.operations.OperatorMessage.RebuildManagers;
+import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
+import dev.understudy.workload.scenario.Scenario;
+import dev.understudy.settings.Tuning;
+import dev.understudy.protocol.Observer;
+import dev.understudy.manager.ManagerOptions;
+import dev.understudy.manager.Manager;
+import dev.understudy.env.Address;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -55,6 +66,29 @@ class CodecUpgradeTest {
   @Test
   void aCodecThatOnlySomeNodesHaveHadMayNotBeReplaced() {
     assertNull(objectionTo(WithPay.class));
+
+    String objection = String.valueOf(objectionTo(WithSwapped.class));
+
+    assertTrue(objection.contains("rows from a Codec of {string from, string to}"), objection);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void notAfterARebuildOfTheManagersEither(boolean startsBeforeTheRebuild) {
+    assertNull(objectionTo(WithPay.class));
+    assertNull(objectionTo(Bare.class));
+    rig.manager.wipe();
+    List<Address> managers = List.of(rig.manager.address());
+    Manager.start(
+        rig.manager.start(),
+        new ManagerOptions(0, managers.get(0), managers, null, Tuning.policy(Scenario.parse("").settings())),
+        Observer.NONE);
+    assertNull(objectionTo(startsBeforeTheRebuild ? WithSwapped.class : Bare.class));
+    for (int tries = 0; !rig.ask(new RebuildManagers(managers, true), Progress.class).done(); tries++) {
+      assertTrue(tries < 30);
+      rig.run(1);
+    }
+    rig.run(4);
 
     String objection = String.valueOf(objectionTo(WithSwapped.class));
 

@@ -94,6 +94,9 @@ public sealed interface OperatorMessage {
    */
   record TakeTurn(String group) implements Request {}
 
+  /** Adds the lineage of a backup's schema to the cluster's. Answered with {@link Progress}. */
+  record Inherit(byte[] savedSchema) implements Request {}
+
   record Refused(String reason) implements Reply {}
 
   /** The manager does not lead. Operators never see this: their client follows it. */
@@ -259,5 +262,5 @@ public sealed interface OperatorMessage {
           .with(Resume.class)
           .with(RecoverAll.class)
           .with(RecoveryOfAll.class)
-          .with(TakeTurn.class);
+          .with(TakeTurn.class).with(Inherit.class);
 }

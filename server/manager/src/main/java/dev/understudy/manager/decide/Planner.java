@@ -310,6 +310,15 @@ public final class Planner {
         });
   }
 
+  /** Takes over the lineage of a backup, and calls back once that is committed. */
+  public void inherit(byte[] savedSchema, Runnable then) {
+    submit(
+        round -> {
+          registrar.inherit(savedSchema, round);
+          round.afterCommit.add(then);
+        });
+  }
+
   public void onSeated(List<Address> managers) {
     submit(round -> round.batch.seatedManagers.addAll(managers));
   }

@@ -1,5 +1,6 @@
 package dev.understudy.manager.decide;
 
+import dev.understudy.service.Admissions;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
@@ -107,10 +108,7 @@ final class Registrar {
       reject(link, "another process has taken its place as " + view.name(), round);
       return true;
     }
-    String objection = Schemas.objection(form.schema(), enabledSchema(round));
-    if (objection == null) {
-      objection = Schemas.objectionAfter(form.schema(), knownSchemas(round));
-    }
+    String objection = Admissions.objection(form.schema(), withAllAdmitted(round));
     if (objection == null && view != null && mayStillRun(view)) {
       if (!fleet.wasHeardSince(view, application.sinceNanos() + LAST_WORDS_NANOS)) {
         fleet.probe(view);
@@ -207,6 +205,7 @@ final class Registrar {
     } else if (!Arrays.equals(enabledSchema(round), form.schema())) {
       round.afterCommit.add(this::reconsiderSchemaSoon);
     }
+    enable(withAllAdmitted(round), round);
   }
 
   /**
@@ -310,14 +309,32 @@ final class Registrar {
     if (schemas.stream().allMatch(schema -> Arrays.equals(schema, state.enabledSchema()))) {
       return;
     }
-    byte[] common = Schemas.toEnable(schemas, state.enabledSchema());
-    if (!Arrays.equals(common, state.enabledSchema())) {
-      round.batch.enabledSchema = common;
+    byte[] enabled = enabledSchema(round);
+    if (enable(Admissions.inheriting(Schemas.toEnable(schemas, enabled), enabled), round)) {
       facts.agenda.note(
           Event.Kind.SCHEMA_ENABLED,
           NodeIds.NONE,
           "every node can now run the service's new version");
     }
+  }
+
+  /** Takes over the lineage of a backup whose rows are about to be loaded. */
+  void inherit(byte[] savedSchema, Round round) {
+    enable(Admissions.inheriting(enabledSchema(round), savedSchema), round);
+  }
+
+  /** Returns whether that is a change. */
+  private boolean enable(byte[] schema, Round round) {
+    boolean isNew = !Arrays.equals(schema, enabledSchema(round));
+    if (isNew) {
+      round.batch.enabledSchema = schema;
+    }
+    return isNew;
+  }
+
+  /** The enabled schema with its whole lineage, which earlier releases did not keep in it. */
+  private byte[] withAllAdmitted(Round round) {
+    return Admissions.noting(enabledSchema(round), knownSchemas(round));
   }
 
   private byte[] enabledSchema(Round round) {

@@ -1,5 +1,6 @@
 package dev.understudy.manager.group;
 
+import dev.understudy.service.Admissions;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.ClusterPlan;
@@ -352,7 +353,7 @@ final class Census {
       runs = answer.inventory.schema();
     }
     // A node that will be refused must have no say in what is enabled next.
-    boolean fits = Schemas.objection(runs, batch.enabledSchema) == null;
+    boolean fits = Admissions.objection(runs, batch.enabledSchema) == null;
     int number = numberOf(fits ? runs : batch.enabledSchema, batch.newSchemas);
     Member life = new Member(node, answer == null ? 0 : answer.life.disk(), Member.LOST);
     boolean draining = entry != null && entry.record().draining();

@@ -1,5 +1,6 @@
 package dev.understudy.manager.serve;
 
+import dev.understudy.service.Admissions;
 import dev.understudy.manager.decide.Planner;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
@@ -96,6 +97,17 @@ public final class Operations {
       writeOffs.answer(writeOff, reply);
     } else if (request instanceof OperatorMessage.TakeTurn take && exists(0, reply)) {
       reply.accept(turns.ask(take.group(), agenda.now(), recovery()));
+    } else if (request instanceof OperatorMessage.Inherit inherit && exists(0, reply)) {
+      inherit(inherit.savedSchema(), reply);
+    }
+  }
+
+  private void inherit(byte[] savedSchema, Consumer<Reply> reply) {
+    String objection = Admissions.objectionToRestore(state.enabledSchema(), savedSchema);
+    if (objection != null) {
+      reply.accept(new Refused(objection));
+    } else {
+      planner.inherit(savedSchema, () -> reply.accept(new Progress(true, 0, "inherited")));
     }
   }
 

@@ -1,0 +1,125 @@
+package dev.understudy.service;
+
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The rules for new code that depend on the code before it, beyond those of {@link Schemas}. */
+public final class Admissions {
+  private Admissions() {}
+
+  /** Why a node with that schema may not join, or null if it may. */
+  public static @Nullable String objection(byte[] nodeSchema, byte[] enabledSchema) {
+    String objection = Schemas.objection(nodeSchema, enabledSchema);
+    if (objection != null || enabledSchema.length == 0) {
+      return objection;
+    }
+    Schema node = Schema.decode(nodeSchema);
+    Schema enabled = Schema.decode(enabledSchema);
+    List<Long> known = enabled.lineage().versions();
+    // Code without a version may be what has run so far, as under the first releases.
+    boolean isNewCode =
+        node.version() != Versions.UNNAMED && !known.isEmpty() && !known.contains(node.version());
+    objection = replacedCodec(node, enabled);
+    return objection == null && isNewCode ? unseenSwap(node, enabled) : objection;
+  }
+
+  /** The same for code that is known to be new. */
+  public static @Nullable String objectionToUpgrade(byte[] nextSchema, byte[] runningSchema) {
+    String objection = objection(nextSchema, runningSchema);
+    return objection != null
+        ? objection
+        : unseenSwap(Schema.decode(nextSchema), Schema.decode(runningSchema));
+  }
+
+  /** Why a cluster cannot read the rows that were saved under a schema, or null if it can. */
+  public static @Nullable String objectionToRestore(byte[] enabledSchema, byte[] savedSchema) {
+    String objection = Schemas.objection(enabledSchema, savedSchema);
+    return objection != null || savedSchema.length == 0
+        ? objection
+        : replacedCodec(Schema.decode(enabledSchema), Schema.decode(savedSchema));
+  }
+
+  private static @Nullable String unseenSwap(Schema node, Schema enabled) {
+    for (Signature running : enabled.methods()) {
+      Signature offered = node.method(running.name());
+      boolean isOrderKnown =
+          offered.namesParameters() && (running.namesParameters() || node.statesSameOrder());
+      if (!isOrderKnown && running.hasParametersOfOneType()) {
+        return ("the cluster has '%s' and this node has '%s', so parameters of one type may have"
+                + " been swapped. Compile the new version with -parameters or -g%s.")
+            .formatted(
+                running,
+                offered,
+                running.namesParameters()
+                    ? ""
+                    : ", and mark its interface @SameParameterOrder if none has moved");
+      }
+    }
+    return null;
+  }
+
+  /**
+   * A store service's code writes rows as soon as it runs, long before its codecs are enabled. A
+   * node may go back to fewer codecs, but not have another in the place of one.
+   */
+  private static @Nullable String replacedCodec(Schema node, Schema enabled) {
+    List<StoredType> own = Schemas.codecsOf(node);
+    List<List<StoredType>> tried = enabled.lineage().codecs();
+    if (tried.contains(own) || areEnabled(own, enabled)) {
+      return null;
+    }
+    for (List<StoredType> earlier : tried) {
+      List<StoredType> lost = unmatched(earlier, own, Admissions::areRelated);
+      if (!lost.isEmpty() && !unmatched(own, earlier, Admissions::areRelated).isEmpty()) {
+        return Schemas.lacksCodec(node, lost.get(0));
+      }
+    }
+    return null;
+  }
+
+  private static boolean areRelated(Shape one, Shape other) {
+    return one.isContinuedBy(other) || other.isContinuedBy(one);
+  }
+
+  private static boolean areEnabled(List<StoredType> codecs, Schema enabled) {
+    return unmatched(codecs, Schemas.codecsOf(enabled), Shape::isContinuedBy).isEmpty();
+  }
+
+  /** Those of one version's codecs that match none of another's. */
+  private static List<StoredType> unmatched(
+      List<StoredType> own, List<StoredType> others, BiPredicate<Shape, Shape> match) {
+    return own.stream()
+        .filter(
+            mine ->
+                mine.candidates(own, others).stream()
+                    .noneMatch(theirs -> match.test(mine.shape(), theirs.shape())))
+        .toList();
+  }
+
+  /** An enabled schema, with those nodes' schemas in its lineage. */
+  public static byte[] noting(byte[] enabledSchema, List<byte[]> nodeSchemas) {
+    return extended(
+        enabledSchema,
+        nodeSchemas.stream().map(Schema::decode).map(Lineage::of).reduce(Lineage.NONE, Lineage::and));
+  }
+
+  /** An enabled schema, with the lineage of another added to its own. */
+  public static byte[] inheriting(byte[] enabledSchema, byte[] otherSchema) {
+    return otherSchema.length == 0
+        ? enabledSchema
+        : extended(enabledSchema, Schema.decode(otherSchema).lineage());
+  }
+
+  private static byte[] extended(byte[] enabledSchema, Lineage more) {
+    if (enabledSchema.length == 0) {
+      return enabledSchema;
+    }
+    Schema enabled = Schema.decode(enabledSchema);
+    Lineage all = enabled.lineage().and(more);
+    Lineage needed =
+        new Lineage(
+            all.versions(), all.codecs().stream().filter(each -> !areEnabled(each, enabled)).toList());
+    return needed.equals(enabled.lineage()) ? enabledSchema : enabled.withLineage(needed).encode();
+  }
+}
