@@ -13,5 +13,6 @@
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-client</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-runtime</artifactId></dependency>
+    <dependency><groupId>org.ow2.asm</groupId><artifactId>asm-analysis</artifactId></dependency>
   </dependencies>
 </project>

@@ -8,6 +8,7 @@ import dev.understudy.service.Contract;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Signature;
 import dev.understudy.service.TypedMethod;
+import java.lang.reflect.Array;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -35,18 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ThreadLocalUsage") // A recorder is for one service.
 public final class Remote<S> {
-  /** Numbers that nearly all arithmetic changes, unlike 0. Every other type has null. */
-  private static final Map<Class<?>, Object> PLACEHOLDERS =
-      Map.ofEntries(
-          Map.entry(boolean.class, false),
-          Map.entry(char.class, '\uA7B3'),
-          Map.entry(byte.class, (byte) -113),
-          Map.entry(short.class, (short) -30_011),
-          Map.entry(int.class, -1_234_567_891),
-          Map.entry(long.class, -1_234_567_890_123_456_817L),
-          Map.entry(float.class, -1234.567f),
-          Map.entry(double.class, -1_234_567.891_234_5));
-
   private final Connection cluster;
   private final Class<S> type;
   private final Map<Method, Stub> stubs = new HashMap<>();
@@ -58,6 +47,10 @@ public final class Remote<S> {
       TypedMethod method,
       Function<byte[], @Nullable Object> decoder,
       @Nullable Object placeholder) {
+    boolean isVoid() {
+      return method.javaMethod().getReturnType() == void.class;
+    }
+
     Submission<?> submission(@Nullable RequestId id, Object[] arguments, byte[] command) {
       return new Submission<>(
           method.signature().write(), id, method.key(arguments), command, decoder);
@@ -80,7 +73,8 @@ public final class Remote<S> {
             "the cluster has '%s', which is incompatible with '%s'"
                 .formatted(theirs, method.signature()));
       }
-      Object placeholder = PLACEHOLDERS.get(method.javaMethod().getReturnType());
+      Class<?> result = method.javaMethod().getReturnType();
+      Object placeholder = result == void.class ? null : Array.get(Array.newInstance(result, 1), 0);
       TypedMethod sent = hosted.takesStatedResults() ? method.statingItsResults() : method;
       stubs.put(method.javaMethod(), new Stub(sent, body -> decode(method, body), placeholder));
     }
@@ -111,7 +105,9 @@ public final class Remote<S> {
   /**
    * Starts a call.
    *
-   * @param call calls one method of the service, and returns its result untouched
+   * @param call calls one method of the service, and returns its result untouched. It runs once,
+   *     before there is a result.
+   * @throws IllegalArgumentException if its code does anything else with the result
    */
   public <R> CompletableFuture<R> async(Function<S, R> call) {
     return async(null, call);
@@ -120,9 +116,8 @@ public final class Remote<S> {
   /** Starts a write under that id, or a retry of it. */
   @SuppressWarnings("unchecked")
   public <R> CompletableFuture<R> async(@Nullable RequestId id, Function<S, R> call) {
-    Recorder<S> recorder = takeRecorder();
-    Object returned = call.apply(recorder.proxy);
-    if (!Objects.equals(returned, recorder.stub().placeholder())) {
+    Recorder<S> recorder = takeRecorder(call, ResultRule.RETURNED);
+    if (call.apply(recorder.proxy) != null && recorder.stub().isVoid()) {
       throw misuse();
     }
     return (CompletableFuture<R>) cluster.submit(recorder.finish(id));
@@ -135,13 +130,13 @@ public final class Remote<S> {
 
   /** Starts such a write under that id, or a retry of it. */
   public CompletableFuture<?> asyncVoid(@Nullable RequestId id, Consumer<S> call) {
-    Recorder<S> recorder = takeRecorder();
+    Recorder<S> recorder = takeRecorder(call, ResultRule.UNUSED);
     call.accept(recorder.proxy);
     return cluster.submit(recorder.finish(id));
   }
 
   /** This thread's, unless an outer call is using it, or one that failed has left it unfinished. */
-  private Recorder<S> takeRecorder() {
+  private Recorder<S> takeRecorder(Object function, ResultRule rule) {
     Recorder<S> recorder = recorders.get();
     if (recorder == null || recorder.inUse) {
       recorder = new Recorder<>(type, stubs);
@@ -149,6 +144,8 @@ public final class Remote<S> {
     }
     recorder.inUse = true;
     recorder.stub = null;
+    recorder.function = function.getClass();
+    recorder.rule = rule;
     return recorder;
   }
 
@@ -170,6 +167,8 @@ public final class Remote<S> {
     private final Map<Method, Stub> stubs;
     private Encoder scratch = new Encoder(0);
     private boolean inUse;
+    private Class<?> function = Object.class;
+    private ResultRule rule = ResultRule.RETURNED;
     private @Nullable Stub stub;
     private Object[] arguments = NONE;
 
@@ -189,12 +188,15 @@ public final class Remote<S> {
 
     @Override
     public @Nullable Object invoke(Object self, Method method, Object[] given) {
-      if (stub != null) {
+      Stub called = stubs.get(method);
+      if (stub != null || called == null) {
         throw misuse();
+      } else if (!called.isVoid()) {
+        rule.enforce(function);
       }
-      stub = stubs.get(method);
+      stub = called;
       arguments = given;
-      return stub().placeholder();
+      return called.placeholder();
     }
 
     Stub stub() {
