@@ -4,8 +4,8 @@
 
 **Cause.** The function runs once, on a placeholder, and is refused if it returns anything else. The placeholder for a number was 0, which division, multiplication and `max(0, n)` leave alone.
 
-**Fix.** The placeholders are large, negative and odd.
+**First try.** Large, negative and odd placeholders. But any one value is left alone by some function: `Math.min(w.balance("ann"), 100L)` gave 500.
 
-**What is left.** Any one value is left alone by some function, such as `min(n, 100)`, or `&&` on a boolean. Running the function twice would repeat what its arguments do. So the rule in the Javadoc stands: return the result untouched.
+**Fix.** The client [reads the function's code](../async-functions.md).
 
-**Test.** `CallingTest.misuseIsRefusedBeforeAnythingIsSent`.
+**Test.** `AsyncFunctionTest`.

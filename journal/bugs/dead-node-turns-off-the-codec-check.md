@@ -10,6 +10,10 @@
 
 **Cost.** A codec of a version that was tried and withdrawn must stay in the constructor of a later version that adds another.
 
-**Left.** Rebuilt managers know only the schemas that the nodes have then, and a restored cluster only the enabled one. Names of parameters are compared only with the enabled schema.
+**Also after a rebuild or a restore.** Only the managers had that list. A version with `Pay` was tried and withdrawn, the managers were rebuilt or a backup restored, and the swapped one was admitted.
+Now the enabled schema carries a `Lineage`: the versions that were admitted, and the codecs of each that has one which is not enabled. Charters and backups already hold the enabled schema, so their formats stay.
+`restore` hands the lineage to the new cluster's managers before it loads a row. Demanding the withdrawn codec of the restoring code would have been shorter, but would refuse the very jar that was in use.
 
-**Test.** `CodecUpgradeTest`.
+**Limits.** Nodes store their charter with their next report, so managers that are all lost within a moment of a version's first admission forget it. A backup of an earlier release has no lineage.
+
+**Tests.** `CodecUpgradeTest`, and `LineageTest` on real processes.

@@ -10,8 +10,10 @@
 
 A tester of the fixes then ran a service that keeps a `TreeMap`, saves a `LinkedHashMap` copy, and adopts the sorted map that it is given. It is right on 6434e623. With the mark, 20 of 20 sums were wrong after a copy, with no alarm. Its released data did not open either, since a second load marked the old checkpoint. That is worse than the bug, so the mark is gone. No release wrote it.
 
-**Fixed for restarts and copies** by [looking at the fields](load-loses-an-order.md), which do tell the two services apart.
+**Fix.** What is stored does not tell the two services apart: both can give a hash table that holds 1.5, and both adopt what they get. So both are refused, but only where they would differ.
+A decoded plain `Set` or `Map` drops the call that looks up, adds or removes a key which compares equal to one that it holds and is not equal to it. It throws an `Error`, so the call's changes are undone and no `catch` of the service's hides it.
+Nothing is refused where the kind is known: the type is declared as sorted, `save` returned a tree, or the table holds two such keys already. Rows keep their bytes, which services use as keys.
 
-**Still open** for a change of version. What `save` returns does not tell them apart: both can give a hash table that holds 1.5, and both adopt what they get. Any one order is wrong for one of them, so the released order stays, and the manual says to copy the map. What a `Codec` decodes has the natural order too, on every replica alike. A mark there would give equal values unequal bytes, which services use as keys.
+Arguments and results keep the natural order. The manual promises it, and they stand for no collection of the receiver's own.
 
-**Tests.** `HeapValuesTest.aTreeThatIsSavedAsAHashTableStillTakesEqualDecimalsForOne` failed with the mark. Expected to fail: `HeapValuesTest.alsoInANewVersion` and `CodecTest.aDecodedSetKeepsApartTheDecimalsThatTheEncodedOneWould`.
+**Tests.** `CodecTest`, `StateCodecTest`.

@@ -10,6 +10,11 @@
 
 **Cost.** `understudy-service` depends on ASM. Names of the class that stand in other places than the interface's are taken for a swap once `-parameters` is turned on.
 
-**No fix exists** for classes built with neither option. Swapping two parameters, and keeping them while the body exchanges their uses, give the same class files, and the second is an allowed change. Refusing such classes at start-up would stop programs that the released manual allows.
+**Classes built with neither option** do not show a swap. So a new version is refused if a method has two parameters of one type and either version lacks their names.
+Every version that a node has had stays welcome, so nothing that runs stops. [The lineage](dead-node-turns-off-the-codec-check.md) lists those.
+The way out is `@SameParameterOrder` on a version that has names. An option of `node` was the other choice, but the test kit would need it too, and `cluster up` and unit files keep options for good.
+The mark cannot go stale: it counts only on the way from no names to names.
 
-**Tests.** `MeaningTest.theNamesInTheDebugInformationOfTheClassCountToo`. `parametersWithoutNamesMayNotBeMovedEither` is expected to fail.
+**Limit.** Code is known to be new only by its version, which is a digest of `--classpath`. Under 0.1.0 and 6434e623 a `Store` service had none, so the jar must stay the same in the upgrade from those.
+
+**Tests.** `MeaningTest`, and `LineageTest` on real processes.

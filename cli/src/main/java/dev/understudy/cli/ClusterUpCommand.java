@@ -128,7 +128,10 @@ final class ClusterUpCommand implements Callable<Integer> {
       }
     }
     ClusterFile file = ClusterFile.read(directory);
-    System.out.println(output.json() ? Json.line(file) : Objects.requireNonNullElse(file.clusterAddress(), file.address()));
+    System.out.println(
+        output.json()
+            ? Json.line(file)
+            : Objects.requireNonNullElse(file.clusterAddress(), file.address()));
     return 0;
   }
 

@@ -1,10 +1,10 @@
 package dev.understudy.cli;
 
-import dev.understudy.env.ClusterAddress;
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.options.OutputOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage.AskKey;

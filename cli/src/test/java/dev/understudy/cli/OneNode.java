@@ -1,7 +1,7 @@
 package dev.understudy.cli;
 
-import dev.understudy.cli.cluster.ClusterFile;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.understudy.cli.cluster.ClusterFile;
 import dev.understudy.protocol.Partitioning;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.service.Admissions;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.understudy.process.support.Json;
+import dev.understudy.service.Admissions;
 import dev.understudy.service.Schemas;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
@@ -57,7 +57,10 @@ record Manifest(
     return HexFormat.fromHexDigitsToLong(checksum(), 0, 16) | 1;
   }
 
-  /** The first, unless the second has something that it lacks, with the lineage of both. An empty one has nothing. */
+  /**
+   * The first, unless the second has something that it lacks, with the lineage of both. An empty
+   * one has nothing.
+   */
   static byte[] newerSchema(byte[] known, byte[] other) {
     if (Arrays.equals(known, other)) {
       return known;

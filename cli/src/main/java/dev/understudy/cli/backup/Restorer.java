@@ -1,8 +1,7 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.service.Admissions;
 import dev.understudy.cli.support.Failure;
-import dev.understudy.service.Schemas;
+import dev.understudy.service.Admissions;
 import dev.understudy.state.ids.Restoration.Stage;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.RestoreStep.Standing;
@@ -60,7 +59,8 @@ public final class Restorer {
   }
 
   Report restore(List<Cut> cuts) {
-    partitions.inherit(cuts.stream().map(Cut::schema).reduce(backup.schema(), Admissions::inheriting));
+    partitions.inherit(
+        cuts.stream().map(Cut::schema).reduce(backup.schema(), Admissions::inheriting));
     // No partition serves until all are loaded, so that no caller builds on a restore that fails.
     List<Standing> closed = closeAll();
     List<Long> lastSteps =

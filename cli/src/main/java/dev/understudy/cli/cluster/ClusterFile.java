@@ -64,12 +64,13 @@ public record ClusterFile(
   }
 
   public ClusterFile with(ClusterLayout newShape, Launch newLaunch) {
-    return new ClusterFile(address, clusterAddress, processes, format, newShape, newLaunch, foundingNodes, removed);
+    return new ClusterFile(
+        address, clusterAddress, processes, format, newShape, newLaunch, foundingNodes, removed);
   }
 
   ClusterFile founded(long cluster) {
     String named = new ClusterAddress(cluster, Address.parseAll(address)).toString();
-    return new ClusterFile(address,named, processes, format, shape, launch, 0, removed);
+    return new ClusterFile(address, named, processes, format, shape, launch, 0, removed);
   }
 
   ClusterFile with(Started process) {
@@ -78,7 +79,8 @@ public record ClusterFile(
     if (!all.contains(process)) {
       all.add(process);
     }
-    return new ClusterFile(address, clusterAddress, all, format, shape, launch, foundingNodes, removed);
+    return new ClusterFile(
+        address, clusterAddress, all, format, shape, launch, foundingNodes, removed);
   }
 
   ClusterFile without(String name) {

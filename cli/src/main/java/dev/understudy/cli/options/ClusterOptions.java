@@ -1,9 +1,9 @@
 package dev.understudy.cli.options;
 
-import dev.understudy.env.ClusterAddress;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.env.Address;
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Rights;
 import dev.understudy.process.options.SecurityOptions;
 import dev.understudy.runtime.Security;
@@ -18,8 +18,9 @@ public final class ClusterOptions {
       names = "--cluster",
       required = true,
       paramLabel = "ADDRESS",
-      description = "The cluster's id and managers, as ID@HOST:PORT,HOST:PORT,... Without ID@, whichever"
- + " cluster answers there.")
+      description =
+          "The cluster's id and managers, as ID@HOST:PORT,HOST:PORT,... Without ID@, whichever"
+              + " cluster answers there.")
   private String address = "";
 
   @Option(

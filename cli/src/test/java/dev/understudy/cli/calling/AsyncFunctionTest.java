@@ -16,8 +16,11 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** What the function that starts an asynchronous call may do with its result. */
+@Execution(ExecutionMode.SAME_THREAD)
 class AsyncFunctionTest {
   private static ServingCluster cluster;
   private static Remote<Inbox> inbox;
@@ -74,7 +77,8 @@ class AsyncFunctionTest {
     List<Function<Boolean, Function<Inbox, Long>>> forks =
         List.of(
             first -> each -> first ? each.append("paths", "m") : capped(each),
-            first -> each -> first ? each.append("paths", "m") : Math.min(each.append("paths", "m"), 1),
+            first ->
+                each -> first ? each.append("paths", "m") : Math.min(each.append("paths", "m"), 1),
             first -> (first ? plain : spoilt)::apply);
     for (var fork : forks) {
       assertEquals(count.incrementAndGet(), inbox.async(fork.apply(true)).join());

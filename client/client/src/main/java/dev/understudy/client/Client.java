@@ -1,7 +1,7 @@
 package dev.understudy.client;
 
-import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Address;
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Member;
@@ -61,7 +61,8 @@ public final class Client {
     whenReady = ready;
     identity = env.random().nextLong();
     explicitIdentity = env.random().nextLong();
-    Switchboard switchboard = new Switchboard(env, ClusterAddress.idOf(managers, settings.cluster()), Member.NOBODY);
+    Switchboard switchboard =
+        new Switchboard(env, ClusterAddress.idOf(managers, settings.cluster()), Member.NOBODY);
     directory = new Directory(env, switchboard, managers, routes, new News());
     dispatcher = new Dispatcher(env, switchboard, settings, routes, directory, clock);
   }

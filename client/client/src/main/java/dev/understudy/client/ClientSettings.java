@@ -12,8 +12,8 @@ import java.time.Duration;
  * @param maxConnections beyond this many nodes, the idle connections used longest ago are closed
  * @param loadAllRoutes whether to load every route at the start, and so need no manager later.
  *     Otherwise a manager is asked for each partition at its first use.
- * @param cluster the id of the only cluster to talk to, or 0 for the one that the address
- *     names, or else that most of its managers are in
+ * @param cluster the id of the only cluster to talk to, or 0 for the one that the address names, or
+ *     else that most of its managers are in
  */
 public record ClientSettings(
     long timeoutNanos,

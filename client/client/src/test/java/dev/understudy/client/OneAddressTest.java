@@ -1,15 +1,14 @@
 package dev.understudy.client;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import dev.understudy.env.Address;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.env.Address;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only manager's address that a client was given passes to another cluster. */
 class OneAddressTest {
@@ -18,7 +17,10 @@ class OneAddressTest {
 
   private Client start(String id) {
     return Client.start(
-        cluster.clientEnv, Address.parseAll(id + manager.address()), ClientSettings.DEFAULTS, () -> {});
+        cluster.clientEnv,
+        Address.parseAll(id + manager.address()),
+        ClientSettings.DEFAULTS,
+        () -> {});
   }
 
   private void handOver() {

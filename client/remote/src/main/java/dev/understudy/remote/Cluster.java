@@ -1,9 +1,9 @@
 package dev.understudy.remote;
 
-import dev.understudy.env.ClusterAddress;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.client.RequestId;
 import dev.understudy.env.Address;
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Rights;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.Tls;

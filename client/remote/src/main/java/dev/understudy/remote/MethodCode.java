@@ -43,7 +43,9 @@ final class MethodCode extends MethodNode {
             owner.getName() + " has no class file to show that it leaves the result untouched");
       }
       // ASM refuses the number of a Java that is newer than itself, though the code reads the same.
-      return ByteBuffer.wrap(in.readAllBytes()).putShort(VERSION_OFFSET, (short) Opcodes.V17).array();
+      return ByteBuffer.wrap(in.readAllBytes())
+          .putShort(VERSION_OFFSET, (short) Opcodes.V17)
+          .array();
     } catch (IOException unreadable) {
       throw new UncheckedIOException(unreadable);
     }

@@ -20,7 +20,14 @@ import org.objectweb.asm.tree.analysis.SourceValue;
 final class Origins extends SourceInterpreter {
   private static final Set<String> BOXING =
       Stream.of(
-              boolean.class, char.class, byte.class, short.class, int.class, long.class, float.class, double.class)
+              boolean.class,
+              char.class,
+              byte.class,
+              short.class,
+              int.class,
+              long.class,
+              float.class,
+              double.class)
           .flatMap(Origins::boxingOf)
           .collect(Collectors.toUnmodifiableSet());
 
@@ -83,7 +90,8 @@ final class Origins extends SourceInterpreter {
   }
 
   @Override
-  public SourceValue naryOperation(AbstractInsnNode instruction, List<? extends SourceValue> values) {
+  public SourceValue naryOperation(
+      AbstractInsnNode instruction, List<? extends SourceValue> values) {
     int firstUsed = 0;
     if (instruction instanceof MethodInsnNode call) {
       if (BOXING.contains(call.owner + "." + call.name + call.desc)) {

@@ -28,7 +28,8 @@ final class ResultRule {
       StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES), 12);
   private static final Set<String> REFLECTION =
       Set.of("java.lang.reflect", "java.lang.invoke", "jdk.internal.reflect");
-  private static final ClassValue<Map<Site, Finding>> FINDINGS = forEachClass(ConcurrentHashMap::new);
+  private static final ClassValue<Map<Site, Finding>> FINDINGS =
+      forEachClass(ConcurrentHashMap::new);
 
   private final Set<Fate> allowed;
 
@@ -83,7 +84,8 @@ final class ResultRule {
       Finding finding = findingAt(frame, stack.get(i - 1));
       if (!allows(finding.here())) {
         throw new IllegalArgumentException(
-            frame + " runs before the call has a result, so it must return that untouched. Use the"
+            frame
+                + " runs before the call has a result, so it must return that untouched. Use the"
                 + " result in the future's thenApply");
       } else if (isBodyOf(function, stack, i)) {
         return allows(finding.anywhere());

@@ -68,7 +68,9 @@ final class ValueFlow {
               int opcode = code.instructions.get(at).getOpcode();
               if (opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN) {
                 Set<AbstractInsnNode> sources =
-                    opcode == Opcodes.RETURN ? Set.of() : frame.getStack(frame.getStackSize() - 1).insns;
+                    opcode == Opcodes.RETURN
+                        ? Set.of()
+                        : frame.getStack(frame.getStackSize() - 1).insns;
                 Fate ifAmongThem = sources.size() == 1 ? Fate.RETURNED : Fate.USED;
                 fates.add(sources.contains(call) ? ifAmongThem : Fate.IGNORED);
               }
@@ -80,7 +82,8 @@ final class ValueFlow {
   private Map<Integer, Frame<SourceValue>> framesAfter(MethodInsnNode call, Origins origins)
       throws AnalyzerException {
     int start = code.instructions.indexOf(call);
-    Map<Integer, Frame<SourceValue>> reached = new HashMap<>(Map.of(start, new Frame<>(frames[start])));
+    Map<Integer, Frame<SourceValue>> reached =
+        new HashMap<>(Map.of(start, new Frame<>(frames[start])));
     Deque<Integer> open = new ArrayDeque<>(List.of(start));
     while (!open.isEmpty()) {
       int at = open.pop();

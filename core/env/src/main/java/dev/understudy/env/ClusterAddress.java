@@ -32,7 +32,8 @@ public final class ClusterAddress extends AbstractList<Address> {
     long own = managers instanceof ClusterAddress address ? address.cluster : 0;
     if (own != 0 && beside != 0 && own != beside) {
       throw new IllegalArgumentException(
-          "the address names cluster %016x, but the id %016x was also given".formatted(own, beside));
+          "the address names cluster %016x, but the id %016x was also given"
+              .formatted(own, beside));
     }
     return own != 0 ? own : beside;
   }

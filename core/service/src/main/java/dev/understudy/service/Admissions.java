@@ -101,7 +101,10 @@ public final class Admissions {
   public static byte[] noting(byte[] enabledSchema, List<byte[]> nodeSchemas) {
     return extended(
         enabledSchema,
-        nodeSchemas.stream().map(Schema::decode).map(Lineage::of).reduce(Lineage.NONE, Lineage::and));
+        nodeSchemas.stream()
+            .map(Schema::decode)
+            .map(Lineage::of)
+            .reduce(Lineage.NONE, Lineage::and));
   }
 
   /** An enabled schema, with the lineage of another added to its own. */
@@ -119,7 +122,8 @@ public final class Admissions {
     Lineage all = enabled.lineage().and(more);
     Lineage needed =
         new Lineage(
-            all.versions(), all.codecs().stream().filter(each -> !areEnabled(each, enabled)).toList());
+            all.versions(),
+            all.codecs().stream().filter(each -> !areEnabled(each, enabled)).toList());
     return needed.equals(enabled.lineage()) ? enabledSchema : enabled.withLineage(needed).encode();
   }
 }

@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +39,9 @@ public record Schema(
   /** Ends the versions, as none of them would be this but by a chance of 2^-64. */
   private static final long CODECS_FOLLOW = 0x31736365646f63L;
 
-  /** The same, for the last two components. It comes after any codecs, where clients stop reading. */
+  /**
+   * The same, for the last two components. It comes after any codecs, where clients stop reading.
+   */
   private static final long LINEAGE_FOLLOWS = 0x316567616e696cL;
 
   /** Too short to name a method. */
@@ -70,7 +71,8 @@ public record Schema(
   }
 
   Schema withVersions(List<Long> kept) {
-    return new Schema(name, methods, state, settings, List.copyOf(kept), codecs, statesSameOrder, lineage);
+    return new Schema(
+        name, methods, state, settings, List.copyOf(kept), codecs, statesSameOrder, lineage);
   }
 
   Schema withLineage(Lineage known) {
@@ -216,6 +218,13 @@ public record Schema(
       }
     }
     return new Schema(
-        name, List.copyOf(methods), state, List.copyOf(settings), List.copyOf(versions), codecs, statesSameOrder, lineage);
+        name,
+        List.copyOf(methods),
+        state,
+        List.copyOf(settings),
+        List.copyOf(versions),
+        codecs,
+        statesSameOrder,
+        lineage);
   }
 }

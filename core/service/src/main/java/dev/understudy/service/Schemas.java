@@ -97,7 +97,8 @@ public final class Schemas {
     List<StoredType> own = Schema.decode(nodeSchema).codecs();
     return !on.usesStore() || own == null
         ? enabledSchema
-        : new Schema(on.name(), on.methods(), on.state(), on.settings(), on.versions(), own).withLineage(on.lineage())
+        : new Schema(on.name(), on.methods(), on.state(), on.settings(), on.versions(), own)
+            .withLineage(on.lineage())
             .encode();
   }
 

@@ -152,7 +152,8 @@ public record Signature(
 
   /** A class file without names gives arg0, arg1 and so on. */
   boolean namesParameters() {
-    return IntStream.range(0, parameters.size()).anyMatch(i -> !parameters.get(i).name().equals("arg" + i));
+    return IntStream.range(0, parameters.size())
+        .anyMatch(i -> !parameters.get(i).name().equals("arg" + i));
   }
 
   boolean hasParametersOfOneType() {

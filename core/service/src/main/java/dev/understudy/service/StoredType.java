@@ -1,9 +1,9 @@
 package dev.understudy.service;
 
-import java.util.stream.Stream;
-import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What one of a service's codecs stores.

@@ -22,7 +22,6 @@ import javax.tools.ToolProvider;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new version may not give old calls or old rows another meaning. */
 @SuppressWarnings({"SameNameButDifferent", "UnusedVariable"}) // Only the declarations count.
@@ -132,8 +131,11 @@ class MeaningTest {
     byte[] named = version(2, compiled("-g", stated, "String from, String to"));
 
     assertNull(objectionAfter(named, nameless));
-    assertNotNull(objectionAfter(version(3, compiled("-g:none", stated, "String to, String from")), nameless));
-    assertNotNull(objectionAfter(version(3, compiled("-g", stated, "String to, String from")), named));
+    assertNotNull(
+        objectionAfter(
+            version(3, compiled("-g:none", stated, "String to, String from")), nameless));
+    assertNotNull(
+        objectionAfter(version(3, compiled("-g", stated, "String to, String from")), named));
   }
 
   @Test

@@ -1,7 +1,7 @@
 package dev.understudy.manager;
 
-import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Address;
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.Member;

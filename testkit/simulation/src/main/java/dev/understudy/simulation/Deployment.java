@@ -1,14 +1,13 @@
 package dev.understudy.simulation;
 
-import dev.understudy.service.Admissions;
 import dev.understudy.api.Store;
 import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
+import dev.understudy.service.Admissions;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.ForwardingMachine;
-import dev.understudy.service.Schemas;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.Versions;

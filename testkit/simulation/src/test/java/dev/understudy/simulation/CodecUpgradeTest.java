@@ -1,16 +1,5 @@
 package dev.understudy.simulation;
 
-import dev.understudy.protocol.operations.OperatorMessage.RebuildManagers;
-import dev.understudy.protocol.operations.OperatorMessage.Progress;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import dev.understudy.workload.scenario.Scenario;
-import dev.understudy.settings.Tuning;
-import dev.understudy.protocol.Observer;
-import dev.understudy.manager.ManagerOptions;
-import dev.understudy.manager.Manager;
-import dev.understudy.env.Address;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -18,11 +7,22 @@ import dev.understudy.api.Codec;
 import dev.understudy.api.Key;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
+import dev.understudy.env.Address;
+import dev.understudy.manager.Manager;
+import dev.understudy.manager.ManagerOptions;
+import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import dev.understudy.protocol.operations.OperatorMessage.RebuildManagers;
 import dev.understudy.service.Services;
+import dev.understudy.settings.Tuning;
+import dev.understudy.workload.scenario.Scenario;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node writes rows with a codec as soon as it runs, though another node has never had it. */
 @SuppressWarnings("UnusedVariable") // Only the declarations count.
@@ -81,10 +81,13 @@ class CodecUpgradeTest {
     List<Address> managers = List.of(rig.manager.address());
     Manager.start(
         rig.manager.start(),
-        new ManagerOptions(0, managers.get(0), managers, null, Tuning.policy(Scenario.parse("").settings())),
+        new ManagerOptions(
+            0, managers.get(0), managers, null, Tuning.policy(Scenario.parse("").settings())),
         Observer.NONE);
     assertNull(objectionTo(startsBeforeTheRebuild ? WithSwapped.class : Bare.class));
-    for (int tries = 0; !rig.ask(new RebuildManagers(managers, true), Progress.class).done(); tries++) {
+    for (int tries = 0;
+        !rig.ask(new RebuildManagers(managers, true), Progress.class).done();
+        tries++) {
       assertTrue(tries < 30);
       rig.run(1);
     }

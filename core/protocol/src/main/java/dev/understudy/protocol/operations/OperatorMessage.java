@@ -262,5 +262,6 @@ public sealed interface OperatorMessage {
           .with(Resume.class)
           .with(RecoverAll.class)
           .with(RecoveryOfAll.class)
-          .with(TakeTurn.class).with(Inherit.class);
+          .with(TakeTurn.class)
+          .with(Inherit.class);
 }

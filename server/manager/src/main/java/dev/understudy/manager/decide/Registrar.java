@@ -1,6 +1,5 @@
 package dev.understudy.manager.decide;
 
-import dev.understudy.service.Admissions;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
@@ -14,6 +13,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.service.Admissions;
 import dev.understudy.service.Schemas;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
 package dev.understudy.manager.group;
 
-import dev.understudy.service.Admissions;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.ClusterPlan;
@@ -18,7 +17,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.Charter;
 import dev.understudy.protocol.report.RebuildMessage;
-import dev.understudy.service.Schemas;
+import dev.understudy.service.Admissions;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;

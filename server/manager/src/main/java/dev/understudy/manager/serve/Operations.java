@@ -1,6 +1,5 @@
 package dev.understudy.manager.serve;
 
-import dev.understudy.service.Admissions;
 import dev.understudy.manager.decide.Planner;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
@@ -16,6 +15,7 @@ import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.raft.Raft;
+import dev.understudy.service.Admissions;
 import java.util.List;
 import java.util.function.Consumer;
 
