@@ -71,6 +71,7 @@ class AsyncFunctionTest {
   }
 
   @Test
+  @SuppressWarnings("UnnecessaryMethodReference") // One class of function, with two bodies.
   void alsoOnAPathThatItsFirstRunDidNotTake() {
     Function<Inbox, Long> plain = each -> each.append("paths", "m");
     Function<Inbox, Long> spoilt = each -> Math.min(each.append("paths", "m"), 100);
