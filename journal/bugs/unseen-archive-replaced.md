@@ -10,6 +10,9 @@
 At first the reading of the old archive moved too. A tester showed that the nodes then dropped what the new archive needed while 1.2 GB were read. Only the questions come second now.
 The tester's script shows that; the repository has no test of it, since it takes a slow disk and a long archive.
 
-**Left as it is.** A file of checkpoints whose two heads are both damaged is deleted, since it looks like one that was never finished. A stored state from before its log's base is erased, though it may be the last. Both need damage to that disk, and no command could use what would be kept. For the same reason `recover` still cannot use the tables of a store whose `MANIFEST` was cut: RocksDB's Java interface has no repair, and tables merged by hand would be a state that no position names.
+**Two more, on a node's disk.** A stored state from before its log's base was erased at the start, though a later one may have been lost and no other node may have any. It is now shelved: nothing serves it, a copy replaces it, and `recover` can go back to it.
+A file of checkpoints whose head was damaged in both halves was deleted as one that was never finished. Those have blank slots, so any other is now set aside.
 
-**Test.** `BackupHistoryTest.anArchiveThatCannotBeLookedAtIsNotReplacedAsAMissingOne`.
+**Left as it is.** A head that damage has turned wholly into zeroes still passes for an unfinished one. No command reads what is set aside, and `recover` cannot use the tables of a store whose `MANIFEST` was cut: RocksDB's Java interface has no repair, and tables merged by hand would be a state that no position names.
+
+**Tests.** `BackupHistoryTest.anArchiveThatCannotBeLookedAtIsNotReplacedAsAMissingOne`, `ShelvingTest.aStateFromBeforeItsLogIsNotServedButCanBeRecovered` and `ManyCheckpointsTest.aFileWhoseHeadIsDamagedInBothHalvesIsKept`.

@@ -231,7 +231,9 @@ final class PartitionHandle implements PartitionState {
     node.copies.cancel(partition);
     if (shelved) {
       node.env.reached("an operator goes back to a shelved state");
-      node.log.unshelve(partition);
+      if (node.log.shelved(partition) != null) {
+        node.log.unshelve(partition);
+      }
       shelved = false;
     }
     alignLog();
@@ -270,11 +272,16 @@ final class PartitionHandle implements PartitionState {
   void reconcile() {
     long index = Objects.requireNonNull(durable).index();
     PartitionLog old = node.log.shelved(partition);
+    boolean hasItsLog = old != null && index >= old.baseIndex();
     if (index >= node.log.partition(partition).baseIndex()) {
       node.log.removeShelved(partition);
       alignLog();
-    } else if (old != null && index >= old.baseIndex()) {
+    } else if (index > 0 || hasItsLog) {
       node.env.reached("a shelved state is found");
+      if (!hasItsLog) {
+        // A later state has been lost or erased. This one may yet be the last there is.
+        node.log.removeShelved(partition);
+      }
       shelved = true;
       node.log.partition(partition).checkpointed(0);
       checkpoint();

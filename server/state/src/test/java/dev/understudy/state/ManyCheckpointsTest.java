@@ -1,5 +1,6 @@
 package dev.understudy.state;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -151,6 +152,21 @@ class ManyCheckpointsTest {
       }
     }
     assertTrue(lost > 0);
+  }
+
+  @Test
+  void aFileWhoseHeadIsDamagedInBothHalvesIsKept() {
+    StateRig rig = new StateRig(new World(1), Kind.MEMORY);
+    checkpointAll(rig, 0, 1);
+    rig.machine.drive().flipBit("checkpoints-v2-0", 5);
+    rig.machine.drive().flipBit("checkpoints-v2-0", Pack.HEAD_BYTES / 2 + 5);
+    byte[] damaged = rig.machine.drive().read("checkpoints-v2-0");
+
+    rig.restart();
+    rig.restart();
+
+    assertTrue(rig.machine.drive().list().containsKey("damaged-checkpoints-v2-0"));
+    assertArrayEquals(damaged, rig.machine.drive().read("damaged-checkpoints-v2-0"));
   }
 
   private static void checkpointAll(StateRig rig, int from, int to) {

@@ -99,6 +99,26 @@ class ShelvingTest {
     assertNull(state.recoverableEnd());
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aStateFromBeforeItsLogIsNotServedButCanBeRecovered(Kind kind) {
+    StateRig rig = new StateRig(new World(1), kind);
+    rig.add(0, OLD_END);
+    rig.checkpoint(0);
+    rig.log.partition(0).reset(BASE, 1);
+    for (int boot = 0; boot < 2; boot++) {
+      rig.world.runFor(Duration.ofSeconds(1));
+      rig.restart();
+    }
+
+    PartitionState state = rig.states.partition(0);
+    assertFalse(state.exists());
+    assertEquals(new Position(OLD_END, 1), state.recoverableEnd());
+    state.recover();
+    assertEquals(OLD_END, rig.log.partition(0).lastIndex());
+    rig.assertExact(0);
+  }
+
   private static long copyNanos(int seed, Kind kind) {
     StateRig rig = copying(seed, kind);
     long start = rig.world.nanos();

@@ -8,6 +8,7 @@ import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A file of checkpoints: one large one, or many small ones. A head lists them, and is written only
@@ -107,6 +108,12 @@ public final class Pack {
     fields.putInt(Checksums.placed(fields.array(), 0, fields.length(), place));
     System.arraycopy(fields.array(), 0, head, place, fields.length());
     System.arraycopy(fields.array(), 0, head, HEAD_BYTES / 2 + place, fields.length());
+  }
+
+  /** As in a pack that is spare, or was never finished. */
+  static boolean hasOnlyBlankSlots(byte[] head) {
+    return IntStream.range(0, head.length)
+        .allMatch(at -> head[at] == 0 || at % (HEAD_BYTES / 2) >= OWNER_PLACE);
   }
 
   static Owner decodeOwner(byte[] bytes) {

@@ -105,7 +105,15 @@ final class PackScan {
   private void onHead(Pack pack, byte[] head) {
     Pack.decodeHead(head).forEach(pack::list);
     pack.owner = Pack.decodeOwner(head);
-    settle(pack);
+    if (pack.listed.isEmpty() && !Pack.hasOnlyBlankSlots(head)) {
+      // What it listed may be all that is left of those partitions.
+      String name = "damaged-" + pack.name;
+      env.log(
+          Environment.Level.WARN, "A file of checkpoints has a bad head, and is kept as " + name);
+      packs.setAside(pack, name);
+    } else {
+      settle(pack);
+    }
     onHeadDone();
   }
 
